@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 RELEASE_0_4_COMMIT = "b6d7635"
+RELEASE_0_5_COMMIT = "a69b347"
 _REPOSITORY = Path(__file__).parents[2]
 
 

@@ -1,4 +1,4 @@
-"""A cluster of release 0.4.0 is upgraded while the clients of that release use it."""
+"""A cluster of an earlier release is upgraded while the clients of that release use it."""
 
 import asyncio
 import contextlib
@@ -17,6 +17,7 @@ from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
 from polaris_relay.security.credentials import get_ca_path, get_credential_path
+from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment, write_loopback_config
 from tests.deployment.observatory import assert_expected_problems
@@ -29,7 +30,7 @@ SAVE_WAIT_S = 2.0
 
 
 class OldSubscriber:
-    """`polaris subscribe` of release 0.4.0, with a cursor file."""
+    """`polaris subscribe` of the earlier release, with a cursor file."""
 
     def __init__(self, deployment, environment):
         options = ["--format=jsonl", "--start=earliest", f"--cursor-file={deployment.directory}/old.cursor"]
@@ -82,7 +83,7 @@ class EventSource:
 
 
 class OldCamera:
-    """`polaris ingest --wait saved` of release 0.4.0. Each "saved" is checked against the sites' disks."""
+    """`polaris ingest --wait saved` of the earlier release. Each "saved" is checked against the disks."""
 
     def __init__(self, deployment, environment, event_source):
         self.paths_by_image = {}
@@ -197,6 +198,25 @@ async def upgrade_summit_first(deployment, camera, event_source):
     await camera.wait_for_batch(len(camera.paths_by_image))
 
 
+async def upgrade_one_node_at_a_time(deployment, camera, event_source):
+    """The camera does not wait for batches while ledgers restart, so images are in flight."""
+    for site in ("archive", "main", "base", "summit"):
+        camera.waits_for_batches = False
+        for ledger in deployment.config.list_ledgers(site):
+            await upgrade_nodes(deployment, ledger)
+            await camera.wait_for_batch(len(camera.paths_by_image))
+        camera.waits_for_batches = True
+        await upgrade_other_nodes(deployment, camera, site)
+
+
+async def upgrade_sites_from_the_summit(deployment, camera, event_source):
+    """The summit builds its vote log from ledgers of release 0.5.0, and commits with them."""
+    camera.waits_for_batches, nodes = False, deployment.config.nodes
+    for site in ("summit", "base", "main", "archive"):
+        await upgrade_nodes(deployment, *(name for name in nodes if nodes[name].site == site))
+        await camera.wait_for_batch(len(camera.paths_by_image))
+
+
 async def read_with_new_client(config, cursor):
     subscriber = AsyncSubscriber(*get_gateway_access(config), start="earliest", cursor=cursor, follow=False)
     async with subscriber, asyncio.timeout(TIMEOUT_S):
@@ -208,12 +228,17 @@ def count_deliveries(batches):
 
 
 @pytest.mark.parametrize(
-    ("upgrade_cluster", "ledger_count"),
-    [(upgrade_in_documented_order, 1), (upgrade_in_documented_order, 3), (upgrade_summit_first, 1)],
+    ("environment_fixture", "upgrade_cluster", "ledger_count"),
+    [
+        ("old_environment", upgrade_in_documented_order, 1),
+        ("old_environment", upgrade_in_documented_order, 3),
+        ("old_environment", upgrade_summit_first, 1),
+        ("release_0_5_environment", upgrade_one_node_at_a_time, 3),
+        ("release_0_5_environment", upgrade_sites_from_the_summit, 1),
+    ],
 )
-async def test_upgrade_from_release_0_4_loses_nothing(
-    tmp_path, old_environment, upgrade_cluster, ledger_count
-):
+async def test_upgrade_loses_nothing(tmp_path, request, environment_fixture, upgrade_cluster, ledger_count):
+    old_environment = request.getfixturevalue(environment_fixture)
     host_counts = dict.fromkeys(("summit", "base"), ledger_count)
     config_path = write_loopback_config(
         tmp_path, host_counts, relays_per_site=2 if ledger_count == 1 else None
@@ -238,6 +263,9 @@ async def test_upgrade_from_release_0_4_loses_nothing(
         async with AsyncOperatorClient(config) as client:
             key = ObjectKey(ObjectKind.IMAGE, max(camera.paths_by_image))
             assert (await client.get_object_status("summit", key)).manifests[0].partner is Partner.STANDBY
+        for ledger in config.list_ledgers("summit"):
+            log = MembershipRecords(config).open_log(ledger, "votes-0")
+            assert all(f"complete/{partner}" in log and f"{partner}/image-000" in log for partner in Partner)
         await deployment.wait_for_copies(camera.paths_by_image)
         await deployment.run_command("verify")
         await deployment.run_command("verify", environment=old_environment)

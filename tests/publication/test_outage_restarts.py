@@ -97,8 +97,8 @@ def test_emptied_ledger_votes_before_it_has_copied_the_history():
     assert not cluster.ledgers[BASE].machine.publisher.is_recovered
 
 
-@pytest.mark.parametrize("site", ["summit", "base"])
-def test_rebuilt_site_commits_a_waiting_image_while_each_other_site_has_a_dead_host(site):
+@pytest.mark.parametrize(("site", "is_replaced"), [("summit", False), ("summit", True), ("base", True)])
+def test_rebuilt_site_commits_a_waiting_image_while_each_other_site_has_a_dead_host(site, is_replaced):
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
     results = cluster.network.add_filter(ProcessResults)
     submit_images(cluster, 1)
@@ -109,9 +109,14 @@ def test_rebuilt_site_commits_a_waiting_image_while_each_other_site_has_a_dead_h
         cluster.ledgers[ledger].destroy_host()
     cluster.network.filters.remove(results)
     cluster.advance_past_failover()
-    cluster.replace_dead_hosts(*cluster.config.list_ledgers(site))
+    if is_replaced:
+        cluster.replace_dead_hosts(*cluster.config.list_ledgers(site))
     for process in cluster.list_site_processes(site):
         process.start_process()
+    if site == "summit" and is_replaced:  # New hosts have no vote logs, and `main` may have committed the ID.
+        cluster.scheduler.advance_clock(15.0)
+        assert not cluster.checker.published
+        cluster.cut_links()
     wait_for_batches(cluster, timeout_s=15.0)
 
 

@@ -432,12 +432,12 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
 def _explain_commit_wait(core: LedgerCore, manifest: Manifest) -> str | None:
     if not isinstance(manifest, BatchManifest) or manifest.sequence not in core.images.without_known_batch:
         return None
-    reason = core.publisher.explain_quorum_wait(manifest.partner)
+    reason = core.publisher.explain_quorum_wait(manifest)
     return reason and f"{describe_partner(core.context.config, manifest.partner)}; {reason}"
 
 
 def _list_commit_waits(core: LedgerCore) -> dict[str, str]:
-    if core.publisher.explain_quorum_wait(None) is None:  # Then every quorum can vote.
+    if core.publisher.can_all_quorums_vote:
         return {}
     sequences = itertools.islice(reversed(core.images.without_known_batch), _MAX_LISTED_WAITS)
     manifests = filter(None, map(core.manifests.get_manifest, sequences))

@@ -257,7 +257,7 @@ class CatchUpReply(Message, frozen=True):
 
 
 class DecisionRequest(Message, frozen=True):
-    """From a replacement to a voter that has listed the batches."""
+    """From a replacement or a summit ledger to a voter that has listed the batches."""
 
     sequences: SequenceSet
 

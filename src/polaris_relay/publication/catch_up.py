@@ -3,6 +3,8 @@
 Invariants:
 - The voter has *caught up* when its registers cover those of a confirmed majority of the site, with their
   bytes. It may then vote with that site.
+- It is *synchronized* when those registers, and the decision of every batch that this majority listed, are
+  durable here. The vote log depends on that.
 - It has *recovered* when it also stores every batch that this majority listed. A disk loss ends there.
 - A replacement that is joining the site also reads both siblings, and votes only once it has the
   decision of every batch that they and the majority listed.
@@ -37,7 +39,7 @@ _REFRESH_INTERVAL_S = 2.0
 class CatchUp:
     def __init__(self, context: VoterContext, site: str) -> None:
         self.site = site
-        self.is_caught_up = self.is_recovered = False
+        self.is_caught_up = self.is_synchronized = self.is_recovered = False
         self.timer = RetryTimer()
         self._config, self._replicas, self._membership, self._acceptor, self._outbox, _ = context
         self._poll = Poll(self._membership, self._is_quorum)
@@ -82,7 +84,8 @@ class CatchUp:
             self._missing_batches -= stored_batches
             if self._acceptor.is_synced and not self._missing_batches - decisions:
                 self._membership.finish_joining(self.site)
-                self.is_caught_up, self.is_recovered = True, not self._missing_batches
+                self.is_caught_up = self.is_synchronized = True
+                self.is_recovered = not self._missing_batches
                 if self.is_recovered:
                     return
         ledgers = self._config.list_ledgers(self.site)

@@ -1,4 +1,4 @@
-"""Copies the decisions that a replacement needs before it may vote. They are far smaller than the batches."""
+"""Copies the decisions that a replacement or a summit ledger needs to vote. They are smaller than batches."""
 
 import itertools
 import math

@@ -189,9 +189,19 @@ class Publisher:
     def may_vote(self, partner: Partner | None) -> bool:
         return self._voter is not None and self._voter.may_vote(partner)
 
-    def explain_quorum_wait(self, partner: Partner | None) -> str | None:
-        """Return why no image with `partner` can commit now, and how to end the wait. None if one can."""
-        return explain_quorum_wait(self._config, self.replicas, self._catch_ups, partner)
+    def explain_quorum_wait(self, manifest: BatchManifest) -> str | None:
+        """Return why the quorum of `manifest` cannot vote now, and how to end the wait. None if it can."""
+        partner, vote_log = manifest.partner, self._voter.vote_log if self._voter else None
+        reason = explain_quorum_wait(self._config, self.replicas, self._catch_ups, partner)
+        if reason is None and partner and vote_log:
+            return vote_log.explain_wait(partner, manifest.object_id)
+        return reason
+
+    @property
+    def can_all_quorums_vote(self) -> bool:
+        if self._voter and self._voter.vote_log and self._voter.vote_log.may_abstain:
+            return False
+        return explain_quorum_wait(self._config, self.replicas, self._catch_ups, None) is None
 
     def get_results(self, image_id: str) -> ImageResults | None:
         """Return the results collected so far, or None unless this site is working on the image."""

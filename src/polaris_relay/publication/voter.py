@@ -2,6 +2,7 @@
 
 Invariants:
 - It votes in a ballot, or starts one, only after it has caught up with the ballot's other sites.
+- At the summit, it votes in a ballot with a partner only if its vote log permits that.
 - It answers a catch-up whether or not it has caught up itself, unless it is still joining that site.
 - A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
   reports it as committed.
@@ -62,6 +63,7 @@ from polaris_relay.publication.peers import (
 from polaris_relay.publication.proposer import Proposer, Value
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.vote_log import VoteLog
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
@@ -120,6 +122,11 @@ class Voter:
         self._peers = [voter for voter in self._membership.voters if voter != replicas.node_name]
         self._summit_site = config.get_site(SiteRole.SOURCE)
         self._chooser = PartnerChooser(config, outbox) if replicas.site == self._summit_site else None
+        self.vote_log: VoteLog | None = None
+        if replicas.site == self._summit_site:
+            self.vote_log = VoteLog(
+                config, replicas.node_name, generations.records, self.catch_ups, registers, batches
+            )
         self._commits: dict[str, _OpenCommit] = {}
         self._resolution_time = self._sync_time = -math.inf
 
@@ -275,9 +282,12 @@ class Voter:
             offers: dict[str, SequenceSet] = {}
             for catch_up in self.catch_ups.values():
                 catch_up.advance_catch_up(stored_batches, decisions, now)
-                for ledger, listed in catch_up.listed_batches.items() if catch_up.is_joining else ():
+                needs_decisions = catch_up.is_joining or (self.vote_log and not catch_up.is_synchronized)
+                for ledger, listed in catch_up.listed_batches.items() if needs_decisions else ():
                     offers[ledger] = offers.get(ledger, EMPTY_SEQUENCES) | listed
             self._decisions.request_decisions(offers, now)
+        if self.vote_log:
+            self.vote_log.advance_rebuild()
         if self._registers.is_upgrading and self._count_upgraded_sites() >= 2:
             self._registers.finish_upgrade()
 
@@ -367,7 +377,7 @@ class Voter:
             return
         if isinstance(request, AcceptRequest) and request.batch:
             self._forward_to_siblings(source, request)
-        if not self.may_vote(request.partner):
+        if not (self.may_vote(request.partner) and self._record_vote(request)):
             for catch_up in self.catch_ups.values():
                 catch_up.timer.reset_backoff()
             return
@@ -378,6 +388,12 @@ class Voter:
             if origin.ledger != self._replicas.node_name and not isinstance(reply, VoteRejection):
                 commit.proposer.other_request_time = now
             self._advance_commit(commit, now)
+
+    def _record_vote(self, request: VoteRequest) -> bool:
+        """A ballot of all three sites overlaps every other quorum at two sites, and ignores the vote log."""
+        if self.vote_log is None or request.partner is None:
+            return True
+        return self.vote_log.record_vote(request.partner, request.image_id)
 
     def _handle_vote_reply(self, reply: VoteReply, now: float) -> None:
         if (commit := self._commits.get(reply.image_id)) and commit.proposer:

@@ -14,6 +14,7 @@ from collections.abc import Mapping
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import ConfigError
+from polaris_relay.runtime.digest_log import DigestLog, FileDigestLog
 from polaris_relay.runtime.durable import write_atomically
 from polaris_relay.security.credentials import get_credential_path
 
@@ -57,6 +58,10 @@ class MembershipRecords:
             self._has_warned = True
             return False
         return True
+
+    def open_log(self, node_name: str, record_name: str) -> DigestLog:
+        """Open a log to which only `node_name` appends."""
+        return FileDigestLog(self.directory / f"{node_name}.{record_name}")
 
 
 class GenerationTable:

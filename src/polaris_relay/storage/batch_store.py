@@ -3,7 +3,7 @@
 Invariants:
 - A file is durable before its index row is.
 - Quarantine removes the file and keeps the row, so the image stays decided and replication fetches it again.
-- A replacement copies decisions ahead of their batches. Each has a separate row until its batch is here.
+- A catch-up may copy decisions ahead of their batches. Each has a separate row until its batch is here.
 - Commit times are in the index only, because they differ between nodes and the files must not.
 - A failed write is not an error. The batch is served from memory until a later `commit` stores it.
 """
@@ -54,7 +54,7 @@ CREATE TABLE IF NOT EXISTS decisions (
     PRIMARY KEY (epoch, counter)
 ) WITHOUT ROWID
 """
-"""Only a replacement creates this table. Row 1 of `sequence_sets` lists its keys."""
+"""The first `put_decisions` creates this table. Row 1 of `sequence_sets` lists its keys."""
 
 
 class BatchStore(Protocol):
@@ -80,6 +80,9 @@ class BatchStore(Protocol):
 
     def find_decision(self, image_id: str) -> BatchHeader | None:
         """Like `find_header`, but also for a member of `copied_decisions`."""
+
+    def list_decided_ids(self, after_id: str, limit: int) -> list[str]:
+        """Return the lowest `limit` image IDs above `after_id` among `decided` and `copied_decisions`."""
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
         """Return the batch, or None if it is absent or has just been quarantined."""
@@ -169,6 +172,12 @@ class FileBatchStore(BatchStore):
     def find_decision(self, image_id: str) -> BatchHeader | None:
         headers = self._read_headers("decisions", "image_id = ?", image_id) if self.copied_decisions else []
         return headers[0] if headers else self.find_header(image_id)
+
+    def list_decided_ids(self, after_id: str, limit: int) -> list[str]:
+        tables = ("batches", "decisions") if self._copied else ("batches",)
+        selection = " UNION ".join(f"SELECT image_id FROM {table} WHERE image_id > ?" for table in tables)
+        rows = self._database.query(f"{selection} ORDER BY 1 LIMIT ?", (*[after_id] * len(tables), limit))
+        return [image_id for (image_id,) in rows]
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
         return self._load_batch(sequence, from_device=False)

@@ -8,7 +8,7 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
-from polaris_relay.config.cluster import CA_NAME, ClusterConfig
+from polaris_relay.config.cluster import CA_NAME, ClusterConfig, SiteRole
 from polaris_relay.deployment.certificates import is_certificate_current, read_certificates
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
 from polaris_relay.model.errors import ConfigError
@@ -69,6 +69,9 @@ def check_membership(config: ClusterConfig, node_name: str) -> CheckResult:
         return create_result(Severity.ERROR, str(error))
     directory = generations.records.directory
     if not os.access(directory if directory.exists() else directory.parent, os.W_OK | os.X_OK):
+        if node_name in config.list_ledgers(config.get_site(SiteRole.SOURCE)):
+            detail = f"this user cannot write {directory}, and the ledger cannot vote without its log there"
+            return create_result(Severity.ERROR, detail)
         return create_result(
             Severity.WARNING, f"this user cannot write {directory}, where the node records replaced hosts"
         )

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from functools import reduce
 from operator import or_
 from typing import Any
+from unittest import mock
 
 from msgspec.structs import replace
 
@@ -34,10 +35,10 @@ from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.membership import Membership
 from polaris_relay.publication.poll import Poll, _Replier
 from polaris_relay.publication.proposer import Proposer
+from polaris_relay.publication.vote_log import VoteLog
 from polaris_relay.publication.voter import Voter
 from polaris_relay.storage.catalog import Catalog
 from polaris_relay.testbed.simulation.camera import SimulatedCamera, Submission
-from polaris_relay.testbed.simulation.loss_budget import LossBudget
 
 Original = Callable[..., Any]
 
@@ -169,5 +170,16 @@ def answer_only_after_catch_up(original: Original, voter: Voter, request: CatchU
         original(voter, request)
 
 
-def ignore_joins_at_summit(original: Original, budget: LossBudget) -> bool:
-    return any(sites for ledger, sites in budget._losses.items() if budget._sites[ledger] == "summit")
+def trust_absent_log(original: Original, log: VoteLog, *arguments: object) -> None:
+    original(log, *arguments)
+    log._rebuild_cursors.clear()
+
+
+def skip_rebuild_entries(original: Original, log: VoteLog) -> None:
+    with mock.patch.object(log, "_add_entries", lambda *arguments: True):
+        original(log)
+
+
+def synchronize_without_decisions(original: Original, catch_up: CatchUp, *arguments: object) -> None:
+    original(catch_up, *arguments)
+    catch_up.is_synchronized = catch_up.is_caught_up

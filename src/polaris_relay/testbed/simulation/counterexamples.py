@@ -7,7 +7,12 @@ or rolled-back disk.
 
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults
-from polaris_relay.protocol.publication_messages import AcceptRequest, BatchTransfer, PrepareRequest
+from polaris_relay.protocol.publication_messages import (
+    AcceptRequest,
+    BatchTransfer,
+    DecisionReply,
+    PrepareRequest,
+)
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
@@ -87,6 +92,39 @@ def _commit_rivals_without_loss(cluster: ScriptedCluster) -> None:
     commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
     cluster.deliver_rival(BASE, Partner.STANDBY)
     cluster.run_group(SUMMIT, BASE)
+
+
+def _propose_rival_at_base(cluster: ScriptedCluster) -> None:
+    cluster.connect_only(SUMMIT, BASE)
+    cluster.deliver_rival(BASE, Partner.STANDBY)
+    cluster.scheduler.advance_clock(15.0)
+
+
+def _commit_rivals_across_summit_loss(cluster: ScriptedCluster) -> None:
+    """S and M commit. S loses. Unless its log names M for the ID, S and B commit a rival."""
+    commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
+    cluster.lose_disk(SUMMIT)
+    _propose_rival_at_base(cluster)
+
+
+def _lose_summit_after_rebuild(cluster: ScriptedCluster) -> None:
+    """S and M commit. A new S reads M, and loses. Unless its new log names M, S and B commit a rival."""
+    commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
+    cluster.replace_dead_hosts(SUMMIT)
+    cluster.run_group(SUMMIT, MAIN)
+    cluster.run_group()
+    cluster.lose_disk(SUMMIT)
+    _propose_rival_at_base(cluster)
+
+
+def _catch_up_without_decision(cluster: ScriptedCluster) -> None:
+    """S and M commit. S loses, and reads M. If it votes before it has the decision, a rival commits."""
+    commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
+    cluster.advance_past_failover()
+    cluster.network.add_filter(DecisionReply)
+    cluster.lose_disk(SUMMIT)
+    cluster.run_group(SUMMIT, MAIN)
+    _propose_rival_at_base(cluster)
 
 
 def _advertise_batch_without_bytes(cluster: ScriptedCluster) -> None:
@@ -198,6 +236,9 @@ COUNTEREXAMPLES = (
     Counterexample(_upgrade_summit_first, SeededBug.PARTNER_DURING_UPGRADE, TWO_BATCHES),
     Counterexample(_upgrade_summit_first, SeededBug.CATCH_UP_ONLY_WITH_SUMMIT, LOST_VOTE),
     Counterexample(_commit_rivals_without_loss, SeededBug.REGISTER_PER_PARTNER, "P3"),
+    Counterexample(_commit_rivals_across_summit_loss, SeededBug.NO_VOTE_LOG, TWO_BATCHES),
+    Counterexample(_lose_summit_after_rebuild, SeededBug.REBUILD_WITHOUT_ENTRIES, TWO_BATCHES),
+    Counterexample(_catch_up_without_decision, SeededBug.SYNCHRONIZE_WITHOUT_DECISIONS, TWO_BATCHES),
     Counterexample(_advertise_batch_without_bytes, SeededBug.DELETE_WITHOUT_BATCH, LOST_VOTE),
     Counterexample(_make_base_deaf, SeededBug.HEARTBEATS_CHOOSE_PARTNER, "progress"),
     Counterexample(_lose_both_sites_at_once, SeededBug.OVERLAPPING_LOSSES, LOST_VOTE),

@@ -25,6 +25,8 @@ COMMIT_ANNOUNCEMENTS = (publication_messages.CommitNotice, publication_messages.
 _PROTOCOL_MODULES = (custody_messages.__name__, publication_messages.__name__)
 _PROTOCOL_MESSAGES = [message for message in MESSAGE_TYPES if message.__module__ in _PROTOCOL_MODULES]
 _MEAN_DURATIONS_S = (0.1, 2.0, 8.0)
+_VOTE_LOG_LOSS_SHARE = 0.25
+"""Share of the disk losses of a summit ledger that also destroy its vote log."""
 
 Repair = Callable[[], None]
 
@@ -287,6 +289,9 @@ class FaultInjector:
             # Within the fault model, no promise may need the summit's list outside its data directory.
             if ledger := self._cluster.ledgers.get(process.name):
                 ledger.membership_records.store_record(ledger.name, "references", b"")
+                if ledger.site == "summit" and self._rng.random() < _VOTE_LOG_LOSS_SHARE:
+                    ledger.erase_vote_log()
+                    self.counts["vote_log_loss"] += 1
         return [process.start_process for process in processes]
 
     def _inject_full_disk(self) -> list[Repair]:
@@ -344,10 +349,9 @@ class FaultInjector:
 
     def _inject_rival(self) -> list[Repair] | None:
         """A camera with another journal submits an image's ID, and has drawn either partner."""
-        camera, losses = self._cluster.camera, self._cluster.checker.losses
-        if self._cluster.relays or not camera.submissions or losses.is_summit_impaired():
+        camera = self._cluster.camera
+        if self._cluster.relays or not camera.submissions:
             return None
-        losses.has_rivals = True
         submission = self._rng.choice(camera.submissions)
         submission.token, submission.is_first = (
             encode_token(bytes(16), self._rng.choice(list(Partner))),

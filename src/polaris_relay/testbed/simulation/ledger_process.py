@@ -76,6 +76,14 @@ class LedgerProcess(BatchHolderProcess):
         self.is_replaced = False
         """Whether another host has taken over the name. This one may still run."""
         self.membership_records = MemoryMembershipRecords()
+        self.first_recovery_times: dict[str, float] = {}
+        """By site, when the ledger first recovered from it with its present vote log."""
+
+    def erase_vote_log(self) -> None:
+        """Call this only while the process is down."""
+        self._scheduler.trace_event(self.name, "loses its vote log")
+        self.membership_records.logs.clear()
+        self.first_recovery_times.clear()
 
     def destroy_host(self) -> None:
         super().destroy_host()
@@ -84,6 +92,7 @@ class LedgerProcess(BatchHolderProcess):
     def replace_host(self) -> None:
         """Start an empty host under the same generation, which is a disk loss."""
         self.is_destroyed = False
+        self.erase_vote_log()
         super().replace_host()
 
     def start_process(self) -> None:
@@ -146,6 +155,9 @@ class LedgerProcess(BatchHolderProcess):
             self._checker.losses.record_recovery(
                 self.name, publisher.unrecovered_sites, publisher.unjoined_sites
             )
+            for site in self.running_config.processing_sites:
+                if site not in self.first_recovery_times and site not in publisher.unrecovered_sites:
+                    self.first_recovery_times[site] = self._scheduler.now
         self._checker.check_ledger_commit(self.name)
         if isinstance(self.machine, LedgerCore):
             for sequence, manifest in self.disk.manifests.items():

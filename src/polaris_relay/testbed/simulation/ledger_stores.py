@@ -2,7 +2,7 @@
 
 import dataclasses
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import RetryableError, StorageFullError
@@ -145,12 +145,31 @@ class MemoryRegisterStore:
         self._disk.registers, self._is_sync_requested = dict(self.registers), False
 
 
+class MemoryDigestLog:
+    def __init__(self) -> None:
+        self.write_error: str | None = None
+        self._keys: set[str] = set()
+
+    def __contains__(self, key: str) -> bool:
+        return key in self._keys
+
+    def add_keys(self, keys: Iterable[str]) -> bool:
+        if self.write_error:
+            return self._keys.issuperset(keys)
+        self._keys.update(keys)
+        return True
+
+
 class MemoryMembershipRecords(MembershipRecords):
     """What a host stores outside its data directory."""
 
     def __init__(self) -> None:
         self._stored_names: set[str] = set()
         self.records: dict[tuple[str, str], bytes] = {}
+        self.logs: dict[tuple[str, str], MemoryDigestLog] = {}
+
+    def open_log(self, node_name: str, record_name: str) -> MemoryDigestLog:
+        return self.logs.setdefault((node_name, record_name), MemoryDigestLog())
 
     def list_facts(self, node_name: str) -> list[str]:
         return [fact for name, fact in self.records if name == node_name]
@@ -184,6 +203,10 @@ class MemoryBatchStore(BatchStore):
     def find_decision(self, image_id: str) -> BatchHeader | None:
         copied = (header for header in self._disk.copied_decisions.values() if header.image_id == image_id)
         return self.find_header(image_id) or next(copied, None)
+
+    def list_decided_ids(self, after_id: str, limit: int) -> list[str]:
+        headers = (self._disk.headers | self._disk.copied_decisions).values()
+        return sorted(header.image_id for header in headers if header.image_id > after_id)[:limit]
 
     def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
         self._on_put(batch)

@@ -6,6 +6,7 @@ be on time at the other processing site, and so must every earlier image that on
 
 import enum
 import itertools
+import math
 
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.camera import Submission
@@ -66,6 +67,8 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
     submission = cluster.submit_object()
     if references and not _has_files(cluster, references[-1], sites):
         injector.counts["outage_without_reference"] += 1  # A missing reference may delay a batch.
+    elif not _has_summit_majority(cluster, submission, site):
+        injector.counts["outage_without_vote_logs"] += 1
     else:
         injector.counts["images_across_outage"] += len(earlier)
         check_deadline(cluster, [submission, *earlier], [site])
@@ -75,6 +78,22 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
 def _has_files(cluster: SimulatedCluster, submission: Submission, sites: set[str]) -> bool:
     files = submission.files.values() if cluster.relays else ()
     return all(cluster.checker.find_file_sites(file) & sites for file in files)
+
+
+def _has_summit_majority(cluster: SimulatedCluster, submission: Submission, site: str) -> bool:
+    """Whether most summit ledgers can tell if they have voted on the image with the site other than `site`.
+
+    A ledger can if it has recovered from that site since its start, or with its log and before the image.
+    """
+    absent_site = "main" if site == "base" else "base"
+    ledgers = [ledger for ledger in cluster.camera.ledgers if ledger.name not in cluster.added_ledgers]
+    voter_count = sum(
+        ledger.first_recovery_times.get(absent_site, math.inf) <= submission.start_time
+        or absent_site not in ledger.machine.publisher.unrecovered_sites
+        for ledger in ledgers
+        if not ledger.is_destroyed
+    )
+    return 2 * voter_count > len(ledgers)
 
 
 def _is_batch_unreachable(cluster: SimulatedCluster, submission: Submission, sites: set[str]) -> bool:
@@ -91,6 +110,7 @@ def _must_commit(cluster: SimulatedCluster, submission: Submission, site: str, f
     return (
         submission.key.kind is ObjectKind.IMAGE
         and partners == {site}
+        and _has_summit_majority(cluster, submission, site)
         and _has_files(cluster, submission, file_sites)
         and not _is_batch_unreachable(cluster, submission, ledger_sites)
     )

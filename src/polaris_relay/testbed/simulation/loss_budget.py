@@ -14,8 +14,6 @@ _VOTING_SITES = ("summit", "base", "main")
 class LossBudget:
     def __init__(self, config: ClusterConfig) -> None:
         self.dead_ledgers: set[str] = set()
-        self.has_rivals = False
-        """Whether an image has had both partners. The protocol then assumes no loss at the summit."""
         self.joining_sites: dict[str, set[str]] = {}
         """For each replacement that is no loss, the sites that it has not joined."""
         self._sites = {name: node.site for name, node in config.nodes.items()}
@@ -27,13 +25,8 @@ class LossBudget:
     def unrecovered_ledgers(self) -> set[str]:
         return {ledger for ledger, sites in (*self._losses.items(), *self.joining_sites.items()) if sites}
 
-    def is_summit_impaired(self) -> bool:
-        return any(self._sites[ledger] == "summit" for ledger in self.unrecovered_ledgers)
-
     def permits_loss(self, nodes: Collection[str]) -> bool:
         sites = {self._sites[node] for node in nodes if node in self._ledgers}
-        if self.has_rivals and "summit" in sites:
-            return False
         return not any(
             "summit" in (site, self._sites[ledger]) and site in loss_sites
             for site in sites

@@ -180,8 +180,7 @@ def _submit_rival_before_second_join(cluster: ScriptedCluster) -> None:
     cluster.deliver_batch(S1, BASE)
     cluster.run_group(S1, BASE)
     cluster.connect_only(S2, S3, MAIN)
-    if not cluster.checker.losses.is_summit_impaired():
-        cluster.deliver_rival(MAIN, Partner.PRIMARY)
+    cluster.deliver_rival(MAIN, Partner.PRIMARY)
 
 
 REPLICA_COUNTEREXAMPLES = tuple(
@@ -199,6 +198,6 @@ REPLICA_COUNTEREXAMPLES = tuple(
         (_replace_two_siblings, SeededBug.WAIT_FOR_JOINING_SIBLING, "progress", "base"),
         (_join_base_after_commit_with_main, SeededBug.MERGE_ONE_PARTNER, TWO_BATCHES, "summit"),
         (_join_base_during_loss_of_sibling, SeededBug.JOIN_BOTH_SITES_AT_ONCE, LOST_VOTE, "summit"),
-        (_submit_rival_before_second_join, SeededBug.IMPAIRED_ONLY_DURING_LOSS, TWO_BATCHES, "summit"),
+        (_submit_rival_before_second_join, SeededBug.TRUST_ABSENT_LOG, TWO_BATCHES, "summit"),
     )
 )

@@ -23,6 +23,7 @@ from polaris_relay.publication.membership import Membership
 from polaris_relay.publication.poll import Poll
 from polaris_relay.publication.proposer import Proposer
 from polaris_relay.publication.publisher import Publisher
+from polaris_relay.publication.vote_log import VoteLog
 from polaris_relay.publication.voter import Voter
 from polaris_relay.testbed.simulation import commit_bugs, commit_core
 from polaris_relay.testbed.simulation.camera import SimulatedCamera
@@ -63,7 +64,19 @@ class SeededBug(enum.StrEnum):
     IGNORE_GENERATIONS = "ignore-generations"
     ANSWER_ONLY_AFTER_CATCH_UP = "answer-only-after-catch-up"
     OVERLAPPING_LOSSES = "overlapping-losses"
-    IMPAIRED_ONLY_DURING_LOSS = "impaired-only-during-loss"
+    NO_VOTE_LOG = "no-vote-log"
+    TRUST_ABSENT_LOG = "trust-absent-log"
+    REBUILD_WITHOUT_ENTRIES = "rebuild-without-entries"
+    SYNCHRONIZE_WITHOUT_DECISIONS = "synchronize-without-decisions"
+
+
+_BUGS_WITHOUT_VOTE_LOG = (
+    SeededBug.NO_VOTE_LOG,
+    SeededBug.NEW_PARTNER_ON_RETRY,
+    SeededBug.PARTNER_OF_ANY_PARENT,
+    SeededBug.MERGE_ONE_PARTNER,
+)
+"""The vote log masks the last three, so they also disable it, as a rollback of the log would."""
 
 
 def _signal_before_sync(
@@ -140,11 +153,14 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
         commit_bugs.answer_only_after_catch_up,
     ),
     (SeededBug.OVERLAPPING_LOSSES, LossBudget, "permits_loss", lambda *arguments: True),
+    *((bug, VoteLog, "record_vote", lambda *arguments: True) for bug in _BUGS_WITHOUT_VOTE_LOG),
+    (SeededBug.TRUST_ABSENT_LOG, VoteLog, "__init__", commit_bugs.trust_absent_log),
+    (SeededBug.REBUILD_WITHOUT_ENTRIES, VoteLog, "advance_rebuild", commit_bugs.skip_rebuild_entries),
     (
-        SeededBug.IMPAIRED_ONLY_DURING_LOSS,
-        LossBudget,
-        "is_summit_impaired",
-        commit_bugs.ignore_joins_at_summit,
+        SeededBug.SYNCHRONIZE_WITHOUT_DECISIONS,
+        CatchUp,
+        "advance_catch_up",
+        commit_bugs.synchronize_without_decisions,
     ),
 )
 

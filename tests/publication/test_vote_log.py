@@ -1,0 +1,94 @@
+"""The summit's vote log: rivals with different partners, and the waits that it causes. Times are virtual."""
+
+import pytest
+
+from polaris_relay.ledger.status import get_site_status
+from polaris_relay.model.partner import Partner
+from polaris_relay.protocol.publication_messages import BatchTransfer
+from polaris_relay.publication import vote_log
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
+from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
+
+LEDGERS = {Partner.STANDBY: BASE, Partner.PRIMARY: MAIN}
+
+
+def get_commit_waits(cluster):
+    return get_site_status(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now).commit_waits
+
+
+def connect_quorum(cluster, partner):
+    site = cluster.config.nodes[LEDGERS[partner]].site
+    cluster.connect_only(*cluster.config.list_ledgers("summit"), *cluster.config.list_ledgers(site))
+
+
+@pytest.mark.parametrize("loses_log", [False, True])
+@pytest.mark.parametrize("ledger_count", [1, 3])
+@pytest.mark.parametrize(("first", "second"), [tuple(Partner), tuple(reversed(Partner))])
+def test_rival_with_the_other_partner_loses_after_a_summit_loss(first, second, ledger_count, loses_log):
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    connect_quorum(cluster, first)
+    submission = cluster.submit_image_once(first)
+    cluster.wait_for_commit()
+    cluster.run_group()
+    for name in cluster.config.list_ledgers("summit"):
+        cluster.ledgers[name].crash_process()
+        if loses_log:
+            cluster.ledgers[name].erase_vote_log()
+        cluster.lose_disk(name)
+    connect_quorum(cluster, second)
+    cluster.deliver_rival(LEDGERS[second], second)
+    cluster.scheduler.advance_clock(15.0)
+    assert not cluster.ledgers[LEDGERS[second]].batches.sequences
+    cluster.network.filters.clear()
+    cluster.camera.submit_until_finished(submission)
+    cluster.wait_for_convergence()
+
+
+def test_rebuild_covers_every_page_of_decisions_before_the_batches_arrive(monkeypatch):
+    monkeypatch.setattr(vote_log, "_REBUILD_PAGE_SIZE", 2)
+    cluster = RecordingCluster()
+    for _ in range(5):
+        cluster.publish_image()
+    cluster.wait_for_convergence()
+    cluster.network.add_filter(BatchTransfer, destination=SUMMIT)
+    cluster.replace_dead_hosts(SUMMIT)
+    cluster.advance_past_failover()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.lose_disk(SUMMIT)
+    log = cluster.ledgers[SUMMIT].machine.publisher._voter.vote_log
+    assert [log.record_vote(Partner.STANDBY, f"image-{index}") for index in range(6)] == [False] * 5 + [True]
+    cluster.publish_image([BASE_GATEWAY])
+
+
+def test_replaced_summit_waits_once_for_both_sites_and_status_names_the_wait():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.replace_dead_hosts(SUMMIT)
+    image_id = cluster.submit_object().key.object_id
+    cluster.scheduler.advance_clock(15.0)
+    assert not cluster.checker.published
+    assert "has read the votes of main, because its vote log is new" in get_commit_waits(cluster)[image_id]
+    cluster.cut_links()
+    cluster.wait_for_convergence()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.lose_disk(SUMMIT)
+    assert cluster.publish_image([BASE_GATEWAY])[1] < 15.0
+
+
+def test_two_intact_siblings_commit_while_a_replacement_lacks_its_log():
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.replace_dead_hosts(SUMMIT)
+    assert cluster.publish_image([BASE_GATEWAY])[1] < 5.0
+
+
+def test_ledger_abstains_until_it_can_write_its_log():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    (log,) = cluster.ledgers[SUMMIT].membership_records.logs.values()
+    log.write_error = "read-only file system"
+    image_id = cluster.submit_object().key.object_id
+    cluster.advance_past_failover()
+    assert not cluster.ledgers[SUMMIT].disk.registers and not cluster.checker.published
+    assert log.write_error in get_commit_waits(cluster)[image_id]
+    log.write_error = None
+    cluster.wait_for_convergence()

@@ -1,0 +1,95 @@
+import errno
+import os
+import tracemalloc
+
+import pytest
+
+from polaris_relay.runtime import durable
+from polaris_relay.runtime.digest_log import FileDigestLog
+
+HEADER_BYTES, DIGEST_BYTES = 24, 8
+
+
+@pytest.fixture
+def path(tmp_path):
+    """A log with the keys "a" and "b"."""
+    path = tmp_path / "membership" / "ledger.votes-0"
+    log = FileDigestLog(path)
+    assert log.add_keys(["a"]) and log.add_keys(["b"])
+    return path
+
+
+def load_keys(path):
+    return "".join(filter(FileDigestLog(path).__contains__, "abcd"))
+
+
+def test_keys_survive_restarts_and_are_stored_once(path):
+    content, log = path.read_bytes(), FileDigestLog(path)
+    assert log.add_keys(["a", "b"]) and path.read_bytes() == content
+    assert log.add_keys(["b", "c"])
+    assert load_keys(path) == "abc"
+
+
+def test_any_corrupt_byte_or_truncation_discards_the_whole_log(path):
+    content = path.read_bytes()
+    for offset in range(HEADER_BYTES + 2 * DIGEST_BYTES):
+        for suffix in (b"", bytes([content[offset] ^ 1]) + content[offset + 1 :]):
+            path.write_bytes(content[:offset] + suffix)
+            assert load_keys(path) == ""
+    assert FileDigestLog(path).add_keys(["c"])
+    assert load_keys(path) == "c"
+
+
+def test_log_of_another_generation_is_discarded(path):
+    assert load_keys(path.rename(path.with_suffix(".votes-1"))) == ""
+
+
+def test_torn_append_is_ignored(path):
+    with path.open("r+b") as stream:
+        stream.seek(HEADER_BYTES + 2 * DIGEST_BYTES)
+        stream.write(b"\xff" * 13)
+    assert FileDigestLog(path).add_keys(["c"])
+    assert load_keys(path) == "abc"
+
+
+@pytest.mark.parametrize("successful_sync_count", [0, 1])
+def test_failed_sync_confirms_no_key(path, monkeypatch, successful_sync_count):
+    log, successes = FileDigestLog(path), iter([True] * successful_sync_count)
+
+    def sync_file(descriptor):
+        if not next(successes, False):
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    with monkeypatch.context() as patch:
+        patch.setattr(durable, "sync_file", sync_file)
+        assert not log.add_keys(["c"]) and not log.add_keys(["c"])
+        assert "c" not in log and str(path) in log.write_error
+    assert log.add_keys(["d"]) and log.write_error is None
+    assert load_keys(path) == "abd"
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_append_repairs_a_file_that_was_deleted_or_rolled_back_while_open(path, is_deleted):
+    backup, log = path.read_bytes(), FileDigestLog(path)
+    assert log.add_keys(["c"])
+    path.unlink()
+    if not is_deleted:
+        path.write_bytes(backup)
+    assert log.add_keys(["d"])
+    assert load_keys(path) == "abcd"
+
+
+@pytest.mark.skipif(not hasattr(os, "posix_fallocate"), reason="the platform cannot preallocate")
+def test_space_for_thirty_thousand_keys_is_preallocated(path):
+    assert path.stat().st_blocks * 512 >= 30_000 * DIGEST_BYTES
+
+
+def test_year_of_images_needs_about_eight_bytes_each(path):
+    keys = [f"standby/image-{index}" for index in range(365_000)]
+    assert FileDigestLog(path).add_keys(keys)
+    tracemalloc.start()
+    log = FileDigestLog(path)
+    memory_bytes, _ = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert max(memory_bytes, path.stat().st_size) < 10 * len(keys)
+    assert all(key in log and f"{key}x" not in log for key in keys[::100])
