@@ -14,6 +14,7 @@ import pytest
 
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.config.file import load_config
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
 from polaris_relay.security.credentials import get_ca_path, get_credential_path
@@ -264,7 +265,8 @@ async def test_upgrade_loses_nothing(tmp_path, request, environment_fixture, upg
             key = ObjectKey(ObjectKind.IMAGE, max(camera.paths_by_image))
             assert (await client.get_object_status("summit", key)).manifests[0].partner is Partner.STANDBY
         for ledger in config.list_ledgers("summit"):
-            log = MembershipRecords(config).open_log(ledger, "votes-0")
+            installed_config = load_config(deployment.get_installed_directory(ledger) / "polaris.toml")
+            log = MembershipRecords(installed_config).open_log(ledger, "votes-0")
             assert all(f"complete/{partner}" in log and f"{partner}/image-000" in log for partner in Partner)
         await deployment.wait_for_copies(camera.paths_by_image)
         await deployment.run_command("verify")

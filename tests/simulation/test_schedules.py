@@ -31,6 +31,7 @@ def test_random_fault_schedules_keep_every_promise(scope, schedule_count):
         (SeededBug.STORE_RECEIPTS, Scope.SYSTEM, "keeps a receipt"),
         (SeededBug.PUBLISH_BEFORE_COMMIT, Scope.SYSTEM, "P3"),
         (SeededBug.MERGE_WITHOUT_BYTES, Scope.COMMIT, "P3"),
+        (SeededBug.NO_VOTE_LOG, Scope.COMMIT, "P3"),
     ],
 )
 def test_random_schedules_detect_a_seeded_bug(bug, scope, expected):

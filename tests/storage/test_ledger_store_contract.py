@@ -287,6 +287,10 @@ def test_copied_decision_is_durable_after_a_commit_and_gives_way_to_its_batch(ba
     assert list(backend.batches.copied_decisions) == SEQUENCES[1:2]
     assert [backend.batches.find_decision(header.image_id) for header in headers] == [*headers[:2], None]
     assert list(map(backend.batches.get_decision, SEQUENCES)) == [*headers[:2], None]
+    image_ids = sorted(header.image_id for header in headers[:2])
+    assert backend.batches.list_decided_ids("", 3) == image_ids
+    assert backend.batches.list_decided_ids("", 1) == image_ids[:1]
+    assert backend.batches.list_decided_ids(image_ids[0], 3) == image_ids[1:]
 
 
 def test_decisions_are_not_copied_while_the_disk_is_full(backend):

@@ -15,8 +15,8 @@ from polaris_relay.protocol import custody_messages, publication_messages
 from polaris_relay.protocol.batch_listing import remove_listing_fields
 from polaris_relay.protocol.network import Message
 from polaris_relay.protocol.wire import MESSAGE_TYPES
-from polaris_relay.publication.peers import list_voters
-from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
+from polaris_relay.publication.peers import get_proposing_site, list_voters
+from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
 from polaris_relay.testbed.simulation.checker import REQUIRED_SITE_COUNT
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
 from polaris_relay.testbed.simulation.process import SimulatedProcess
@@ -25,6 +25,8 @@ COMMIT_ANNOUNCEMENTS = (publication_messages.CommitNotice, publication_messages.
 _PROTOCOL_MODULES = (custody_messages.__name__, publication_messages.__name__)
 _PROTOCOL_MESSAGES = [message for message in MESSAGE_TYPES if message.__module__ in _PROTOCOL_MODULES]
 _MEAN_DURATIONS_S = (0.1, 2.0, 8.0)
+_PARTNER_CHANGE_SHARE = 0.5
+"""Share of the rivals that come with an outage of each partner and a loss at the summit."""
 _VOTE_LOG_LOSS_SHARE = 0.25
 """Share of the disk losses of a summit ledger that also destroy its vote log."""
 
@@ -265,7 +267,9 @@ class FaultInjector:
         )
 
     def _inject_voter_isolation(self) -> list[Repair]:
-        voter = self._rng.choice(self._voters)
+        return self._isolate_voter(self._rng.choice(self._voters))
+
+    def _isolate_voter(self, voter: str) -> list[Repair]:
         return [
             self._withhold_messages(source=voter, destination=None),
             self._withhold_messages(source=None, destination=voter),
@@ -278,7 +282,11 @@ class FaultInjector:
         return [self._withhold_messages(*types, source=None, destination=destination)]
 
     def _inject_disk_loss(self, *, is_rollback: bool) -> list[Repair] | None:
-        processes = self._choose_processes()
+        return self._lose_disks(self._choose_processes(), is_rollback=is_rollback)
+
+    def _lose_disks(
+        self, processes: list[SimulatedProcess[Any]], *, is_rollback: bool
+    ) -> list[Repair] | None:
         if not self._may_lose_disks(processes):
             return None
         for process in processes:
@@ -352,14 +360,44 @@ class FaultInjector:
         camera = self._cluster.camera
         if self._cluster.relays or not camera.submissions:
             return None
-        submission = self._rng.choice(camera.submissions)
-        submission.token, submission.is_first = (
-            encode_token(bytes(16), self._rng.choice(list(Partner))),
-            False,
-        )
-        submission.is_finished = False
-        camera.submit_until_finished(submission)
+        if self._rng.random() < _PARTNER_CHANGE_SHARE:
+            return self._inject_partner_change()
+        self._submit_with_partner(self._rng.choice(camera.submissions), self._rng.choice(list(Partner)))
         return []
+
+    def _inject_partner_change(self) -> list[Repair]:
+        """A new ID has one partner and, after a loss at the summit, the other. The unused one is cut off."""
+        cluster = self._cluster
+        first, second = self._rng.sample(list(Partner), 2)
+        repairs, submission = self._isolate_partner(second), cluster.camera.create_submission()
+        self._submit_with_partner(submission, first)
+
+        def change_partner() -> None:
+            if not repairs:
+                return
+            if submission.key.object_id not in cluster.checker.published and self._rng.random() < 0.9:
+                cluster.scheduler.call_later(0.2, change_partner)
+                return
+            self._end_fault(repairs)
+            repairs.extend(self._isolate_partner(first))
+            ledgers = [cluster.processes[name] for name in cluster.config.list_ledgers("summit")]
+            chosen = self._rng.sample(ledgers, self._rng.randint(1, len(ledgers)))
+            if restarts := self._lose_disks(chosen, is_rollback=self._rng.random() < 0.5):
+                self.counts["rival_after_summit_loss"] += 1
+                self._end_fault(restarts)
+            self._submit_with_partner(submission, second)
+
+        cluster.scheduler.call_later(0.2, change_partner)
+        return repairs
+
+    def _isolate_partner(self, partner: Partner) -> list[Repair]:
+        ledgers = self._cluster.config.list_ledgers(get_proposing_site(self._cluster.config, partner))
+        return [repair for ledger in ledgers for repair in self._isolate_voter(ledger)]
+
+    def _submit_with_partner(self, submission: Submission, partner: Partner) -> None:
+        submission.token = encode_token(bytes(16), partner)
+        submission.is_first = submission.is_finished = False
+        self._cluster.camera.submit_until_finished(submission)
 
     def _inject_resubmission(self) -> list[Repair] | None:
         camera = self._cluster.camera

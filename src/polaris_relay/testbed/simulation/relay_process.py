@@ -48,6 +48,8 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
 
     def __init__(self, environment: Environment, name: str, relays: Mapping[str, "RelayProcess"]) -> None:
         super().__init__(environment, name, RelayDisk())
+        self.pipeline_ids = [environment.config.settings.pipeline_id]
+        """The versions that are installed at the next start."""
         self._relays = relays
         self._checker = environment.checker
         self._checker.relay_disks[name] = self.disk
@@ -106,9 +108,7 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         self._store = MemoryFileStore(self.disk, partial(self._checker.record_sync, self.name))
         self._busy_peers: set[str] = set()
         self._defers_file_messages = False
-        self.machine = RelayCore(
-            config, self.name, self._store, [config.settings.pipeline_id], self._outbox, rng
-        )
+        self.machine = RelayCore(config, self.name, self._store, self.pipeline_ids, self._outbox, rng)
 
     def _record_disk_loss(self, replacement: RelayDisk) -> None:
         for file in filter(self.disk.holds_file, self.disk.blocks):
