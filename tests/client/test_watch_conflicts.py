@@ -10,7 +10,6 @@ from astropy.io import fits
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.watch.planner import WatchOptions
 from polaris_relay.client.watch.watcher import DirectoryWatcher
-from polaris_relay.model.api import Milestone
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.runtime.local_files import compute_file_key
 from tests.client.test_watch_planner import Watch
@@ -37,7 +36,7 @@ def refuse_submission(watch, image, **status_fields):
     watcher = DirectoryWatcher(client, watch.directory, WatchOptions(), create_declaration)
     watch.planner._refused_files = watcher._refused_files
     try:
-        asyncio.run(watcher._submit_image(image, Milestone.HELD))
+        asyncio.run(watcher._submit_image(image))
     finally:
         watcher._journal.close()
     watch.held_ids.add(image.submission_id)
@@ -62,7 +61,7 @@ def test_new_exposure_with_an_old_id_and_an_equal_sidecar_is_processed(watch, na
     (watch.directory / "E" / "camera.json").write_text("{}")
     assert watch.plan_changes() == {"E": [*names, "camera.json"]}
     refuse_submission(watch, watch.pending[-1])
-    watch.pending = watch.journal.list_pending_images(watch.directory)
+    watch.pending = watch.journal.list_pending_images()
     assert watch.plan_after(2) == {"E+2": names}
     assert not watch.archive_only_ids
 

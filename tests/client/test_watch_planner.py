@@ -13,7 +13,7 @@ import pytest
 from astropy.io import fits
 
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.watch import planner, scanner
+from polaris_relay.client.watch import planner, scanner, versions, writers
 from polaris_relay.client.watch.identity import read_pixel_identity
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.planner import QUIET_PERIOD_S, ImagePlanner, WatchOptions
@@ -33,7 +33,7 @@ class Watch:
         self.declarations, self.held_ids = [], set()
         self.generator = np.random.default_rng(2)
         start_time = time.time()
-        for module in (planner, scanner):
+        for module in (planner, scanner, versions):
             monkeypatch.setattr(module, "time", type("Clock", (), {"time": lambda: start_time + self.now}))
 
     def start(self, reference_names=(), **options):
@@ -209,7 +209,8 @@ def test_open_file_is_not_taken_and_delays_its_image_for_the_quiet_period(watch)
 def test_saved_file_is_skipped_until_it_changes(watch):
     (path := watch.directory / "log.txt").write_text("first")
     watch.start()
-    assert watch.plan_after(2) == {"log": ["log.txt"]}
+    assert watch.plan_after(590) == {}
+    assert watch.plan_after(20) == {"log": ["log.txt"]}
     watch.start()
     assert watch.plan_after(2) == {}
     path.write_text("second")
@@ -351,7 +352,7 @@ def test_equal_pixels_with_another_time_are_another_exposure(watch):
 @pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
 def test_later_version_of_a_file_in_an_old_journal_is_not_processed(watch, release):
     path = watch.write("a.fits", 0)
-    fingerprint = scanner.compute_fingerprint(str(path), path.stat())
+    fingerprint = scanner.compute_fingerprint(str(path), path.stat())[: scanner.FINGERPRINT_PREFIX_BYTES]
     with sqlite3.connect(watch.journal.path) as database:
         database.execute("INSERT INTO saved_files VALUES (?)", (fingerprint,))
         if release == "0.4.0":
@@ -451,7 +452,7 @@ def test_absent_directory_is_scanned_when_it_returns(watch):
 
 @pytest.mark.skipif(sys.platform != "linux", reason="leases")
 def test_closed_file_needs_no_search_of_every_process(watch, monkeypatch):
-    monkeypatch.setattr(scanner, "list_paths_open_for_writing", lambda: pytest.fail("searched /proc"))
+    monkeypatch.setattr(writers, "list_paths_open_for_writing", lambda: pytest.fail("searched /proc"))
     watch.start(file_count=1)
     watch.write("first.fits")
     assert watch.plan_changes()

@@ -13,7 +13,7 @@ from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.watch.heartbeat import forget_watcher
-from polaris_relay.client.watch.journal import PendingFile, PendingImage
+from polaris_relay.client.watch.journal import PendingFile
 from polaris_relay.client.watch.planner import WatchOptions
 from polaris_relay.client.watch.saved_notices import SavedNotices
 from polaris_relay.client.watch.watcher import DirectoryWatcher
@@ -160,11 +160,11 @@ def ingest_image(
         options = WatchOptions(settle_s, file_count, image_id_pattern, resubmit)
         notices = saved_directory and SavedNotices(saved_directory, watch_directory)
 
-        def report_saved_files(image: PendingImage, files: list[PendingFile]) -> None:
+        def report_saved_files(image_id: str, files: list[PendingFile]) -> None:
             if notices:
-                notices.write_notice(image, files)
+                notices.write_notice(image_id, files)
             count = format_count(len(files), "file")
-            typer.echo(f"image {image.image_id} is saved at two sites: {count} may be deleted", err=True)
+            typer.echo(f"image {image_id} is saved at two sites: {count} may be deleted", err=True)
 
         async def run_watcher() -> None:
             async with AsyncIngestClient(load_config(config_path), journal_directory) as client:

@@ -78,8 +78,34 @@ def is_truncated(path: Path, *, requires_padding: bool = True) -> bool:
                 data_bytes += _skip_hdu(file, prefix, requires_padding)
     except _FORMAT_ERRORS:
         return True
-    # A file without any data ends between its primary header and its first extension.
-    return data_bytes == 0
+    return data_bytes == 0 and _announces_extension(path)
+
+
+def _announces_extension(path: Path) -> bool:
+    """Compressed tiles are always in an extension. EXTEND only permits one, so it is no evidence."""
+    header = read_fits_header(path)
+    return ".fz" in map(str.lower, path.suffixes) or bool(header and header.get_number("NEXTEND"))
+
+
+def is_header_only(path: Path) -> bool:
+    """Return whether `path` is a FITS file in which no HDU has data."""
+    with contextlib.suppress(*_FORMAT_ERRORS):
+        if (header := read_fits_header(path)) and Header(header.cards).data_bytes == 0:
+            return not any(extension.data_bytes for extension in read_extension_headers(path))
+    return False
+
+
+@contextlib.contextmanager
+def open_first_image(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
+    """Yield the header of the first image, and the file at its data. Raises EOFError if there is none."""
+    with _open_decompressed(path) as file:
+        while not (_is_image(header := _read_header(file, b"")) and header.data_bytes):
+            file.seek(min(file.tell() + round_up_to_block(header.data_bytes), MAX_FILE_BYTES))
+        yield header, file
+
+
+def _is_image(header: Header) -> bool:
+    return header.get_text("ZIMAGE") == "T" or header.get_text("XTENSION") in (None, "IMAGE")
 
 
 def hash_image_data(path: Path) -> tuple[bytes, bytes, bool]:
@@ -90,9 +116,8 @@ def hash_image_data(path: Path) -> tuple[bytes, bytes, bool]:
             header_bytes = _read_header_bytes(file, b"")
             other_hasher.update(header_bytes)
             header = parse_header(header_bytes)[0]
-            has_tiles = header.get_text("ZIMAGE") == "T"
-            is_tile_compressed |= has_tiles
-            is_image = has_tiles or header.get_text("XTENSION") in (None, "IMAGE")
+            is_tile_compressed |= header.get_text("ZIMAGE") == "T"
+            is_image = _is_image(header)
             for offset in range(0, header.data_bytes, _READ_BYTES):
                 if not (block := file.read(min(_READ_BYTES, header.data_bytes - offset))):
                     raise EOFError

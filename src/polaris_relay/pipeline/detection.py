@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.fits.keywords import find_band
+from polaris_relay.fits.time_cards import ExposureTime
 from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
@@ -17,7 +18,7 @@ from polaris_relay.pipeline.extensions import find_copied_wcs
 from polaris_relay.pipeline.extra_columns import Declaration, convert_extras, list_row_fields, pack_extras
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
-from polaris_relay.pipeline.fits.exposure_time import ExposureTime, read_exposure_time
+from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pipeline
 

@@ -1,10 +1,12 @@
 """Divides the files of one source into exposures, and names them.
 
 A source is a top-level directory of the watched directory, or the top-level files with one stem. It usually
-is one exposure, but it can be a whole night. The rule is that an exposure has each detector once.
+is one exposure, but it can be a whole night. An exposure has each detector once, and its files have nearly
+the same time.
 """
 
 import itertools
+import math
 import re
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -14,6 +16,11 @@ import msgspec
 from polaris_relay.client.watch.identity import HeaderIdentity
 from polaris_relay.client.watch.scanner import WatchedFile
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
+
+_MAX_CLOCK_SKEW_S = 5.0
+"""Between the detectors of one exposure, if their file names do not suggest two exposures."""
+_TIME_RESOLUTION_S = 1.0
+"""Many cameras write whole seconds."""
 
 ListReferenceFiles = Callable[[WatchedFile], Collection[str]]
 """Returns the names of the image files in the reference of a science file. Empty if it has none."""
@@ -28,8 +35,17 @@ class ExposureFiles(msgspec.Struct):
         return [*self.images, *self.sidecars]
 
     @property
-    def time_cards(self) -> str:
-        return min((identity.time_cards for identity in self.images.values()), default="")
+    def first_header(self) -> HeaderIdentity:
+        return min(self.images.values(), key=_get_time_key, default=HeaderIdentity("", ()))
+
+
+def _get_time_key(identity: HeaderIdentity) -> tuple[float, str]:
+    return (-math.inf, identity.time_cards) if identity.time_s is None else (identity.time_s, "")
+
+
+def _split_words(path: Path) -> list[str]:
+    """Return the words of `path` without its suffix, each with the separators before it."""
+    return re.findall(r"[/_.-]*[^/_.-]+", str(path.parent / get_stem(path.name)))
 
 
 def get_stem(name: str) -> str:
@@ -46,8 +62,7 @@ def find_source(relative_path: Path, id_pattern: re.Pattern[str]) -> str:
 def name_exposure(exposure: ExposureFiles, directory: Path) -> str:
     """Return the part of the path, below `directory`, that the files of `exposure` share."""
     paths = [file.path.relative_to(directory) for file in exposure.images or exposure.sidecars]
-    word_lists = [re.findall(r"[/_.-]*[^/_.-]+", str(path.parent / get_stem(path.name))) for path in paths]
-    columns = zip(*word_lists, strict=False)
+    columns = zip(*map(_split_words, paths), strict=False)
     return "".join(words[0] for words in itertools.takewhile(lambda words: len(set(words)) == 1, columns))
 
 
@@ -57,17 +72,19 @@ def split_exposures(
     """Return the exposures of one source's files, oldest first. A file with no identity is a sidecar."""
     images = {file: identity for file, identity in identities.items() if identity is not None}
     exposures: list[ExposureFiles] = []
+    groups: list[tuple[dict[WatchedFile, HeaderIdentity], Collection[str]]] = []
     for group in _group_simultaneous_files(images):
         reference_names = list_reference_files(next(iter(group)))
         is_unpaired = not any(file.path.name in reference_names for file in group)
         if len(reference_names) == 1 and is_unpaired and not _has_distinct_detectors(group, ()):
             # The reference shows that the camera has one detector.
             exposures += [ExposureFiles({file: identity}) for file, identity in group.items()]
-        elif exposures and _has_distinct_detectors(exposures[-1].images | group, reference_names):
-            # The detectors of one exposure may have slightly different times.
-            exposures[-1].images |= group
+        elif is_unpaired and len(parts := _split_undated_group(group, len(reference_names))) > 1:
+            exposures += map(ExposureFiles, parts)
         else:
-            exposures.append(ExposureFiles(group))
+            groups.append((group, reference_names))
+    exposures += map(ExposureFiles, _merge_groups(groups))
+    exposures.sort(key=lambda exposure: _get_time_key(exposure.first_header))
     unassigned = ExposureFiles({})
     for file in sorted(identities.keys() - images.keys(), key=lambda file: file.path):
         (_find_owner(file.path, exposures) or unassigned).sidecars.append(file)
@@ -77,17 +94,69 @@ def split_exposures(
 def _group_simultaneous_files(
     images: dict[WatchedFile, HeaderIdentity],
 ) -> list[dict[WatchedFile, HeaderIdentity]]:
-    """Group by time cards. Where directories repeat a detector, each is an exposure of its own."""
-    by_time: dict[str, dict[WatchedFile, HeaderIdentity]] = {}
-    for file, identity in sorted(images.items(), key=lambda item: (item[1].time_cards, item[0].path)):
-        by_time.setdefault(identity.time_cards, {})[file] = identity
-    groups: dict[tuple[str, Path | None], dict[WatchedFile, HeaderIdentity]] = {}
-    for time_cards, group in by_time.items():
+    """Group by time. Where directories repeat a detector, each is an exposure of its own."""
+    by_time: dict[tuple[float, str], dict[WatchedFile, HeaderIdentity]] = {}
+    for file, identity in sorted(images.items(), key=lambda item: (_get_time_key(item[1]), item[0].path)):
+        by_time.setdefault(_get_time_key(identity), {})[file] = identity
+    groups: dict[tuple[int, Path | None], dict[WatchedFile, HeaderIdentity]] = {}
+    for index, group in enumerate(by_time.values()):
         is_repeated = len({file.path.name for file in group}) < len(group)
         is_divided = is_repeated and not _has_distinct_detectors(group, ())
         for file, identity in group.items():
-            groups.setdefault((time_cards, file.path.parent if is_divided else None), {})[file] = identity
+            groups.setdefault((index, file.path.parent if is_divided else None), {})[file] = identity
     return list(groups.values())
+
+
+def _split_undated_group(
+    group: dict[WatchedFile, HeaderIdentity], reference_count: int
+) -> list[dict[WatchedFile, HeaderIdentity]]:
+    """Divide files without a time of day by the words in which the paths of one detector differ."""
+    if any(identity.time_s is not None for identity in group.values()):
+        return [group]
+    words = {file: dict(enumerate(_split_words(file.path))) for file in group}
+    last_words = {identity.detector_names: words[file] for file, identity in group.items()}
+    if len(last_words) < max(2, reference_count):
+        return [group]  # The headers may not distinguish the files of one exposure.
+    indexes = {
+        index
+        for file, identity in group.items()
+        for index, _ in words[file].items() ^ last_words[identity.detector_names].items()
+    }
+    parts: dict[tuple[str | None, ...], dict[WatchedFile, HeaderIdentity]] = {}
+    for file, identity in group.items():
+        parts.setdefault(tuple(map(words[file].get, indexes)), {})[file] = identity
+    return list(parts.values())
+
+
+def _merge_groups(
+    groups: list[tuple[dict[WatchedFile, HeaderIdentity], Collection[str]]],
+) -> list[dict[WatchedFile, HeaderIdentity]]:
+    """Join the detectors of one exposure that have slightly different times, the nearest in time first.
+
+    `groups` has simultaneous files, with the names in their reference, in the order of time.
+    """
+    times_s = [next(iter(group.values())).time_s or 0.0 for group, _ in groups]
+    merged = {index: group for index, (group, _) in enumerate(groups)}
+    for index in sorted(range(1, len(groups)), key=lambda index: times_s[index] - times_s[index - 1]):
+        earlier_index = next(other for other in reversed(range(index)) if other in merged)
+        if _is_one_exposure(union := merged[earlier_index] | merged[index], groups[index][1]):
+            merged[earlier_index] = union
+            del merged[index]
+    return list(merged.values())
+
+
+def _is_one_exposure(images: dict[WatchedFile, HeaderIdentity], reference_names: Collection[str]) -> bool:
+    """Exposures cannot overlap, so times within half of the duration are those of one exposure."""
+    times_s = [identity.time_s for identity in images.values() if identity.time_s is not None]
+    spread_s = max(times_s) - min(times_s) if times_s else 0.0
+    tolerance_s = min(identity.duration_s for identity in images.values()) / 2 or _TIME_RESOLUTION_S
+    if spread_s > max(tolerance_s, _MAX_CLOCK_SKEW_S) or not _has_distinct_detectors(images, reference_names):
+        return False
+    if len(times_s) == len(images) and spread_s <= tolerance_s:
+        return True
+    # One word of a path names the detector. A second one that varies names the exposure.
+    paths = [file.path.parent if file.path.name in reference_names else file.path for file in images]
+    return sum(len(set(words)) > 1 for words in itertools.zip_longest(*map(_split_words, paths))) <= 1
 
 
 def _has_distinct_detectors(images: dict[WatchedFile, HeaderIdentity], paired_names: Collection[str]) -> bool:

@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import os
 import re
 import tempfile
@@ -32,15 +33,19 @@ def name_files(paths: list[Path], directory: Path) -> dict[str, Path]:
     """Return `paths` by distinct, valid names: their own if possible, else percent-encoded ones."""
     names: dict[str, Path] = {}
     for path in paths:
-        name = path.name
-        if name in names:
-            name = str(path.relative_to(directory))
-        try:
-            validate_file_name(name)
-        except InvalidInputError:
-            name = _shorten_text(urllib.parse.quote(os.fsencode(name), safe=""), MAX_FILE_NAME_BYTES)
-        names[name] = path
+        # The relative path of a top-level file is its name, and an encoded name can be that of another file.
+        numbered_names = (f"{number}_{path.name}" for number in itertools.count(2))
+        candidates = itertools.chain([path.name, str(path.relative_to(directory))], numbered_names)
+        names[next(name for name in map(_encode_name, candidates) if name not in names)] = path
     return names
+
+
+def _encode_name(name: str) -> str:
+    try:
+        validate_file_name(name)
+    except InvalidInputError:
+        return _shorten_text(urllib.parse.quote(os.fsencode(name), safe=""), MAX_FILE_NAME_BYTES)
+    return name
 
 
 @contextlib.contextmanager

@@ -1,5 +1,6 @@
 """What a watched file says about the exposure that it belongs to, whatever its name and compression."""
 
+import contextlib
 import os
 import re
 from pathlib import Path
@@ -8,18 +9,31 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, hash_image_data, read_fits_header
+from polaris_relay.fits.header import CardError
 from polaris_relay.fits.keywords import KeywordMap, list_detector_names, list_keywords
+from polaris_relay.fits.pixel_samples import PixelSample, read_pixel_sample
+from polaris_relay.fits.time_cards import read_duration_s, read_header_time_s
 
 _TIME_KEYWORD_PATTERN = re.compile(
     r"(DATE|MJD|JD|TIME|UTC?)[-_]?(OBS|BEG|AVG|MID)|OBS[-_]?(MJD|JD)|MJD|JD|UTC?|EXPSTART"
 )
+"""The cards of `time_cards`. Journals are indexed by that text, so the set cannot change."""
 
 
 class HeaderIdentity(msgspec.Struct, frozen=True):
     time_cards: str
-    """The values of the cards that date the exposure, unparsed. Empty if there are none."""
+    """The unparsed values of common time cards, which are compared where `time_s` is None."""
     detector_names: tuple[str | None, ...]
     """The value of each keyword that can name the detector."""
+    time_s: float | None = None
+    """The exposure's time in the header's own scale. None without a time of day, and before release 0.6."""
+    duration_s: float = 0.0
+    """0 if it is unknown."""
+
+    def has_same_time(self, other: "HeaderIdentity") -> bool:
+        if self.time_s is None or other.time_s is None:
+            return self.time_cards == other.time_cards
+        return self.time_s == other.time_s
 
 
 class PixelIdentity(msgspec.Struct, frozen=True):
@@ -28,6 +42,12 @@ class PixelIdentity(msgspec.Struct, frozen=True):
     is_tile_compressed: bool
     content_key: bytes = b""
     """Equal for all copies of one file, under any name. Empty in a record of release 0.4.0."""
+    sample: PixelSample | None = None
+    is_lossy: bool = False
+    """Whether a program that edits the header may also quantize the pixels again."""
+
+    def has_same_content(self, other: "PixelIdentity") -> bool:
+        return (self.digest, self.content_key) == (other.digest, other.content_key)
 
 
 def read_header_identity(path: Path, keywords: KeywordMap) -> HeaderIdentity | None:
@@ -38,13 +58,16 @@ def read_header_identity(path: Path, keywords: KeywordMap) -> HeaderIdentity | N
     present = header.cards.keys() | (header.parent.cards if header.parent else ())
     time_keywords = list_keywords(keywords.time) or sorted(filter(_TIME_KEYWORD_PATTERN.fullmatch, present))
     time_cards = " ".join(filter(None, map(header.get_text, time_keywords)))
-    return HeaderIdentity(time_cards, tuple(list_detector_names(header, keywords)))
+    detector_names, duration_s = tuple(list_detector_names(header, keywords)), 0.0
+    with contextlib.suppress(CardError):
+        duration_s = read_duration_s(header, keywords)
+    return HeaderIdentity(time_cards, detector_names, read_header_time_s(header, keywords), duration_s)
 
 
 def read_pixel_identity(path: Path) -> PixelIdentity:
     digest, other_digest, is_tile_compressed = hash_image_data(path)
     content_key = blake3(digest + other_digest + str(path.stat().st_size).encode()).digest(16)
-    return PixelIdentity(digest, is_tile_compressed, content_key)
+    return PixelIdentity(digest, is_tile_compressed, content_key, *read_pixel_sample(path))
 
 
 def get_stem_path(path: Path) -> bytes:

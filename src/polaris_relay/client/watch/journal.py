@@ -4,16 +4,21 @@ Invariant: a file's image ID is durable before that image is declared, so a rest
 submission and never gives an exposure a second ID.
 """
 
+import contextlib
+import fcntl
 import itertools
 import os
 import sqlite3
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
 
 from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.watch.identity import HeaderIdentity, PixelIdentity, get_stem_path
+from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES
 from polaris_relay.model.api import Declaration
+from polaris_relay.model.errors import ConflictError
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS saved_files (fingerprint BLOB PRIMARY KEY) WITHOUT ROWID;
@@ -29,7 +34,12 @@ CREATE INDEX IF NOT EXISTS fits_records_by_dated_name ON fits_records (dated_nam
 CREATE INDEX IF NOT EXISTS fits_records_by_submission ON fits_records (submission_id);
 CREATE INDEX IF NOT EXISTS fits_records_by_path ON fits_records (stem_path);
 CREATE INDEX IF NOT EXISTS fits_records_by_pixels ON fits_records (pixel_digest);
+CREATE TABLE IF NOT EXISTS saved_contents (
+    digest BLOB, modification_time_ns TEXT, image_id TEXT, PRIMARY KEY (digest, modification_time_ns)
+) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS exposure_times (submission_id TEXT PRIMARY KEY, time_s REAL) WITHOUT ROWID;
 """
+_MATCHES_FINGERPRINT = f"fingerprint IN (:fingerprint, substr(:fingerprint, 1, {FINGERPRINT_PREFIX_BYTES}))"
 
 
 class PendingFile(msgspec.Struct, frozen=True):
@@ -37,6 +47,14 @@ class PendingFile(msgspec.Struct, frozen=True):
     """The name in the image. It differs from the path's if that is not a valid file name."""
     path: bytes
     fingerprint: bytes
+    size: int = 0
+    modification_time_ns: int = 0
+    digest: bytes = b""
+    """BLAKE3 of the whole file. Empty in an entry of release 0.5, which lacks the two fields above too."""
+
+    @property
+    def local_path(self) -> Path:
+        return Path(os.fsdecode(self.path))
 
 
 class PendingImage(msgspec.Struct):
@@ -53,6 +71,11 @@ class PendingImage(msgspec.Struct):
         return self.declaration.object_key.object_id
 
     @property
+    def has_alerts(self) -> bool:
+        files = self.declaration.files
+        return not self.declaration.exposure.is_calibration and any(file.is_image for file in files)
+
+    @property
     def missing_names(self) -> set[str]:
         """The declared files that this submission does not bring."""
         return {file.name for file in self.declaration.files} - {file.name for file in self.files}
@@ -63,6 +86,8 @@ class FitsRecord(msgspec.Struct, frozen=True):
     path: bytes
     header: HeaderIdentity
     pixels: PixelIdentity
+    has_digest: bool = False
+    """Whether `saved_contents` lists the file once it is saved. False if release 0.5 or older saved it."""
 
     @property
     def stem_path(self) -> bytes:
@@ -71,7 +96,7 @@ class FitsRecord(msgspec.Struct, frozen=True):
     @property
     def dated_name(self) -> bytes | None:
         """The time cards and the file's name without its directory and suffix. None without time cards."""
-        time_cards = self.header.time_cards.encode()
+        time_cards = (self.header.time_cards or str(self.header.time_s or "")).encode()
         return time_cards + b"/" + os.path.basename(self.stem_path) if time_cards else None
 
     @property
@@ -80,21 +105,29 @@ class FitsRecord(msgspec.Struct, frozen=True):
         return self.stem_path, self.pixels.digest, self.dated_name
 
     def has_same_name_and_time(self, other: "FitsRecord") -> bool:
-        return self.dated_name is not None and self.dated_name == other.dated_name
+        is_dated = self.dated_name is not None
+        return is_dated and self.dated_name == other.dated_name and self.header.has_same_time(other.header)
 
     def has_same_exposure(self, other: "FitsRecord") -> bool:
         """Whether `other` is this file under another name, or after a header edit or a compression.
 
-        Tile compression changes the data, and may even quantize it, so only the time can be compared.
+        Tile compression changes the data, and may even quantize it, so a sample of the pixels is compared.
         """
-        has_same_path = self.stem_path == other.stem_path
-        if self.pixels.is_tile_compressed == other.pixels.is_tile_compressed:
-            return self.pixels.digest == other.pixels.digest and (
-                has_same_path or self.header == other.header
-            )
-        return self.has_same_name_and_time(other) or (
-            has_same_path and self.header.time_cards == other.header.time_cards
-        )
+        header, pixels = self.header, self.pixels
+        has_same_path, has_same_time = self.stem_path == other.stem_path, header.has_same_time(other.header)
+        has_same_header = has_same_time and header.detector_names == other.header.detector_names
+        has_same_format = pixels.is_tile_compressed == other.pixels.is_tile_compressed
+        if has_same_format and pixels.digest == other.pixels.digest:
+            return has_same_path or has_same_header
+        if has_same_format and not (pixels.is_lossy and other.pixels.is_lossy):
+            return False
+        samples = pixels.sample, other.pixels.sample
+        is_match = samples[0].matches(samples[1]) if samples[0] and samples[1] else None
+        if is_match is not None:
+            return is_match and (has_same_path or self.has_same_name_and_time(other))
+        if has_same_format:
+            return header.time_s is not None and has_same_header and self.has_same_name_and_time(other)
+        return self.has_same_name_and_time(other) or (has_same_path and has_same_time)
 
 
 class SubmittedImage(msgspec.Struct):
@@ -131,19 +164,45 @@ class WatchJournal(IngestJournal):
             database.executescript(_SCHEMA)
             _migrate_records(database)
 
+    @contextlib.contextmanager
+    def acquire_lock(self) -> Iterator[None]:
+        """Exclude other watchers, which would give the same files other IDs. Raises ConflictError."""
+        with self._convert_errors():
+            lock_file = self.path.with_suffix(".lock").open("ab")
+        with lock_file:
+            with self._convert_errors():
+                try:
+                    fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                except BlockingIOError:
+                    raise ConflictError(
+                        f"another watcher is using the ingest journal {self.path}; stop it, or, if it "
+                        "watches another directory, give each watcher its own --journal-directory"
+                    ) from None
+            yield
+
     def is_file_saved(self, fingerprint: bytes) -> bool:
-        query = "SELECT 1 FROM saved_files WHERE fingerprint = ?"
-        with self._open_transaction() as database:
-            return bool(database.execute(query, (fingerprint,)).fetchall())
+        return self._has_row("saved_files", fingerprint)
 
     def lacks_record(self, fingerprint: bytes) -> bool:
         """Whether the file is saved without a `FitsRecord`: it is not FITS, or release 0.3.0 submitted it."""
-        query = (
-            "SELECT 1 FROM saved_files LEFT JOIN fits_records USING (fingerprint) "
-            "WHERE fingerprint = ? AND record IS NULL"
-        )
+        prefix = fingerprint[:FINGERPRINT_PREFIX_BYTES]
+        return self.is_file_saved(prefix) and not self._has_row("fits_records", fingerprint)
+
+    def _has_row(self, table: str, fingerprint: bytes) -> bool:
+        query = f"SELECT 1 FROM {table} WHERE {_MATCHES_FINGERPRINT}"
         with self._open_transaction() as database:
-            return bool(database.execute(query, (fingerprint,)).fetchall())
+            return bool(database.execute(query, {"fingerprint": fingerprint}).fetchall())
+
+    def find_saved_content(self, file: PendingFile, *, requires_same_time: bool) -> str | None:
+        """Return the ID of a saved image with the bytes of `file`, and optionally its modification time."""
+        query = (
+            "SELECT image_id, modification_time_ns = ? AS has_same_time FROM saved_contents "
+            "WHERE digest = ? AND has_same_time >= ? ORDER BY has_same_time DESC LIMIT 1"
+        )
+        parameters = str(file.modification_time_ns), file.digest, requires_same_time
+        with self._open_transaction() as database:
+            row = database.execute(query, parameters).fetchone()
+        return row[0] if row else None
 
     def find_unused_id(self, base_id: str) -> str:
         """Return the first of `base_id`, `base_id`+2, `base_id`+3... that no watched image has had."""
@@ -152,16 +211,19 @@ class WatchJournal(IngestJournal):
         with self._open_transaction() as database:
             return next(item for item in candidates if not database.execute(query, (item,)).fetchall())
 
-    def find_nearest_image(self, source: Path, time_cards: str) -> SubmittedImage | None:
-        """Return the processed image from `source` that has `time_cards`, or else the latest."""
+    def find_nearest_image(self, source: Path, header: HeaderIdentity) -> SubmittedImage | None:
+        """Return the processed image from `source` whose time is nearest to `header`, or else the latest."""
         image_query = (
-            "SELECT image_id FROM watch_submissions WHERE source = ? AND is_processed "
-            "ORDER BY time_cards = ? DESC, rowid DESC LIMIT 1"
+            "SELECT image_id FROM watch_submissions LEFT JOIN exposure_times USING (submission_id) "
+            "WHERE source = ? AND is_processed "
+            "ORDER BY coalesce(abs(time_s - ?), (time_cards != ?) * 1e18), "
+            "watch_submissions.rowid DESC LIMIT 1"
         )
+        parameters = os.fsencode(source), header.time_s, header.time_cards
         count_query = "SELECT submission_id, file_count FROM watch_submissions WHERE image_id = ?"
         record_query = "SELECT record FROM fits_records NATURAL JOIN watch_submissions WHERE image_id = ?"
         with self._open_transaction() as database:
-            if (row := database.execute(image_query, (os.fsencode(source), time_cards)).fetchone()) is None:
+            if (row := database.execute(image_query, parameters).fetchone()) is None:
                 return None
             file_counts = dict(database.execute(count_query, row))
             records = [_decode_record(encoded) for (encoded,) in database.execute(record_query, row)]
@@ -181,33 +243,40 @@ class WatchJournal(IngestJournal):
         ]
 
     def add_image(
-        self, image: PendingImage, source: Path, time_cards: str, records: list[FitsRecord]
+        self, image: PendingImage, source: Path, header: HeaderIdentity, records: list[FitsRecord]
     ) -> None:
         is_processed = any(file.is_image for file in image.declaration.files)
-        keys = (image.submission_id, image.image_id, os.fsencode(source), time_cards)
+        keys = (image.submission_id, image.image_id, os.fsencode(source), header.time_cards)
         row = (*keys, len(image.files), is_processed, msgspec.msgpack.encode(image))
         with self._open_transaction() as database:
             database.execute("INSERT INTO watch_submissions VALUES (?, ?, ?, ?, ?, ?, ?)", row)
+            database.execute("INSERT INTO exposure_times VALUES (?, ?)", (image.submission_id, header.time_s))
             _insert_records(database, image.submission_id, records)
 
-    def add_saved_alias(self, record: FitsRecord) -> None:
-        """Record another name of a saved file. It belongs to no submission."""
+    def add_saved_aliases(self, fingerprints: list[bytes], records: list[FitsRecord]) -> None:
+        """Record other names of saved files. They belong to no submission."""
         with self._open_transaction() as database:
-            _insert_records(database, "", [record])
-            database.execute("REPLACE INTO saved_files VALUES (?)", (record.fingerprint,))
+            _insert_records(database, "", records)
+            database.executemany("REPLACE INTO saved_files VALUES (?)", zip(fingerprints))
 
-    def list_pending_images(self, directory: Path) -> list[PendingImage]:
-        query = "SELECT source, pending FROM watch_submissions WHERE pending IS NOT NULL"
+    def list_pending_images(self) -> list[PendingImage]:
+        query = "SELECT pending FROM watch_submissions WHERE pending IS NOT NULL"
         with self._open_transaction() as database:
             rows = database.execute(query).fetchall()
-        return [
-            msgspec.msgpack.decode(pending, type=PendingImage)
-            for source, pending in rows
-            if Path(os.fsdecode(source)).parent == directory
-        ]
+        return [msgspec.msgpack.decode(pending, type=PendingImage) for (pending,) in rows]
 
-    def update_image(self, image: PendingImage, removed_files: list[PendingFile], is_saved: bool) -> None:
-        """Record that `removed_files` did not become part of `image`, so that they count as new again."""
+    def update_image(
+        self,
+        image: PendingImage,
+        removed_files: list[PendingFile],
+        is_saved: bool,
+        unreported_files: frozenset[PendingFile] = frozenset(),
+    ) -> None:
+        """Record that `removed_files` did not become part of `image`, so that they count as new again.
+
+        No notice lists `unreported_files`, so a scan that finds them examines them again.
+        """
+        saved_files = image.files if is_saved else []
         with self._open_transaction() as database:
             database.executemany(
                 "DELETE FROM fits_records WHERE fingerprint = ?",
@@ -215,7 +284,11 @@ class WatchJournal(IngestJournal):
             )
             database.executemany(
                 "REPLACE INTO saved_files VALUES (?)",
-                [(file.fingerprint,) for file in image.files if is_saved],
+                [(file.fingerprint,) for file in saved_files if file not in unreported_files],
+            )
+            database.executemany(
+                "REPLACE INTO saved_contents VALUES (?, ?, ?)",
+                [(file.digest, str(file.modification_time_ns), image.image_id) for file in saved_files],
             )
             pending = None if is_saved else msgspec.msgpack.encode(image)
             query = "UPDATE watch_submissions SET pending = ? WHERE submission_id = ?"

@@ -1,29 +1,25 @@
 """Finds the unsaved files in a camera's output directory, and decides when each is completely written.
 
-A file is complete when it has not changed for `settle_s`, no visible process has it open for writing, and,
-if it is FITS, it ends at the end of an HDU. The directory is polled, because change notifications do not
-cover network file systems or the time when the watcher was not running.
+A file is complete when it has not changed for `settle_s`, no visible process can write to it, and, if it is
+FITS, it ends at the end of an HDU. The directory is polled, because change notifications do not cover network
+file systems or the time when the watcher was not running.
 """
 
-import contextlib
 import enum
-import fcntl
 import logging
 import os
 import random
 import re
-import signal
 import stat
-import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.fits.files import is_truncated
-from polaris_relay.runtime.durable import open_descriptor
+from polaris_relay.client.watch.writers import find_writable_files
+from polaris_relay.fits.files import is_header_only, is_truncated
 
 logger = logging.getLogger(__name__)
 
@@ -33,8 +29,12 @@ TRUNCATION_TIMEOUT_S = 120.0
 It exceeds the time for which NFS hides another host's writes by default: 30 s of write-back delay plus 60 s
 of attribute caching.
 """
-_RESCAN_INTERVAL_S = 120.0
-"""Upper bound on the time until a file that was rewritten in place in a saved directory is noticed."""
+FINGERPRINT_PREFIX_BYTES = 16
+"""The part of a fingerprint that covers the path, size and modification time. Release 0.5 had no other."""
+_UNCACHED_FILE_COUNT = 2000
+"""With up to this many files, each scan reads the metadata of all."""
+_RESCANNED_FILES_PER_S = 20_000
+"""The rate above that count. Only a file's own metadata shows that it was overwritten in place."""
 _TIMESTAMP_RESOLUTION_S = 10.0
 """A directory that was modified more recently can change again without getting another timestamp."""
 _TEMPORARY_NAME_PATTERN = re.compile(r"^\.|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE)
@@ -52,11 +52,17 @@ class FileState(enum.Enum):
 class WatchedFile(msgspec.Struct, eq=False):
     path: Path
     fingerprint: bytes
-    """Digest of the path, size and modification time. A changed file is a new WatchedFile."""
+    """See `compute_fingerprint`. A changed file is a new WatchedFile."""
     readout_time: float
     """When it appeared, or its modification time if it was there before the first scan."""
     change_monotonic: float
     state: FileState = FileState.WRITING
+    size: int = 0
+    modification_time_ns: int = 0
+    is_checked: bool = False
+    """Whether `state` has been determined since the file settled."""
+    source: str = ""
+    """Caches the result of `find_source`."""
 
     @property
     def is_final(self) -> bool:
@@ -64,38 +70,33 @@ class WatchedFile(msgspec.Struct, eq=False):
 
 
 class _Directory(msgspec.Struct):
-    """The listing of a directory whose files are all saved."""
+    """The last listing of a directory."""
 
-    modification_time_ns: int
-    rescan_monotonic: float
-    subdirectories: list[str]
+    change_time_ns: int
+    scan_time: float
+    """The Unix time at which the listing started."""
+    rescan_monotonic: float = 0.0
+    unsaved_files: dict[bytes, WatchedFile] = {}
+    saved_fingerprints: set[bytes] = set()
+    subdirectories: list[str] = []
 
-
-def list_paths_open_for_writing() -> set[str]:
-    """Return what /proc shows: every process for root, else this user's. Empty on other systems."""
-    paths = set()
-    for process_directory in Path("/proc").glob("[0-9]*"):
-        with contextlib.suppress(OSError), os.scandir(process_directory / "fd") as links:
-            for link in links:
-                # The mode of the link itself is the access mode of the descriptor (proc_pid_fd(5)).
-                with contextlib.suppress(OSError):
-                    if link.stat(follow_symlinks=False).st_mode & stat.S_IWUSR:
-                        paths.add(os.readlink(link))
-    return paths
-
-
-def _may_be_open_for_writing(path: Path) -> bool:
-    """Linux grants the owner a read lease only without a writer. That takes no search of every process."""
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError), open_descriptor(path, os.O_RDONLY | os.O_NONBLOCK) as descriptor:
-            fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)  # SIGIO would end this process.
-            fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
-            return False
-    return True
+    @property
+    def file_count(self) -> int:
+        return len(self.unsaved_files) + len(self.saved_fingerprints)
 
 
 def compute_fingerprint(path: str, metadata: os.stat_result) -> bytes:
-    return blake3(os.fsencode(f"{path}/{metadata.st_size}/{metadata.st_mtime_ns}")).digest(16)
+    """Cover the path, size, modification time and change time. A writer can restore all but the last."""
+    text = os.fsencode(f"{path}/{metadata.st_size}/{metadata.st_mtime_ns}")
+    return blake3(text).digest(FINGERPRINT_PREFIX_BYTES) + (metadata.st_ctime_ns % 2**64).to_bytes(8)
+
+
+def has_fingerprint(path: bytes | Path, fingerprint: bytes) -> bool:
+    """`fingerprint` may be only the prefix. Returns False for a file that is absent or unreachable."""
+    try:
+        return compute_fingerprint(os.fsdecode(path), os.stat(path)).startswith(fingerprint)
+    except OSError:
+        return False
 
 
 class DirectoryScanner:
@@ -104,74 +105,87 @@ class DirectoryScanner:
         self._directory = directory
         self._settle_s = settle_s
         self._is_saved = is_saved
-        self._files: dict[bytes, WatchedFile] = {}
-        self._saved_directories: dict[str, _Directory] = {}
+        self._listings: dict[str, _Directory] = {}
+        self._file_count = 0
         self._errors: dict[str, str | None] = {}
         self._last_scan_time: float | None = None
         """The Unix time at which the last complete scan started."""
 
     def list_unsaved_files(self, now: float) -> list[WatchedFile]:
-        """Return each file that `is_saved` does not know. One in an unreadable directory is left out."""
-        known_directories, known_errors = self._saved_directories, self._errors
-        self._saved_directories, self._errors, start_time = {}, {}, time.time()
-        files = list(self._walk_directory(str(self._directory), frozenset(), known_directories, now))
+        """Return each file that `is_saved` did not know when its directory was last listed.
+
+        One in an unreadable directory is left out.
+        """
+        known_errors, listings = self._errors, dict[str, _Directory]()
+        self._errors, start_time = {}, time.time()
+        self._walk_directory(str(self._directory), frozenset(), listings, now)
         for path in self._errors.keys() - known_errors.keys():
             logger.warning("cannot scan %s: %s; retrying", path, self._errors[path])
         if str(self._directory) not in self._errors:
-            self._files, self._last_scan_time = {file.fingerprint: file for file in files}, start_time
-        self._update_states(files, now)
-        return files
+            self._listings, self._last_scan_time = listings, start_time
+            self._file_count = sum(listing.file_count for listing in listings.values())
+        return [file for listing in listings.values() for file in listing.unsaved_files.values()]
 
     def _walk_directory(
-        self, path: str, ancestors: frozenset[tuple[int, int]], known: dict[str, _Directory], now: float
-    ) -> Iterator[WatchedFile]:
+        self, path: str, ancestors: frozenset[tuple[int, int]], listings: dict[str, _Directory], now: float
+    ) -> None:
         try:
             metadata = os.stat(path)
             if (inode := (metadata.st_dev, metadata.st_ino)) in ancestors:
                 return
-            listing, files = known.get(path), list[WatchedFile]()
-            is_current = listing and listing.modification_time_ns == metadata.st_mtime_ns
+            listing = self._listings.get(path)
+            is_current = listing and listing.change_time_ns == metadata.st_ctime_ns
             if not (listing and is_current and now < listing.rescan_monotonic):
-                files, subdirectories = self._list_directory(path, now)
-                rescan_monotonic = now + _RESCAN_INTERVAL_S * random.uniform(0.5, 1.0)
-                listing = _Directory(metadata.st_mtime_ns, rescan_monotonic, subdirectories)
+                listing = self._list_directory(path, metadata, now)
         except OSError as error:
             self._errors[path] = error.strerror
             return
-        if not files and abs(time.time() - metadata.st_mtime) > _TIMESTAMP_RESOLUTION_S:
-            self._saved_directories[path] = listing
-        yield from files
+        listings[path] = listing
         for subdirectory in listing.subdirectories:
-            yield from self._walk_directory(subdirectory, ancestors | {inode}, known, now)
+            self._walk_directory(subdirectory, ancestors | {inode}, listings, now)
 
-    def _list_directory(self, path: str, now: float) -> tuple[list[WatchedFile], list[str]]:
-        """Return the unsaved files and the subdirectories."""
-        files, subdirectories = [], []
+    def _list_directory(self, path: str, directory_metadata: os.stat_result, now: float) -> _Directory:
+        earlier = self._listings.get(path) or _Directory(0, self._last_scan_time or 0.0)
+        listing = _Directory(directory_metadata.st_ctime_ns, time.time(), now)
+        change_time = directory_metadata.st_ctime
         with os.scandir(path) as entries:
             for entry in entries:
                 if _TEMPORARY_NAME_PATTERN.search(entry.name) or self._is_internal_link(entry):
                     continue
                 try:
+                    if entry.is_dir():
+                        listing.subdirectories.append(entry.path)
+                        continue
                     metadata = entry.stat()
                 except OSError as error:
                     self._errors[entry.path] = error.strerror
                     continue
-                if stat.S_ISDIR(metadata.st_mode):
-                    subdirectories.append(entry.path)
-                elif stat.S_ISREG(metadata.st_mode):
-                    fingerprint = compute_fingerprint(entry.path, metadata)
-                    if not self._is_saved(fingerprint):
-                        file = WatchedFile(
-                            Path(entry.path), fingerprint, self._estimate_readout(metadata), now
-                        )
-                        files.append(self._files.get(fingerprint, file))
-        return files, subdirectories
+                if not stat.S_ISREG(metadata.st_mode):
+                    continue
+                fingerprint = compute_fingerprint(entry.path, metadata)
+                change_time = max(change_time, metadata.st_ctime)
+                if fingerprint in earlier.saved_fingerprints or self._is_saved(fingerprint):
+                    listing.saved_fingerprints.add(fingerprint)
+                else:
+                    listing.unsaved_files[fingerprint] = earlier.unsaved_files.get(
+                        fingerprint
+                    ) or WatchedFile(
+                        *(Path(entry.path), fingerprint, self._estimate_readout(metadata, earlier), now),
+                        size=metadata.st_size,
+                        modification_time_ns=metadata.st_mtime_ns,
+                    )
+        if abs(listing.scan_time - change_time) > _TIMESTAMP_RESOLUTION_S + self._settle_s:
+            # A small directory beside large ones gets an equal share of the rate, and so a short interval.
+            file_count = min(self._file_count, listing.file_count * len(self._listings))
+            interval_s = (file_count - _UNCACHED_FILE_COUNT) / _RESCANNED_FILES_PER_S
+            listing.rescan_monotonic += interval_s * random.uniform(0.5, 1.0)
+        return listing
 
-    def _estimate_readout(self, metadata: os.stat_result) -> float:
-        """The file appeared after the last scan, whatever the clock of a file server says."""
+    def _estimate_readout(self, metadata: os.stat_result, earlier: _Directory) -> float:
+        """The file appeared after the `earlier` listing, whatever the clock of a file server says."""
         if self._last_scan_time is None:
             return min(metadata.st_mtime, time.time())
-        return min(max(metadata.st_ctime, self._last_scan_time), time.time())
+        return min(max(metadata.st_ctime, earlier.scan_time), time.time())
 
     def _is_internal_link(self, entry: os.DirEntry[str]) -> bool:
         """Whether `entry` is a symbolic link to something that the scan finds under its own name."""
@@ -182,28 +196,27 @@ class DirectoryScanner:
             map(_TEMPORARY_NAME_PATTERN.search, target.relative_to(self._directory).parts)
         )
 
-    def _update_states(self, files: list[WatchedFile], now: float) -> None:
+    def update_states(self, files: list[WatchedFile], now: float) -> None:
         timeouts_s = {FileState.WRITING: self._settle_s, FileState.CLOSED_EARLY: TRUNCATION_TIMEOUT_S}
         candidates = [
             file
             for file in files
             if not file.is_final and now - file.change_monotonic >= timeouts_s[file.state]
         ]
-        open_paths = (
-            list_paths_open_for_writing()
-            if any(_may_be_open_for_writing(file.path) for file in candidates)
-            else set()
-        )
+        writable_paths = find_writable_files(file.path for file in candidates)
         for file in candidates:
-            if os.path.realpath(file.path) not in open_paths:
-                file.state = _check_closed_file(file.path, now - file.change_monotonic)
+            file.is_checked = True
+            if file.path not in writable_paths:
+                file.state = _check_closed_file(file, now - file.change_monotonic)
 
 
-def _check_closed_file(path: Path, unchanged_s: float) -> FileState:
-    has_timed_out = unchanged_s >= TRUNCATION_TIMEOUT_S
+def _check_closed_file(file: WatchedFile, unchanged_s: float) -> FileState:
+    path, has_timed_out = file.path, unchanged_s >= TRUNCATION_TIMEOUT_S
     try:
+        # The planner gives this state to a detector's file that ends after its primary header.
+        lacks_extension = file.state is FileState.CLOSED_EARLY and is_header_only(path)
         # Some writers never pad the last block.
-        if not is_truncated(path, requires_padding=not has_timed_out):
+        if not lacks_extension and not is_truncated(path, requires_padding=not has_timed_out):
             return FileState.COMPLETE
     except OSError:
         return FileState.COMPLETE  # The next reader reports the error.

@@ -7,6 +7,8 @@ Invariants:
   the ID names other bytes, is planned again and gets the next ID.
 - A file that the summit loses is uploaded again, also while older images are still unsaved.
 - The watcher never abandons a file. An image that lacks one stays partial, and delays no other image.
+- The summit has a file only if a manifest lists its digest. A name is no evidence.
+- `on_saved` gets only files that have this digest when they are read again, and that have no writer.
 - The watcher never modifies the directory.
 - `on_saved` returns before the journal records an image as saved, so a crash can only repeat the call.
 """
@@ -14,10 +16,9 @@ Invariants:
 import asyncio
 import contextlib
 import logging
-import math
 import os
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -26,51 +27,108 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.watch.file_names import link_files
 from polaris_relay.client.watch.heartbeat import send_heartbeats
+from polaris_relay.client.watch.inspector import RETRY_DELAY_S, report_vanished_file
 from polaris_relay.client.watch.journal import PendingFile, PendingImage, WatchJournal
-from polaris_relay.client.watch.planner import RETRY_DELAY_S, ImagePlanner, WatchOptions
-from polaris_relay.client.watch.scanner import compute_fingerprint
-from polaris_relay.model.api import Declaration, Milestone, ObjectStatus
+from polaris_relay.client.watch.planner import ImagePlanner, WatchOptions
+from polaris_relay.client.watch.saved_notices import verify_files
+from polaris_relay.client.watch.scanner import has_fingerprint
+from polaris_relay.client.watch.slots import ImageSlots, get_upload_order
+from polaris_relay.client.watch.versions import ReportSavedFiles
+from polaris_relay.model.api import CopyState, Declaration, Milestone, ObjectStatus
 from polaris_relay.model.errors import (
     AuthenticationError,
     ConflictError,
-    InvalidInputError,
     NotFoundError,
+    PolarisError,
     RetryableError,
 )
-from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.runtime.local_files import compute_file_key
+from polaris_relay.model.manifest import FileEntry, SubmittedManifest
+from polaris_relay.runtime.local_files import LocalFile
 
 logger = logging.getLogger(__name__)
 
 _SCAN_INTERVAL_S = 0.1
-_MAX_CONCURRENT_IMAGES = 4
-_MIN_RETRY_DELAY_S = 0.5
-_LOSS_CHECK_INTERVAL_S = 0.2
-_IMAGE_ERRORS = (AuthenticationError, ConflictError, InvalidInputError, NotFoundError, OSError)
-"""An AuthenticationError ends when the camera's host gets its new bundle."""
+_MAX_SCAN_INTERVAL_S = 1.0
+_MIN_RETRY_DELAY_S = 1.0
+_MIN_POLL_DELAY_S = 0.02
+_MAX_POLL_DELAY_S = 1.0
+_IDLE_POLL_INTERVAL_S = 0.1
+"""Between the polls of all images that make no progress, so that a long outage causes a constant load."""
+_MOVE_TIMEOUT_S = 2.0
+"""The time, beyond `settle_s`, for a scan to find a vanished file under another path."""
+_LOSS_TIMEOUT_S = 10.0
+"""Replaces that after an upload, because a restarted ledger must hear from its relays and peers."""
 
-SavedCallback = Callable[[PendingImage, list[PendingFile]], None]
-
-
-def _get_upload_order(image: PendingImage) -> tuple[bool, float]:
-    """Images that can yield alerts go first, and among them the newest."""
-    declaration = image.declaration
-    has_alerts = not declaration.exposure.is_calibration and any(file.is_image for file in declaration.files)
-    return not has_alerts, -declaration.exposure.readout_time
-
-
-def _list_sealed_files(status: ObjectStatus | None) -> set[FileKey]:
-    return {entry.file for manifest in status.manifests for entry in manifest.entries} if status else set()
+SavedCallback = Callable[[str, list[PendingFile]], None]
+"""Takes the image ID and the files that the camera may delete."""
 
 
-def _list_sequences(status: ObjectStatus) -> list[SequenceNumber]:
-    return [manifest.sequence for manifest in status.manifests]
+class _Delivery(msgspec.Struct):
+    """The volatile state of one pending image."""
+
+    image: PendingImage
+    is_declared: bool
+    """Whether the summit may have received the declaration, and any of the files."""
+    poll_delay_s: float = _MIN_POLL_DELAY_S
+    retry_delay_s: float = _MIN_RETRY_DELAY_S
+    upload_monotonic: float = 0.0
+    """The earliest time of the next upload."""
+    loss_times: dict[str, float] = {}
+    """By name, the monotonic time since which neither the directory nor the summit has had a file."""
+
+    def take_retry_delay(self) -> float:
+        """Return a delay that doubles with each call."""
+        delay_s = min(self.retry_delay_s, RETRY_DELAY_S)
+        self.retry_delay_s = 2 * delay_s
+        return delay_s
 
 
-def _is_sealed(image: PendingImage, status: ObjectStatus) -> bool:
-    """Whether the manifests in `status` list every file of `image`."""
-    return {file.name for file in image.files} <= {file.name for file in _list_sealed_files(status)}
+def _list_sealed_files(status: ObjectStatus | None) -> dict[str, FileEntry]:
+    manifests = status.manifests if status else ()
+    return {entry.file.name: entry for manifest in manifests for entry in manifest.entries}
+
+
+def _list_lacking_files(image: PendingImage, status: ObjectStatus | None) -> list[PendingFile]:
+    """Return the files of `image` that the summit has not sealed, or has lost before they were saved."""
+    digests = {name: entry.file.digest for name, entry in _list_sealed_files(status).items()}
+    unheld_names = set(status.unheld_files or ()) if status and not status.summary.saved else set()
+    return [
+        file for file in image.files if digests.get(file.name) != file.digest or file.name in unheld_names
+    ]
+
+
+def _list_lost_names(delivery: _Delivery, files: list[PendingFile], status: ObjectStatus | None) -> set[str]:
+    """Return the names of the lacking `files` that no site can have, so that they cannot get alerts."""
+    if not delivery.is_declared:
+        return {file.name for file in files}
+    if status is None:
+        return set()
+    known_sites = {site for site, state in status.summary.copies.items() if state is not CopyState.UNKNOWN}
+    entries, absent_names = _list_sealed_files(status), {*status.missing_files, *status.abandoned_files}
+
+    def is_lost(file: PendingFile) -> bool:
+        if (entry := entries.get(file.name)) is None:
+            return file.name in absent_names or bool(entries)
+        is_published = status.summary.batch is not None and entry.detector not in status.detector_problems
+        return entry.file.digest != file.digest or not is_published
+
+    return {file.name for file in files if is_lost(file)} if known_sites > {status.site} else set()
+
+
+def _is_published(image: PendingImage, status: ObjectStatus) -> bool:
+    """Whether the committed batch was computed from every file of `image`, all of which are sealed."""
+    committed = (item for item in status.manifests if item.sequence == status.committed_sequence)
+    names = {entry.file.name for manifest in committed for entry in manifest.entries}
+    return names >= {file.name for file in image.files}
+
+
+def _has_declared_fingerprint(image: PendingImage, name: str, status: ObjectStatus) -> bool:
+    """Whether the sealed file `name` may be that of `image`, for which release 0.5 journaled no digest."""
+    provenance = first.provenance if isinstance(first := status.manifests[0], SubmittedManifest) else None
+    sealed = provenance.fingerprints.get(name) if provenance else None
+    return not sealed or all(
+        file.fingerprint in (None, sealed) for file in image.declaration.files if file.name == name
+    )
 
 
 class DirectoryWatcher:
@@ -87,24 +145,22 @@ class DirectoryWatcher:
         self._options = options
         self._describe_files = describe_files
         self._journal = WatchJournal(client.journal.path)
-        self._pending = {
-            item.submission_id: item for item in self._journal.list_pending_images(self._directory)
-        }
+        self._pending: dict[str, PendingImage] = {}
         self._held_ids: set[str] = set()
+        self._published_ids: set[str] = set()
         self._refused_files: set[bytes] = set()
-        self._unsaved_images: asyncio.Queue[PendingImage] = asyncio.Queue()
-        self._confirming_id: str | None = None
-        """The submission that `_confirm_saved_images` is waiting for."""
-        self._retry_delays_s: dict[str, float] = {}
-        self._checked_sequences: dict[str, list[SequenceNumber]] = {}
-        """By submission ID, the manifests of an unsaved image when its files were last compared with them."""
+        self._moved_files: dict[bytes, PendingFile] = {}
+        self._poll_slots, self._idle_poll_lock = ImageSlots(), asyncio.Lock()
+        self._fresh_upload_slots, self._late_upload_slots = ImageSlots(), ImageSlots()
+        self._verification_lock = asyncio.Lock()
 
     async def submit_images(
-        self, on_held: Callable[[ObjectStatus], None], on_saved: SavedCallback = lambda image, files: None
+        self, on_held: Callable[[ObjectStatus], None], on_saved: SavedCallback = lambda image_id, files: None
     ) -> None:
         """Run until cancelled. `on_held` is called once the summit has sealed a submission's files.
 
         `on_saved` is called in a thread once two sites have them, with those that have not changed since.
+        Raises ConflictError if another watcher uses the journal.
         """
         loop = asyncio.get_running_loop()
 
@@ -117,150 +173,189 @@ class DirectoryWatcher:
             except AuthenticationError as error:
                 raise RetryableError(str(error)) from error
 
+        def report_saved_files(image_id: str, files: list[PendingFile]) -> list[PendingFile]:
+            if verified := verify_files(files):
+                on_saved(image_id, verified)
+            return verified
+
         config, journal = self._client.config, self._journal
         planner = ImagePlanner(
-            config,
-            self._directory,
-            self._options,
-            journal,
-            self._describe_files,
-            list_reference_files,
-            self._refused_files,
+            *(config, self._directory, self._options, journal, self._describe_files, list_reference_files),
+            *(self._refused_files, self._moved_files, report_saved_files),
         )
-        upload_queue = list(self._pending.values())
-        uploads: set[asyncio.Task[None]] = set()
 
-        async def upload_image(image: PendingImage) -> None:
-            with self._retry_on_error(image, upload_queue.append):
-                if status := await self._submit_image(image, Milestone.HELD):
-                    self._held_ids.add(image.submission_id)
-                    if not _is_sealed(image, status):
-                        self._schedule_retry(image, upload_queue.append)
-                        return
-                    if image.files:
-                        on_held(status)
-                self._unsaved_images.put_nowait(image)
+        def start_deliveries(images: list[PendingImage], *, is_declared: bool) -> None:
+            for image in sorted(images, key=get_upload_order):
+                self._pending[image.submission_id] = image
+                delivery = _Delivery(image, is_declared)
+                tasks.create_task(self._deliver_image(delivery, on_held, report_saved_files))
 
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self._client.open_connections())
-            tasks.create_task(send_heartbeats(config, self._directory))
-            tasks.create_task(self._confirm_saved_images(on_saved))
-            tasks.create_task(self._monitor_unsaved_images())
-            while True:
-                pending, held_ids = list(self._pending.values()), set(self._held_ids)
-                images = await asyncio.to_thread(planner.plan_images, pending, held_ids, time.monotonic())
-                self._pending |= {image.submission_id: image for image in images}
-                upload_queue += images
-                upload_queue.sort(key=_get_upload_order)
-                while upload_queue and len(uploads) < _MAX_CONCURRENT_IMAGES:
-                    uploads.add(upload := tasks.create_task(upload_image(upload_queue.pop(0))))
-                    upload.add_done_callback(uploads.discard)
-                await asyncio.sleep(_SCAN_INTERVAL_S)
+        def plan_images(
+            pending: list[PendingImage], held_ids: set[str], published_ids: set[str]
+        ) -> tuple[list[PendingImage], float]:
+            start_time = time.thread_time()
+            images = planner.plan_images(pending, held_ids, time.monotonic(), published_ids)
+            return images, time.thread_time() - start_time
 
-    async def _confirm_saved_images(self, on_saved: SavedCallback) -> None:
-        """Wait for one image at a time, so that a long outage puts a constant load on the summit."""
-        while True:
-            self._confirming_id = None
-            image = await self._unsaved_images.get()
-            self._confirming_id = image.submission_id
-            with self._retry_on_error(image, self._unsaved_images.put_nowait):
-                is_held = image.submission_id in self._held_ids
-                if is_held and await self._is_waiting_for_other_files(image):
-                    self._schedule_retry(image, self._unsaved_images.put_nowait)
-                    continue
-                status = await self._submit_image(image, Milestone.SAVED) if is_held else None
-                if status and not (Milestone.SAVED in status.milestones and _is_sealed(image, status)):
-                    self._checked_sequences[image.submission_id] = _list_sequences(status)
-                    self._schedule_retry(image, self._unsaved_images.put_nowait)
-                    continue
-                if status and (files := await asyncio.to_thread(self._list_unchanged_files, image)):
-                    await asyncio.to_thread(on_saved, image, files)
-                await asyncio.to_thread(self._journal.update_image, image, [], is_saved=True)
-                self._held_ids.discard(image.submission_id)
-                self._retry_delays_s.pop(image.submission_id, None)
-                self._checked_sequences.pop(image.submission_id, None)
-                del self._pending[image.submission_id]
+        with journal.acquire_lock():
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._client.open_connections())
+                tasks.create_task(send_heartbeats(config, self._directory))
+                start_deliveries(journal.list_pending_images(), is_declared=True)
+                while True:
+                    images, cpu_time_s = await asyncio.to_thread(
+                        plan_images,
+                        list(self._pending.values()),
+                        set(self._held_ids),
+                        set(self._published_ids),
+                    )
+                    start_deliveries(images, is_declared=False)
+                    # The scans of a large directory leave half of the interpreter's time to the uploads.
+                    await asyncio.sleep(min(max(_SCAN_INTERVAL_S, cpu_time_s), _MAX_SCAN_INTERVAL_S))
 
-    async def _monitor_unsaved_images(self) -> None:
-        """Check the images that are queued for confirmation in turn, at a constant rate."""
-        while True:
-            await asyncio.sleep(_LOSS_CHECK_INTERVAL_S)
-            for submission_id in sorted(self._held_ids):
-                if submission_id != self._confirming_id and (image := self._pending.get(submission_id)):
-                    # The confirmation of the image handles and reports these errors.
-                    with contextlib.suppress(*_IMAGE_ERRORS):
-                        await self._upload_lost_files(image)
-                    await asyncio.sleep(_LOSS_CHECK_INTERVAL_S)
-
-    async def _upload_lost_files(self, image: PendingImage) -> None:
-        """Wait for no milestone, because it can depend on another submission that is checked later."""
-        lost_names = {file.name for file in image.files}
-        with contextlib.suppress(NotFoundError):  # The summit has lost the whole image.
-            status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
-            lost_names.intersection_update([*(status.unheld_files or ()), *status.missing_files])
-        if lost_names and await asyncio.to_thread(self._list_unchanged_files, image) == image.files:
-            with link_files({file.name: Path(os.fsdecode(file.path)) for file in image.files}) as paths:
-                await self._upload_files(image.declaration, paths)
-
-    async def _is_waiting_for_other_files(self, image: PendingImage) -> bool:
-        """Whether the summit holds the files of a partial image. A declaration would only reopen it there."""
-        if (checked_sequences := self._checked_sequences.get(image.submission_id)) is None:
-            return False
-        try:
-            status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
-        except NotFoundError:
-            return False
-        is_intact = _list_sequences(status) == checked_sequences and status.unheld_files == []
-        return is_intact and bool(status.missing_files) and _is_sealed(image, status)
-
-    def _schedule_retry(self, image: PendingImage, enqueue: Callable[[PendingImage], None]) -> float:
-        """Call `enqueue` after a delay that doubles with each retry of `image`, and return the delay."""
-        delay_s = self._retry_delays_s.get(image.submission_id, _MIN_RETRY_DELAY_S)
-        self._retry_delays_s[image.submission_id] = min(2 * delay_s, RETRY_DELAY_S)
-        asyncio.get_running_loop().call_later(delay_s, enqueue, image)
-        return delay_s
-
-    @contextlib.contextmanager
-    def _retry_on_error(self, image: PendingImage, enqueue: Callable[[PendingImage], None]) -> Iterator[None]:
-        try:
-            yield
-        except _IMAGE_ERRORS as error:
-            delay_s = self._schedule_retry(image, enqueue)
-            message = "cannot ingest image %s: %s; retrying in %g s"
-            logger.error(message, image.image_id, error, delay_s, extra={"image_id": image.image_id})
-
-    async def _submit_image(self, image: PendingImage, milestone: Milestone) -> ObjectStatus | None:
-        """Submit the unchanged files of `image`, and remove those that the summit does not have.
-
-        Waits for `milestone` unless that depends on other submissions. Returns None if the summit has no
-        image that belongs to this submission.
-        """
-        unchanged = await asyncio.to_thread(self._list_unchanged_files, image)
-        if len(unchanged) < len(image.files) or not unchanged:
-            status = await self._remove_changed_files(image, unchanged)
-            if not unchanged:
-                return status
-        with link_files({file.name: Path(os.fsdecode(file.path)) for file in unchanged}) as paths:
+    async def _deliver_image(
+        self,
+        delivery: _Delivery,
+        on_held: Callable[[ObjectStatus], None],
+        report_saved_files: ReportSavedFiles,
+    ) -> None:
+        """Return when the image is saved. It holds a slot only for a request or an upload, never to wait."""
+        image = delivery.image
+        while image.submission_id in self._pending:
             try:
-                return await self._submit_files(image.declaration, paths, milestone)
-            except ConflictError as error:
-                return await self._remove_refused_files(image, unchanged, paths, error)
+                if await self._advance_delivery(delivery, on_held):
+                    await self._finish_image(image, report_saved_files)
+                else:
+                    await self._wait_for_next_poll(delivery)
+            except Exception as error:
+                delay_s, extra = delivery.take_retry_delay(), {"image_id": image.image_id}
+                has_traceback = not isinstance(error, PolarisError | OSError)
+                message = "cannot ingest image %s: %s; retrying in %g s"
+                logger.error(message, image.image_id, error, delay_s, extra=extra, exc_info=has_traceback)
+                await asyncio.sleep(delay_s)
 
-    async def _remove_refused_files(
-        self, image: PendingImage, files: list[PendingFile], paths: list[Path], error: ConflictError
-    ) -> ObjectStatus | None:
-        """Keep only the `files` that the summit has, so that a lost journal does not repeat their alerts.
+    async def _wait_for_next_poll(self, delivery: _Delivery) -> None:
+        await asyncio.sleep(delivery.poll_delay_s)
+        if delivery.poll_delay_s == _MAX_POLL_DELAY_S:
+            async with self._idle_poll_lock:
+                await asyncio.sleep(_IDLE_POLL_INTERVAL_S)
+        delivery.poll_delay_s = min(1.3 * delivery.poll_delay_s, _MAX_POLL_DELAY_S)
 
-        Returns None if no file remains. Raises `error` for late files of which none has a conflicting name.
+    async def _advance_delivery(self, delivery: _Delivery, on_held: Callable[[ObjectStatus], None]) -> bool:
+        """Compare the image with the summit's view, and upload what that lacks. True if nothing remains."""
+        image, status = delivery.image, None
+        async with self._poll_slots.acquire_slot(image):
+            with contextlib.suppress(NotFoundError):
+                status = await self._client.get_object_status(image.declaration.object_key)
+        if status and _list_lacking_files(image, status):
+            await asyncio.to_thread(self._update_digests, image, status)
+        if lacking := _list_lacking_files(image, status):
+            self._published_ids.discard(image.submission_id)
+            await self._restore_files(delivery, lacking, status)
+            return False
+        delivery.retry_delay_s, delivery.loss_times = _MIN_RETRY_DELAY_S, {}
+        if status is None or not image.files:
+            # While the summit waits for the removed files, their later versions can join the image.
+            self._held_ids.add(image.submission_id)
+            awaited_names = image.missing_names - image.refused_names
+            return status is None or awaited_names.isdisjoint(status.missing_files)
+        if image.submission_id not in self._held_ids and (status.milestones or status.missing_files):
+            self._held_ids.add(image.submission_id)
+            # The journal may also have unsaved images of a directory that was watched earlier.
+            if image.files[0].local_path.is_relative_to(self._directory):
+                on_held(status)
+        if _is_published(image, status):
+            self._published_ids.add(image.submission_id)
+        return Milestone.SAVED in status.milestones
+
+    async def _finish_image(self, image: PendingImage, report_saved_files: ReportSavedFiles) -> None:
+        """A file that has moved gets no notice here. The next scan finds it as a copy of saved bytes."""
+        async with self._verification_lock:
+            reported = await asyncio.to_thread(report_saved_files, image.image_id, image.files)
+        unreported = frozenset(image.files).difference(reported)
+        await asyncio.to_thread(self._journal.update_image, image, [], True, unreported)
+        del self._pending[image.submission_id]
+        self._held_ids.discard(image.submission_id)
+        self._published_ids.discard(image.submission_id)
+        for file in image.files:
+            self._moved_files.pop(file.fingerprint, None)
+
+    def _update_digests(self, image: PendingImage, status: ObjectStatus) -> None:
+        """Read the files whose names the summit has sealed with another digest again.
+
+        Release 0.5 journaled no digest, and a store through a mapping need not change a timestamp.
         """
-        key = image.declaration.object_key
-        status = await self._client.get_object_status(key, timeout_s=math.inf)
-        local_files = await asyncio.to_thread(lambda: {compute_file_key(key, path) for path in paths})
-        sealed_files = _list_sealed_files(status)
+        entries = _list_sealed_files(status)
+
+        def update_digest(file: PendingFile) -> PendingFile:
+            if file.name not in entries or entries[file.name].file.digest == file.digest:
+                return file
+            if path := self._locate_files([file]).get(file.name):
+                local = LocalFile(path)
+                return msgspec.structs.replace(file, size=local.size, digest=local.compute_digest())
+            if file.digest or not _has_declared_fingerprint(image, file.name, status):
+                return file
+            sealed = entries[file.name].file
+            return msgspec.structs.replace(file, size=sealed.size, digest=sealed.digest)
+
+        image.files = list(map(update_digest, image.files))
+
+    def _locate_files(self, files: list[PendingFile]) -> dict[str, Path]:
+        """Return the present path, by name, of each of `files` that is unchanged or has only moved."""
+        locations = (self._moved_files.get(file.fingerprint, file) for file in files)
+        return {
+            file.name: file.local_path for file in locations if has_fingerprint(file.path, file.fingerprint)
+        }
+
+    async def _restore_files(
+        self, delivery: _Delivery, lacking: list[PendingFile], status: ObjectStatus | None
+    ) -> None:
+        """Upload the `lacking` files that the directory has, and remove those that nobody has."""
+        image = delivery.image
+        paths = await asyncio.to_thread(self._locate_files, lacking)
+        vanished = [file for file in lacking if file.name not in paths]
+        if await self._remove_lost_files(delivery, vanished, status) or (
+            vanished and not delivery.is_declared
+        ):
+            return
+        # Without any file, the declaration still makes the summit say which sites it has heard from.
+        if time.monotonic() < delivery.upload_monotonic or (status and not paths):
+            return
+        age_s = time.time() - image.declaration.exposure.readout_time
+        is_fresh = image.has_alerts and age_s < self._client.config.settings.deadline_s
+        async with (self._fresh_upload_slots if is_fresh else self._late_upload_slots).acquire_slot(image):
+            delivery.is_declared = True
+            await self._submit_image(image)
+        delivery.upload_monotonic = time.monotonic() + delivery.take_retry_delay()
+        if (
+            status is None
+            or not paths.keys().isdisjoint(status.missing_files)
+            or image.declaration.adds_files
+        ):
+            delivery.poll_delay_s = _MIN_POLL_DELAY_S
+
+    async def _submit_image(self, image: PendingImage) -> None:
+        """Declare `image`, and upload its files that the directory still has."""
+        client, paths_by_name = self._client, await asyncio.to_thread(self._locate_files, image.files)
+        try:
+            declared = await client.declare_object(image.declaration, resubmit=self._options.resubmit)
+            if paths_by_name:
+                with link_files(paths_by_name) as paths:
+                    await client.upload_files(declared, paths)
+        except ConflictError as error:
+            await self._remove_refused_files(image, error)
+
+    async def _remove_refused_files(self, image: PendingImage, error: ConflictError) -> None:
+        """Keep only the files that the summit has, so that a lost journal does not repeat their alerts.
+
+        Raises `error` for late files of which none has a conflicting name.
+        """
+        status = await self._client.get_object_status(image.declaration.object_key)
+        digests = {name: entry.file.digest for name, entry in _list_sealed_files(status).items()}
+        refused = [file for file in image.files if digests.get(file.name) != file.digest]
         outcome = "trying the next image ID"
         if image.declaration.adds_files:
-            names = {file.name for file in sealed_files - local_files}
-            if not (conflicting := [file for file in files if file.name in names]):
+            if not (conflicting := [file for file in refused if file.name in digests]):
                 raise error
             # They would join the image again. Their detectors have alerts, so they are versions.
             self._refused_files.update(file.fingerprint for file in conflicting)
@@ -268,58 +363,49 @@ class DirectoryWatcher:
         logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
         declared_names = frozenset(file.name for file in image.declaration.files)
         image.refused_names = declared_names.difference(status.missing_files, status.abandoned_files)
-        await self._keep_files(image, {file.name for file in local_files & sealed_files})
-        return status if image.files else None
+        await self._remove_files(image, refused)
 
-    async def _submit_files(
-        self, declaration: Declaration, paths: list[Path], milestone: Milestone
-    ) -> ObjectStatus:
-        client, resubmit = self._client, self._options.resubmit
-        if len(paths) == (declaration.file_count or len(declaration.files)) and not declaration.adds_files:
-            return await client.submit_object(declaration, paths, milestone, resubmit, math.inf)
-        await self._upload_files(declaration, paths)
-        return await client.get_object_status(declaration.object_key, timeout_s=math.inf)
+    async def _remove_lost_files(
+        self, delivery: _Delivery, vanished: list[PendingFile], status: ObjectStatus | None
+    ) -> bool:
+        """Remove the `vanished` files that have not reappeared in time. Return whether there were any."""
+        image, now = delivery.image, time.monotonic()
+        names = _list_lost_names(delivery, vanished, status)
+        if names and not await asyncio.to_thread(self._is_directory_available):
+            names = set()
+        delivery.loss_times = {name: delivery.loss_times.get(name, now) for name in names}
+        timeout_s = self._options.settle_s + (_LOSS_TIMEOUT_S if delivery.is_declared else _MOVE_TIMEOUT_S)
+        if not names or now - max(delivery.loss_times.values()) < timeout_s:
+            return False
+        declaration, lost_files = image.declaration, [file for file in vanished if file.name in names]
+        for file in lost_files:
+            report_vanished_file(file.local_path)
+        if not delivery.is_declared:
+            image.refused_names |= names  # An image with this ID at the summit is that of another exposure.
+        if not delivery.is_declared and len(lost_files) < len(image.files):
+            # A later version may have another name, so a placeholder stands for each detector.
+            files = [file for file in declaration.files if file.name not in names]
+            sidecar_count = sum(not file.is_image for file in declaration.files if file.name in names)
+            file_count = (declaration.file_count or len(declaration.files)) - sidecar_count
+            has_placeholders = file_count > len(files) and not declaration.adds_files
+            image.declaration = msgspec.structs.replace(
+                declaration, files=files, file_count=file_count if has_placeholders else None
+            )
+        await self._remove_files(image, lost_files)
+        delivery.poll_delay_s = _MIN_POLL_DELAY_S
+        return True
 
-    async def _upload_files(self, declaration: Declaration, paths: list[Path]) -> None:
-        client, resubmit = self._client, self._options.resubmit
-        declared = await client.declare_object(declaration, resubmit=resubmit, timeout_s=math.inf)
-        await client.upload_files(declared, paths, timeout_s=math.inf)
+    def _is_directory_available(self) -> bool:
+        """An empty directory may be the mount point of a file system that is not mounted."""
+        with contextlib.suppress(OSError), os.scandir(self._directory) as entries:
+            return any(entries)
+        return False
 
-    async def _remove_changed_files(
-        self, image: PendingImage, unchanged: list[PendingFile]
-    ) -> ObjectStatus | None:
-        """Return the summit's view of `image`. If it has none, the changed files are not declared at all."""
-        names = {file.name for file in unchanged}
-        changed_names = {file.name for file in image.files} - names
-        try:
-            status = await self._client.get_object_status(image.declaration.object_key, timeout_s=math.inf)
-        except NotFoundError:
-            if unchanged:
-                files = [file for file in image.declaration.files if file.name not in changed_names]
-                image.declaration = msgspec.structs.replace(image.declaration, files=files)
-            await self._keep_files(image, names)
-            return None
-        if image.declaration.adds_files:  # The summit may not know these names.
-            changed_names &= {file.name for file in _list_sealed_files(status)}
-        await self._keep_files(
-            image, names | (changed_names - {*status.missing_files, *status.abandoned_files})
-        )
-        return status
-
-    async def _keep_files(self, image: PendingImage, names: set[str]) -> None:
-        """Remove the files of `image` that are not in `names`, so that they count as new again."""
-        if removed_files := [file for file in image.files if file.name not in names]:
-            kept = msgspec.structs.replace(image, files=[file for file in image.files if file.name in names])
-            await asyncio.to_thread(self._journal.update_image, kept, removed_files, is_saved=False)
-            image.files = kept.files
-
-    def _list_unchanged_files(self, image: PendingImage) -> list[PendingFile]:
-        """Raises OSError while the watched directory is unavailable, which says nothing about its files."""
-        unchanged = []
-        for file in image.files:
-            try:
-                if compute_fingerprint(os.fsdecode(file.path), os.stat(file.path)) == file.fingerprint:
-                    unchanged.append(file)
-            except FileNotFoundError:
-                self._directory.stat()
-        return unchanged
+    async def _remove_files(self, image: PendingImage, files: list[PendingFile]) -> None:
+        """Remove `files` from `image`, so that they and their later versions count as new again."""
+        names = {file.name for file in files}
+        kept = msgspec.structs.replace(image, files=[file for file in image.files if file.name not in names])
+        await asyncio.to_thread(self._journal.update_image, kept, files, is_saved=False)
+        image.files = kept.files
+        for file in files:
+            self._moved_files.pop(file.fingerprint, None)

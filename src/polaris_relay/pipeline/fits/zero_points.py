@@ -12,7 +12,7 @@ from astropy import units
 
 from polaris_relay.fits.header import CardError, Header
 from polaris_relay.fits.keywords import KeywordMap, describe_absent_keywords, list_keywords
-from polaris_relay.pipeline.fits.exposure_time import read_duration_s
+from polaris_relay.fits.time_cards import read_duration_s
 
 _PIXEL_KEYWORDS = ("MAGZP", "MAGZERO", "PHOTZP")
 """These are read for the stored pixel values, as most archives that write them define them."""

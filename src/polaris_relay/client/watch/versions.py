@@ -1,0 +1,158 @@
+"""Tells the files of new exposures from the copies and the later versions of submitted files.
+
+Invariants:
+- A later version of a FITS file, after a header edit or a compression, is archived without processing only
+  once an earlier version is certain to get the alerts. Until then it waits, and may replace that version.
+- A copy under any name is not submitted. It is reported as saved when its bytes are.
+"""
+
+import logging
+import time
+from collections.abc import Callable, Collection, Iterator
+from pathlib import Path
+
+import msgspec
+
+from polaris_relay.client.watch.exposures import ExposureFiles, split_exposures
+from polaris_relay.client.watch.inspector import RETRY_DELAY_S, FileInspector, Inspection
+from polaris_relay.client.watch.journal import FitsRecord, PendingFile, PendingImage, WatchJournal
+from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile
+from polaris_relay.model.errors import InvalidInputError, RetryableError
+
+logger = logging.getLogger(__name__)
+
+ReportSavedFiles = Callable[[str, list[PendingFile]], list[PendingFile]]
+"""Reports files whose bytes the saved image with that ID has. Returns those that it has verified."""
+
+
+class VersionSelector:
+    def __init__(
+        self,
+        journal: WatchJournal,
+        inspector: FileInspector,
+        get_reference_files: Callable[[WatchedFile], Collection[str]],
+        report_saved_files: ReportSavedFiles,
+        exposure_timeout_s: float,
+    ) -> None:
+        """`exposure_timeout_s` is the time for which a file waits for the others of its exposure."""
+        self._journal, self._inspector, self._exposure_timeout_s = journal, inspector, exposure_timeout_s
+        self._get_reference_files, self._report_saved_files = get_reference_files, report_saved_files
+
+    def select_files(
+        self,
+        inspections: dict[WatchedFile, Inspection],
+        pending: Collection[PendingImage],
+        published_ids: Collection[str],
+        now: float,
+    ) -> Iterator[tuple[WatchedFile, bool]]:
+        """Yield each file that can be planned now, and whether it is a later version of a submitted file."""
+        pending_ids = {image.submission_id for image in pending}
+        unpublished_ids = pending_ids.difference(published_ids)
+        selected: dict[bytes, list[FitsRecord]] = {}
+        new_files: dict[Path, ExposureFiles] = {}
+        repeated: list[tuple[WatchedFile, FitsRecord]] = []
+        copies: dict[WatchedFile, Inspection] = {}
+
+        def select_record(record: FitsRecord) -> None:
+            for key in filter(None, record.lookup_keys):
+                selected.setdefault(key, []).append(record)
+
+        def is_selected(record: FitsRecord) -> bool:
+            others = (other for key in filter(None, record.lookup_keys) for other in selected.get(key, ()))
+            return record.stem_path in selected or any(map(record.has_same_exposure, others))
+
+        for file in sorted(inspections, key=lambda file: (len(file.path.name), file.path)):
+            if (record := inspections[file].record) is None:
+                yield file, False
+            elif is_selected(record) or self._journal.list_versions(record):
+                repeated.append((file, record))
+            else:
+                select_record(record)
+                new_files.setdefault(file.path.parent, ExposureFiles({})).images[file] = record.header
+                yield file, False
+        missing_paths = {
+            file.local_path.with_name(name)
+            for image in (pending if repeated else ())
+            for file in image.files[:1]
+            for name in image.missing_names
+        }
+        for file, record in repeated:
+            versions = self._journal.list_versions(record)
+            originals = {
+                item: other for item, other in versions if other.pixels.has_same_content(record.pixels)
+            }
+            may_be_dead_detector = (
+                record.stem_path not in selected
+                and not any(_is_same_file(record, other) for _, other in versions)
+                and self._is_named_detector(file)
+            )
+            if may_be_dead_detector and (
+                file.path in missing_paths or _joins_new_files(file, record, new_files.get(file.path.parent))
+            ):
+                yield file, False  # A dead detector repeats the pixels of another exposure or detector.
+            elif is_selected(record):
+                continue  # It is compared with the selected file once that is in the journal.
+            elif may_be_dead_detector and self.may_precede_exposure(file):
+                continue
+            elif self._journal.find_saved_content(
+                inspections[file].describe_file(file), requires_same_time=False
+            ):
+                copies[file] = inspections[file]
+            elif not pending_ids.isdisjoint(originals):
+                self._inspector.record_move(file, inspections[file], requires_same_time=False)
+            elif not all(other.has_digest for other in originals.values()):
+                alias = msgspec.structs.replace(record, has_digest=False)
+                self._journal.add_saved_aliases([file.fingerprint], [alias])
+                self._inspector.postpone_files([file], now)
+            elif unpublished_ids.isdisjoint(item for item, _ in versions):
+                select_record(record)
+                yield file, True
+        self.report_copies(copies, now, requires_same_time=False)
+
+    def may_precede_exposure(self, file: WatchedFile) -> bool:
+        """Whether other files of the exposure of `file` may be unwritten or unread."""
+        timeout_s = self._exposure_timeout_s
+        return time.time() - file.readout_time < timeout_s or self._inspector.has_unread_neighbor(
+            file, timeout_s
+        )
+
+    def report_copies(
+        self, files: dict[WatchedFile, Inspection], now: float, *, requires_same_time: bool
+    ) -> None:
+        """Report and journal those of `files` whose bytes are saved."""
+        by_image: dict[str, dict[PendingFile, WatchedFile]] = {}
+        for file, inspection in files.items():
+            copy = inspection.describe_file(file)
+            if image_id := self._journal.find_saved_content(copy, requires_same_time=requires_same_time):
+                by_image.setdefault(image_id, {})[copy] = file
+        for image_id, copies in by_image.items():
+            self._inspector.postpone_files(copies.values(), now)
+            try:
+                reported = self._report_saved_files(image_id, list(copies))
+            except OSError as error:
+                logger.error(
+                    "cannot report %s as saved: %s; retrying in %g s", image_id, error, RETRY_DELAY_S
+                )
+                continue
+            records = [record for copy in reported if (record := files[copies[copy]].record)]
+            self._journal.add_saved_aliases([copy.fingerprint for copy in reported], records)
+
+    def _is_named_detector(self, file: WatchedFile) -> bool:
+        try:
+            return file.path.name in self._get_reference_files(file)
+        except (RetryableError, InvalidInputError, OSError):
+            return True  # Planning the exposure fails in the same way, and reports it.
+
+
+def _is_same_file(record: FitsRecord, earlier: FitsRecord) -> bool:
+    """Whether the name and the time, or the path and the modification time, exclude another exposure."""
+    prefix = earlier.fingerprint[:FINGERPRINT_PREFIX_BYTES]
+    return record.has_same_name_and_time(earlier) or record.fingerprint.startswith(prefix)
+
+
+def _joins_new_files(file: WatchedFile, record: FitsRecord, neighbors: ExposureFiles | None) -> bool:
+    """Whether `file` is of one exposure with any of `neighbors`, the files beside it that have new pixels."""
+    images = {**(neighbors.images if neighbors else {}), file: record.header}
+    names = {item.path.name for item in images}
+    exposures = split_exposures({**images}, lambda _: names)
+    return any(file in exposure.images and len(exposure.images) > 1 for exposure in exposures)

@@ -1,0 +1,140 @@
+"""Reads a few pixel values of a FITS file, so that two encodings of one image can be compared.
+
+The pipeline's decoder needs numba, which the client's package lacks. See FITS standard 4.0, section 10.
+"""
+
+import contextlib
+import math
+import os
+import re
+import struct
+from io import BufferedIOBase
+from pathlib import Path
+
+import msgspec
+
+from polaris_relay.fits.files import open_first_image
+from polaris_relay.fits.header import Header
+
+_SAMPLE_COUNT = 32
+_MAX_FIRST_COLUMN = 96
+"""The sample starts after the usual prescan columns, and early enough to decode only a part of one tile."""
+_MAX_ERROR_STEPS = 1.5
+"""Rounding and the unknown dither each add half a quantization step. The rest covers a further encoding."""
+_MAX_RESERVED_VALUE = -2_147_483_646
+"""Quantized values up to this one stand for NaN or for an exact zero."""
+_PIXEL_FORMATS = {8: "B", 16: "h", 32: "i", 64: "q", -32: "f", -64: "d"}
+_COLUMN_FORMATS = {"P": "2i", "Q": "2q", "D": "d", "E": "f", "J": "i", "K": "q"}
+_RICE_CODES = {1: (3, 6), 2: (4, 14), 4: (5, 25)}
+"""By BYTEPIX, the bit count of a block's code, and the split position that marks uncoded differences."""
+
+
+class PixelSample(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive pixels of the middle row of a file's first image."""
+
+    values: tuple[float, ...]
+    quantization_step: float = 0.0
+
+    def matches(self, other: "PixelSample") -> bool | None:
+        """Whether the values are equal within their quantization. None if they are equal and constant."""
+        tolerance = _MAX_ERROR_STEPS * (self.quantization_step + other.quantization_step)
+        pairs = [pair for pair in zip(self.values, other.values, strict=False) if math.isfinite(sum(pair))]
+        if not all(math.isclose(*pair, rel_tol=1e-6, abs_tol=tolerance) for pair in pairs):
+            return False
+        return True if pairs and max(pairs)[0] - min(pairs)[0] > 2 * tolerance else None
+
+
+def read_pixel_sample(path: Path) -> tuple[PixelSample | None, bool]:
+    """Return the sample, and whether the image is tile-compressed floating point, which may be lossy.
+
+    There is no sample of a tile-compressed image unless each tile is one Rice-coded row, the default.
+    """
+    is_lossy = False
+    with (
+        contextlib.suppress(EOFError, ValueError, LookupError, OverflowError, struct.error),
+        open_first_image(path) as (header, file),
+    ):
+        if header.get_text("ZIMAGE") != "T":
+            return _read_plain_sample(header, file), False
+        is_lossy = (header.get_number("ZBITPIX") or 0) < 0
+        return _read_tile_sample(header, file), is_lossy
+    return None, is_lossy
+
+
+def _locate_sample(axes: list[int]) -> tuple[int, range]:
+    """Return the row index and the column indexes."""
+    first_column = min(_MAX_FIRST_COLUMN, max(0, axes[0] - _SAMPLE_COUNT) // 2)
+    return math.prod(axes[1:]) // 2, range(first_column, min(first_column + _SAMPLE_COUNT, axes[0]))
+
+
+def _read_values(file: BufferedIOBase, value_format: str) -> tuple[int, ...]:
+    return struct.unpack(f">{value_format}", file.read(struct.calcsize(f">{value_format}")))
+
+
+def _read_scaling(header: Header) -> tuple[float, float]:
+    return header.get_number("BSCALE") or 1.0, header.get_number("BZERO") or 0.0
+
+
+def _read_plain_sample(header: Header, file: BufferedIOBase) -> PixelSample:
+    axes, pixel_bits = header.get_axes("NAXIS"), int(header.get_number("BITPIX") or 0)
+    row, columns = _locate_sample(axes)
+    file.seek((row * axes[0] + columns.start) * abs(pixel_bits) // 8, os.SEEK_CUR)
+    scale, zero = _read_scaling(header)
+    values = _read_values(file, f"{len(columns)}{_PIXEL_FORMATS[pixel_bits]}")
+    return PixelSample(tuple(value * scale + zero for value in values))
+
+
+def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | None:
+    axes, (row_bytes, tile_count) = header.get_axes("ZNAXIS"), header.get_axes("NAXIS")
+    has_row_tiles = header.get_count("ZTILE1", axes[0]) == axes[0] and tile_count == math.prod(axes[1:])
+    if not has_row_tiles or header.get_text("ZCMPTYPE") not in ("RICE_1", "RICE_ONE"):
+        return None
+    (row, columns), table_offset = _locate_sample(axes), file.tell()
+    file.seek(table_offset + row * row_bytes)
+    cells = {}
+    for number in range(1, header.get_count("TFIELDS") + 1):
+        type_code = re.sub("^1", "", header.get_text(f"TFORM{number}") or "")[0]
+        cells[header.get_text(f"TTYPE{number}")] = _read_values(file, _COLUMN_FORMATS[type_code])
+    tile_bytes, tile_offset = cells["COMPRESSED_DATA"]
+    if tile_bytes <= 0 or not 0 <= tile_offset < header.data_bytes:
+        return None
+    file.seek(table_offset + header.get_count("THEAP", row_bytes * tile_count) + tile_offset)
+    parameters = {header.get_text(f"ZNAME{number}"): f"ZVAL{number}" for number in range(1, 5)}
+    values = _decode_rice_prefix(
+        file.read(min(tile_bytes, 16 * columns.stop)),
+        columns.stop,
+        header.get_count(parameters.get("BLOCKSIZE", ""), 32) or 32,
+        header.get_count(parameters.get("BYTEPIX", ""), 4),
+    )[columns.start :]
+    is_quantized = "ZSCALE" in cells
+    scale, zero = (cells["ZSCALE"][0], cells["ZZERO"][0]) if is_quantized else _read_scaling(header)
+    pixels = (value * scale + zero if value > _MAX_RESERVED_VALUE else math.nan for value in values)
+    return PixelSample(tuple(pixels), scale if is_quantized else 0.0)
+
+
+def _decode_rice_prefix(tile: bytes, pixel_count: int, block_size: int, pixel_bytes: int) -> list[int]:
+    """Return the first `pixel_count` values of `tile`. Raises ValueError if it has fewer."""
+    bits, position = "".join(f"{byte:08b}" for byte in tile), 0
+
+    def read_bits(bit_count: int) -> int:
+        nonlocal position
+        if (position := position + bit_count) > len(bits):
+            raise ValueError(f"Rice tile has fewer than pixel_count={pixel_count} values")
+        return int(bits[position - bit_count : position] or "0", 2)
+
+    (code_bits, uncoded_split), pixel_bits = _RICE_CODES[pixel_bytes], 8 * pixel_bytes
+    sign_offset = 0 if pixel_bytes == 1 else 1 << pixel_bits - 1
+    value, split, values = read_bits(pixel_bits), 0, []
+    for index in range(pixel_count):
+        if index % block_size == 0:
+            split = read_bits(code_bits) - 1
+        difference = 0
+        if split == uncoded_split:
+            difference = read_bits(pixel_bits)
+        elif split >= 0:
+            zero_count = bits.index("1", position) - position
+            position += zero_count + 1
+            difference = zero_count << split | read_bits(split)
+        value += ~(difference >> 1) if difference & 1 else difference >> 1
+        values.append((value + sign_offset) % (1 << pixel_bits) - sign_offset)
+    return values

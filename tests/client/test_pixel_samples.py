@@ -1,0 +1,30 @@
+"""The client's pixel samples, compared with astropy's decoder."""
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from polaris_relay.fits.pixel_samples import read_pixel_sample
+from tests.client.fits_files import write_fits
+
+
+@pytest.mark.parametrize("name", ["a.fits", "a.fits.gz", "a.fits.fz"])
+@pytest.mark.parametrize("dtype", ["uint8", "int16", "uint16", "int32", "float32", "float64"])
+@pytest.mark.parametrize("value_count", [1, 40, 2**32])
+def test_sample_has_the_values_of_the_middle_row(tmp_path, name, dtype, value_count):
+    pixels = np.random.default_rng(1).integers(0, value_count, (9, 400)).astype(dtype)
+    sample, is_lossy = read_pixel_sample(path := write_fits(tmp_path / name, pixels))
+    assert is_lossy == (name.endswith(".fz") and dtype.startswith("float"))
+    if is_lossy and value_count == 1:
+        assert sample is None  # A constant tile is not quantized, and therefore not Rice-coded.
+    else:
+        expected = fits.getdata(path)[4, 96:128]
+        np.testing.assert_allclose(sample.values, expected, rtol=0, atol=0.501 * sample.quantization_step)
+
+
+@pytest.mark.parametrize("name", ["a.fits", "a.fits.fz"])
+def test_file_that_ends_before_the_sample_has_none(tmp_path, name):
+    content = (path := write_fits(tmp_path / name)).read_bytes()
+    for size in range(0, len(content) // 2, 97):
+        path.write_bytes(content[:size])
+        assert read_pixel_sample(path) == (None, False)

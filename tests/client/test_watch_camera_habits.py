@@ -1,0 +1,222 @@
+"""Ways of writing files in which the watcher could skip, mix or repeat an exposure, on a virtual clock."""
+
+import contextlib
+import ctypes
+import mmap
+import os
+import sys
+
+import numpy as np
+import pytest
+from astropy.io import fits
+
+from polaris_relay.client.watch import inspector, planner, scanner, writers
+from tests.client.fits_files import PIXELS
+from tests.client.test_watch_planner import Watch, compress_tiles
+
+NAMES = ["a.fits", "b.fits", "c.fits"]
+
+
+@pytest.fixture
+def watch(tmp_path, monkeypatch):
+    watch = Watch(tmp_path, monkeypatch)
+    yield watch
+    watch.journal.close()
+
+
+@contextlib.contextmanager
+def map_without_descriptor(path):
+    """The `mmap` module would keep a duplicate of the descriptor open."""
+    libc, size = ctypes.CDLL(None), ctypes.c_size_t(path.stat().st_size)
+    libc.mmap.restype = ctypes.c_void_p
+    with path.open("r+b") as file:
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        address = libc.mmap(None, size, protection, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0))
+    try:
+        yield
+    finally:
+        libc.munmap(ctypes.c_void_p(address), size)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="leases and /proc")
+@pytest.mark.parametrize("is_network_file_system", [False, True])
+def test_file_is_not_taken_while_it_is_mapped_for_writing(watch, monkeypatch, is_network_file_system):
+    path = watch.write("a.fits")
+    if is_network_file_system:
+        monkeypatch.setattr(writers, "_list_network_devices", lambda: {path.stat().st_dev})
+    with map_without_descriptor(path):
+        watch.start()
+        assert watch.plan_after(100) == {}
+    assert watch.plan_after(1) == {"a": ["a.fits"]}
+
+
+@pytest.mark.parametrize("uncached_file_count", [2000, 0])
+def test_each_overwrite_in_place_is_submitted_at_once(watch, monkeypatch, uncached_file_count):
+    monkeypatch.setattr(scanner, "_UNCACHED_FILE_COUNT", uncached_file_count)
+    contents = [watch.write("a.fits", second).read_bytes() for second in range(3)]
+    watch.start()
+    assert watch.plan_after(2) == {"a": ["a.fits"]}
+    for number, content in enumerate(contents[:2], 2):
+        assert watch.plan_after(20) == {}
+        (watch.directory / "a.fits").write_bytes(content)
+        os.utime(watch.directory / "a.fits", (number, number))
+        assert watch.plan_after(1) == {}
+        assert watch.plan_after(2) == {f"a+{number}": ["a.fits"]}
+
+
+@pytest.mark.parametrize(("cadence_s", "cards"), [(16, {"EXPTIME": 10}), (16, {}), (2, {"EXPTIME": 1})])
+@pytest.mark.parametrize("is_first_submitted", [False, True])
+def test_dropped_detector_is_not_taken_from_the_next_exposure(watch, cadence_s, cards, is_first_submitted):
+    watch.start(file_count=3)
+    for detector in (1, 2):
+        watch.write(f"night/E1_D{detector}.fits", 0, CCDNUM=detector, **cards)
+    images = watch.plan_changes() | watch.plan_after(45 * is_first_submitted)
+    for detector in (0, 1, 2):
+        watch.write(f"night/E2_D{detector}.fits", cadence_s, CCDNUM=detector, **cards)
+        images |= watch.plan_changes()
+    images |= watch.plan_after(45)
+    expected = [["E1_D1.fits", "E1_D2.fits"], ["E2_D0.fits", "E2_D1.fits", "E2_D2.fits"]]
+    assert sorted(images.values()) == expected
+
+
+def test_detectors_whose_clocks_differ_by_more_than_a_short_exposure_stay_together(watch):
+    for detector in (0, 1):
+        watch.write(f"E1/D{detector}.fits", 3 * detector, CCDNUM=detector, EXPTIME=1)
+    watch.start()
+    assert watch.plan_after(2) == {"E1": ["D0.fits", "D1.fits"]}
+
+
+@pytest.mark.parametrize(
+    "create_cards",
+    [
+        lambda index: {"DATE-OBS": "2027-01-08", "UTSTART": f"03:0{index}:00"},
+        lambda index: {"UTDATE": "2027-01-08", "UT-TIME": f"03:0{index}:00"},
+        lambda index: {"MJDREF": 61000.0, "TSTART": 60.0 * index},
+    ],
+)
+def test_late_file_joins_its_own_exposure_with_any_documented_time_card(watch, create_cards):
+    watch.start()
+    for index, detector, image_id in [(1, 0, "night"), (2, 0, "night_E2_D0"), (1, 1, "night")]:
+        path = watch.write(f"night/E{index}_D{detector}.fits", CCDNUM=detector, **create_cards(index))
+        assert watch.plan_changes() == {image_id: [path.name]}
+
+
+def test_undated_exposures_of_a_night_are_separated_by_their_repeated_detectors(watch):
+    watch.start(file_count=2)
+    for index, image_id in enumerate(["night", "night_E1"]):
+        paths = [watch.write(f"night/E{index}_D{detector}.fits", CCDNUM=detector) for detector in (1, 2)]
+        assert watch.plan_changes() == {image_id: [path.name for path in paths]}
+
+
+@pytest.mark.parametrize("second_directory", ["one", "two"])
+@pytest.mark.parametrize("has_time_of_day", [False, True])
+def test_new_pixels_under_the_name_of_a_compressed_file_are_processed(
+    watch, second_directory, has_time_of_day
+):
+    watch.start()
+    for index, directory in enumerate(["one", second_directory]):
+        cards = {"DATE-OBS": "2027-01-08"} | ({"UTSTART": f"03:0{index}:00"} if has_time_of_day else {})
+        path = watch.write(f"{directory}/0001.fits", **cards)
+        (image_id,) = watch.plan_changes()
+        compressed_path = compress_tiles(path)
+        (compressed_id,) = watch.plan_changes()
+        assert watch.archive_only_ids & {image_id, compressed_id} == {compressed_id}
+        compressed_path.unlink()
+
+
+@pytest.mark.parametrize("second", [None, 0])
+def test_header_edit_of_quantized_tiles_is_archived_and_new_pixels_are_processed(watch, second):
+    first_pixels, second_pixels = watch.generator.normal(1000, 10, (2, 60, 300)).astype(np.float32)
+    path = watch.write("a.fits.fz", second, first_pixels)
+    watch.start()
+    assert watch.plan_after(2) == {"a": ["a.fits.fz"]}
+    fits.setval(path, "AIRMASS", value=1.2, ext=1)
+    assert watch.plan_changes() == {"a+2": ["a.fits.fz"]}
+    watch.write("a.fits.fz", second, second_pixels)
+    assert watch.plan_changes() == {"a+3": ["a.fits.fz"]}
+    assert watch.archive_only_ids == {"a+2"}
+
+
+def test_files_of_one_image_with_equal_names_are_all_submitted(watch):
+    watch.write("E/a.fits")
+    for name in ("E/E.json", "E.json"):
+        (watch.directory / name).write_text("{}")
+    watch.start()
+    assert watch.plan_after(2) == {"E": ["2_E.json", "E.json", "a.fits"]}
+
+
+def test_unexpected_error_in_one_exposure_delays_no_other(watch, monkeypatch):
+    name_files = planner.name_files
+    monkeypatch.setattr(
+        planner, "name_files", lambda paths, root: None if paths[0].stem == "bad" else name_files(paths, root)
+    )
+    watch.write("good.fits")
+    watch.write("bad.fits")
+    watch.start()
+    assert watch.plan_after(2) == {"good": ["good.fits"]}
+
+
+@pytest.mark.parametrize("prefix", ["", "renamed-"])
+def test_absent_detector_is_declared_however_many_images_lack_it(watch, prefix):
+    watch.start(NAMES)
+    for index in range(5):
+        for name in NAMES[:2]:
+            watch.write(f"E{index}/{prefix}{name}", index)
+        assert watch.plan_changes() or watch.plan_after(45)
+    assert [item.file_count or len(item.files) for item in watch.declarations] == [3] * 5
+
+
+def test_fits_file_without_data_is_a_sidecar(watch):
+    for name in NAMES:
+        watch.write(f"E/{name}", 0)
+    fits.PrimaryHDU().writeto(watch.directory / "E/header.fits")
+    watch.start(NAMES)
+    assert watch.plan_after(2) == {"E": [*NAMES, "header.fits"]}
+    assert [file.name for file in watch.declarations[0].files if file.is_image] == NAMES
+
+
+def test_detector_file_with_only_its_primary_header_is_unfinished(watch):
+    for name in NAMES[:2]:
+        watch.write(f"E/{name}")
+    fits.PrimaryHDU().writeto(path := watch.directory / "E/c.fits")
+    watch.start(NAMES)
+    assert watch.plan_after(2) == watch.plan_after(20) == {}
+    fits.append(path, PIXELS)
+    assert watch.plan_changes() == {"E": NAMES}
+
+
+def test_dead_detector_that_is_written_first_into_a_reused_path_stays_in_its_image(watch):
+    watch.start(NAMES)
+    for second in (0, 35):
+        paths = [watch.write("E/a.fits", second, np.zeros_like(PIXELS))]
+        os.utime(paths[0], (second, second))
+        assert watch.plan_changes() == {}
+        paths += [watch.write(f"E/{name}", second + 0.01) for name in NAMES[1:]]
+        assert list(watch.plan_changes().values()) == [NAMES]
+        for path in paths:
+            path.unlink()
+
+
+@pytest.mark.parametrize(("sidecar_name", "name"), [("E/meta.json", "E/a.fits"), ("E.json", "E.fits")])
+def test_sidecar_that_precedes_its_exposure_waits_for_it(watch, sidecar_name, name):
+    watch.start()
+    (sidecar_path := watch.directory / sidecar_name).parent.mkdir(exist_ok=True)
+    sidecar_path.write_text("{}")
+    assert watch.plan_changes() == watch.plan_after(300) == {}
+    path = watch.write(name)
+    assert watch.plan_changes() == {"E": sorted([path.name, sidecar_path.name])}
+
+
+@pytest.mark.parametrize("path_format", ["E{}/D{}.fits", "night/E{}_D{}.fits"])
+def test_backlog_is_read_in_parts_and_the_newest_exposure_goes_first(watch, monkeypatch, path_format):
+    monkeypatch.setattr(inspector, "MAX_FILES_PER_SCAN", 4)
+    for index in range(6):
+        for detector in range(3):
+            path = watch.write(path_format.format(index, detector), 10 * index, CCDNUM=detector)
+            os.utime(path, (1e9 + 60 * index,) * 2)
+    watch.start()
+    assert len(watch.plan_after(2)) == 1
+    for _ in range(5):
+        watch.plan_after(1)
+    images = [(item.exposure.readout_time, len(item.files)) for item in watch.declarations]
+    assert images == [(1e9 + 60 * index, 3) for index in reversed(range(6))]

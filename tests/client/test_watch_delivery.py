@@ -1,0 +1,292 @@
+"""What a running watcher uploads to an in-memory summit, and which files it reports as saved."""
+
+import asyncio
+import gzip
+import json
+import os
+import shutil
+import sqlite3
+from unittest import mock
+
+import numpy as np
+import pytest
+from blake3 import blake3
+
+from polaris_relay.client.watch import watcher
+from polaris_relay.client.watch.planner import WatchOptions
+from polaris_relay.client.watch.saved_notices import SavedNotices
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.api import CopyState, Milestone, ObjectStatus, ObjectSummary
+from polaris_relay.model.errors import ConflictError, NotFoundError
+from polaris_relay.model.manifest import FileEntry, ImageManifest
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.runtime.local_files import compute_file_key
+from tests import polling
+from tests.client.fits_files import PIXELS, write_fits
+
+
+async def wait_until(condition):
+    await polling.wait_until(condition, timeout_s=30)
+
+
+class MemorySummit:
+    """The part of an ingest client that a watcher uses. With `is_linked`, a complete image is saved."""
+
+    def __init__(self, journal_path):
+        self.config, self.journal = ClusterConfig({}, {}, {}), mock.Mock(path=journal_path)
+        self.is_up, self.is_linked, self.request_count = True, True, 0
+        self.erase_disks()
+
+    def erase_disks(self):
+        self.exposures, self.declared, self.stored = {}, {}, {}
+
+    def list_processed_files(self):
+        names = {
+            image_id: sorted(name for name in files if self.declared[image_id][name].is_image)
+            for image_id, files in self.stored.items()
+        }
+        return {image_id: items for image_id, items in names.items() if items}
+
+    async def open_connections(self):
+        pass
+
+    async def list_reference_files(self, declaration):
+        return {}
+
+    async def receive_request(self):
+        self.request_count += 1
+        await wait_until(lambda: self.is_up)
+
+    async def declare_object(self, declaration, **_):
+        await self.receive_request()
+        image_id = declaration.object_key.object_id
+        self.exposures.setdefault(image_id, declaration.exposure)
+        declared = {file.name: file for file in declaration.files}
+        self.declared[image_id] = declared | self.declared.get(image_id, {})
+        return declaration
+
+    async def upload_files(self, declaration, paths, **_):
+        await self.declare_object(declaration)
+        files = {path.name: compute_file_key(declaration.object_key, path) for path in paths}
+        stored = self.stored.setdefault(declaration.object_key.object_id, {})
+        if any(stored.get(name, file) != file for name, file in files.items()):
+            raise ConflictError("the image has other bytes")
+        stored |= files
+
+    async def get_object_status(self, key, **_):
+        await self.receive_request()
+        if (exposure := self.exposures.get(key.object_id)) is None:
+            raise NotFoundError(str(key))
+        stored = self.stored.get(key.object_id, {})
+        missing = sorted(self.declared[key.object_id].keys() - stored.keys())
+        milestones = [] if missing else [Milestone.HELD, Milestone.SAVED][: 1 + self.is_linked]
+        entries = tuple(FileEntry(file, 0) for file in stored.values())
+        manifest = ImageManifest(
+            sequence=SequenceNumber(1, 1), object_key=key, exposure=exposure, entries=entries
+        )
+        copies = {"summit": CopyState.HELD, "base": CopyState.HELD if self.is_linked else CopyState.UNKNOWN}
+        summary = ObjectSummary(key, exposure, 0, copies, Milestone.SAVED in milestones, None)
+        manifests = [manifest] if stored else []
+        return ObjectStatus("summit", summary, milestones, manifests, [], None, missing, unheld_files=[])
+
+
+class Camera:
+    def __init__(self, root):
+        self.root, self.directory, self.summit = root, root / "camera", MemorySummit(root / "journal.sqlite")
+        self.directory.mkdir()
+        self.tasks, self.held_ids, self.generator = [], [], np.random.default_rng(3)
+
+    def start_watcher(self):
+        instance = watcher.DirectoryWatcher(self.summit, self.directory, WatchOptions(settle_s=0))
+        on_saved = SavedNotices(self.root / "saved", self.directory).write_notice
+
+        def record_held_image(status):
+            self.held_ids.append(status.summary.object_key.object_id)
+
+        self.tasks.append(task := asyncio.create_task(instance.submit_images(record_held_image, on_saved)))
+        return task
+
+    async def stop_watchers(self):
+        for task in self.tasks:
+            task.cancel()
+        await asyncio.gather(*self.tasks, return_exceptions=True)
+
+    def write_exposure(self, name):
+        """Write `name`/a.fits atomically."""
+        write_fits(self.root / "staging/a.fits", self.generator.permutation(PIXELS))
+        return (self.root / "staging").rename(self.directory / name) / "a.fits"
+
+    async def hold_exposure(self, name):
+        """Cut the summit's link, and return the path of a new exposure once the summit holds it."""
+        self.summit.is_linked = False
+        path = self.write_exposure(name)
+        await wait_until(lambda: name in self.held_ids)
+        return path
+
+    async def wait_for_scans(self):
+        """Return once two further exposures are held, so that a whole scan has seen every earlier change."""
+        for _ in range(2):
+            self.write_exposure(name := f"marker{len(self.held_ids)}")
+            await wait_until(lambda name=name: name in self.held_ids)
+
+    def list_processed_files(self):
+        files = self.summit.list_processed_files()
+        return {image_id: names for image_id, names in files.items() if not image_id.startswith("marker")}
+
+    def read_notices(self):
+        return [json.loads(path.read_text()) for path in self.root.glob("saved/*.json")]
+
+    def has_notice(self, path):
+        return any(str(path) in notice["paths"] for notice in self.read_notices())
+
+    def count_pending_images(self):
+        database = sqlite3.connect(self.summit.journal.path)
+        (count,) = database.execute("SELECT count(pending) FROM watch_submissions").fetchone()
+        database.close()
+        return count
+
+
+@pytest.fixture
+async def camera(tmp_path, monkeypatch):
+    monkeypatch.setattr(watcher, "send_heartbeats", mock.AsyncMock())
+    for name in ("_MAX_POLL_DELAY_S", "_IDLE_POLL_INTERVAL_S", "_MIN_RETRY_DELAY_S"):
+        monkeypatch.setattr(watcher, name, 0.02)
+    camera = Camera(tmp_path)
+    camera.start_watcher()
+    yield camera
+    await camera.stop_watchers()
+
+
+def replace_by_gzip(path):
+    (temporary_path := path.with_suffix(".tmp")).write_bytes(gzip.compress(path.read_bytes()))
+    path.unlink()
+    return temporary_path.rename(f"{path}.gz")
+
+
+async def test_notice_has_the_size_and_digest_of_each_file(camera):
+    path = camera.write_exposure("E")
+    await wait_until(camera.read_notices)
+    entry = {"path": str(path), "size": path.stat().st_size, "blake3": blake3(path.read_bytes()).hexdigest()}
+    assert camera.read_notices() == [{"image_id": "E", "paths": [str(path)], "files": [entry]}]
+
+
+async def test_copy_of_a_saved_file_gets_a_notice_and_no_image(camera):
+    path = camera.write_exposure("E")
+    await wait_until(lambda: camera.has_notice(path))
+    copy_path = shutil.move(shutil.copy(path, camera.root), camera.directory / "copy.fits")
+    await wait_until(lambda: camera.has_notice(copy_path))
+    assert {notice["image_id"] for notice in camera.read_notices()} == set(camera.summit.stored) == {"E"}
+
+
+async def test_file_gets_its_notice_only_after_a_late_writer_closes_it(camera):
+    path = await camera.hold_exposure("E")
+    with path.open("r+b"):
+        camera.summit.is_linked = True
+        await wait_until(lambda: camera.count_pending_images() == 0)
+        assert not camera.has_notice(path)
+    await wait_until(lambda: camera.has_notice(path))
+    assert set(camera.summit.stored) == {"E"}
+
+
+async def test_rewrite_that_keeps_size_and_modification_time_is_another_exposure(camera):
+    path = await camera.hold_exposure("E")
+    other_path = write_fits(camera.root / "other.fits")
+    shutil.copystat(path, other_path)
+    other_path.rename(path)
+    camera.summit.is_linked = True
+    await wait_until(lambda: camera.has_notice(path) and camera.count_pending_images() == 0)
+    assert [notice["image_id"] for notice in camera.read_notices()] == ["E_a"]
+    assert camera.list_processed_files() == {"E": ["a.fits"], "E_a": ["a.fits"]}
+
+
+async def test_image_that_is_saved_while_the_mount_point_is_empty_gets_a_notice(camera):
+    path = await camera.hold_exposure("E")
+    unmounted_directory = camera.directory.rename(camera.root / "unmounted")
+    camera.directory.mkdir()
+    camera.summit.is_linked = True
+    await wait_until(lambda: camera.count_pending_images() == 0)
+    unmounted_directory.rename(camera.directory)
+    await wait_until(lambda: camera.has_notice(path))
+    assert set(camera.summit.stored) == {"E"}
+
+
+async def test_moved_exposure_whose_id_is_taken_is_uploaded(camera):
+    path = camera.write_exposure("E")
+    await wait_until(lambda: camera.has_notice(path))
+    await camera.stop_watchers()
+    shutil.rmtree(path.parent)
+    camera.summit.journal.path, camera.summit.is_up = camera.root / "other.sqlite", False
+    camera.start_watcher()
+    digest = blake3(camera.write_exposure("E").read_bytes()).digest()
+    await wait_until(camera.count_pending_images)
+    os.renames(path.parent, camera.directory / "done/E")
+    camera.summit.is_up = True
+    await wait_until(lambda: camera.has_notice(camera.directory / "done/E/a.fits"))
+    assert camera.summit.stored["done"]["a.fits"].digest == digest
+    assert camera.list_processed_files() == {"E": ["a.fits"], "done": ["a.fits"]}
+
+
+async def test_images_that_become_partial_delay_no_other_image(camera):
+    for index in range(4):
+        await camera.hold_exposure(f"partial{index}")
+        camera.summit.declared[f"partial{index}"]["late.fits"] = None
+    camera.summit.is_linked = True
+    for name in ("before-restart", "after-restart"):
+        path = camera.write_exposure(name)
+        await wait_until(lambda path=path: camera.has_notice(path))
+        await camera.stop_watchers()
+        camera.start_watcher()
+    assert len(camera.read_notices()) == 2
+
+
+async def test_compressed_version_gets_the_alerts_of_an_original_that_no_site_has(camera, monkeypatch):
+    monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 0.0)
+    path = replace_by_gzip(await camera.hold_exposure("E"))
+    await camera.wait_for_scans()
+    camera.summit.erase_disks()
+    camera.summit.is_linked = True
+    await wait_until(lambda: camera.has_notice(path))
+    assert list(camera.list_processed_files().values()) == [["a.fits.gz"]]
+
+
+async def test_compressed_version_waits_while_an_emptied_summit_is_cut_off(camera, monkeypatch):
+    monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 0.0)
+    summit, path = camera.summit, await camera.hold_exposure("E")
+    base_copies = summit.stored
+    summit.erase_disks()
+    path = replace_by_gzip(path)
+    await camera.wait_for_scans()
+    await wait_until(lambda: "E" in summit.declared)
+    await camera.wait_for_scans()
+    summit.stored |= base_copies
+    summit.is_linked = True
+    await wait_until(lambda: camera.has_notice(path))
+    assert camera.list_processed_files() == {"E": ["a.fits"]}
+
+
+async def test_files_that_moved_while_unsaved_are_uploaded_again_under_their_id(camera):
+    path = await camera.hold_exposure("E")
+    os.renames(path.parent, camera.directory / "done/E")
+    await camera.wait_for_scans()
+    camera.summit.erase_disks()
+    camera.summit.is_linked = True
+    await wait_until(lambda: camera.has_notice(camera.directory / "done/E/a.fits"))
+    assert camera.list_processed_files() == {"E": ["a.fits"]}
+
+
+async def test_version_that_is_overwritten_before_its_upload_is_reported(camera, caplog, monkeypatch):
+    monkeypatch.setattr(watcher, "_MOVE_TIMEOUT_S", 0.0)
+    camera.summit.is_up = False
+    path = camera.write_exposure("E")
+    await wait_until(camera.count_pending_images)
+    write_fits(camera.root / "other.fits").rename(path)
+    camera.summit.is_up = True
+    await wait_until(lambda: camera.has_notice(path) and camera.count_pending_images() == 0)
+    assert f"{path} changed or vanished before it was archived" in caplog.text
+    assert len(camera.summit.declared) == len(camera.read_notices()) == 1
+
+
+async def test_second_watcher_of_a_journal_refuses_to_start(camera):
+    await camera.hold_exposure("E")
+    with pytest.raises(ConflictError, match="another watcher is using the ingest journal"):
+        await asyncio.wait_for(camera.start_watcher(), 30)
