@@ -7,6 +7,7 @@ the same time.
 
 import itertools
 import math
+import os
 import re
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -50,12 +51,12 @@ def _split_words(path: Path) -> list[str]:
 
 def get_stem(name: str) -> str:
     """Return `name` without its suffix. The sidecar NAME.fits.json has the stem of NAME.fits."""
-    return FITS_SUFFIX_PATTERN.sub("", Path(FITS_SUFFIX_PATTERN.sub(".fits", name)).stem)
+    return FITS_SUFFIX_PATTERN.sub("", os.path.splitext(FITS_SUFFIX_PATTERN.sub(".fits", name))[0])
 
 
-def find_source(relative_path: Path, id_pattern: re.Pattern[str]) -> str:
+def find_source(relative_parts: tuple[str, ...], id_pattern: re.Pattern[str]) -> str:
     """Return the match of `id_pattern` in the first path component that has one, else the first component."""
-    names = [*relative_path.parent.parts, get_stem(relative_path.name)]
+    names = [*relative_parts[:-1], get_stem(relative_parts[-1])]
     return next((match[0] for name in names if (match := id_pattern.search(name)) and match[0]), names[0])
 
 

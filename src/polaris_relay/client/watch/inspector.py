@@ -68,7 +68,7 @@ class FileInspector:
         """`moved_files` receives the new location of each pending file, by its journaled fingerprint."""
         self._directory, self._settle_s, self._id_pattern = directory, settle_s, id_pattern
         self._keywords, self._journal, self._moved_files = keywords, journal, moved_files
-        self._scanner = DirectoryScanner(directory, settle_s, journal.is_file_saved)
+        self._scanner = DirectoryScanner(directory, settle_s, journal.find_saved_fingerprints)
         self._inspections: dict[tuple[WatchedFile, FileState], Inspection] = {}
         self._retry_times: dict[bytes, float] = {}
         self._unrecorded_files: list[WatchedFile] | None = None
@@ -149,7 +149,7 @@ class FileInspector:
         self._unread_times_ns = times_ns = dict[str, int]()
         for file in files:
             if not file.source:
-                file.source = find_source(file.path.relative_to(self._directory), self._id_pattern)
+                file.source = find_source(file.path.parts[len(self._directory.parts) :], self._id_pattern)
             if file.is_checked:
                 selected.add(file)
             elif file not in selected and file.modification_time_ns >= times_ns.get(file.source, 0):
@@ -159,8 +159,14 @@ class FileInspector:
     def _record_saved_files(self, now: float) -> None:
         """Hash the next files that release 0.3.0 saved, so that their later versions are recognized."""
         if self._unrecorded_files is None:
-            scanner = DirectoryScanner(self._directory, 0.0, lambda key: not self._journal.lacks_record(key))
-            self._unrecorded_files = sorted(scanner.list_unsaved_files(now), key=get_arrival_order)
+            prefixes = self._journal.list_unrecorded_prefixes()
+
+            def find_other_files(fingerprints: Collection[bytes]) -> set[bytes]:
+                return {key for key in fingerprints if key[:FINGERPRINT_PREFIX_BYTES] not in prefixes}
+
+            scanner = DirectoryScanner(self._directory, 0.0, find_other_files)
+            files = scanner.list_unsaved_files(now) if prefixes else []
+            self._unrecorded_files = sorted(files, key=get_arrival_order)
         for file in self._unrecorded_files[-_UNRECORDED_FILES_PER_SCAN:]:
             self._scanner.update_states([file], now + self._settle_s + 1)
             with contextlib.suppress(OSError, InvalidInputError):
@@ -171,7 +177,8 @@ class FileInspector:
     def _inspect_files(self, files: list[WatchedFile], now: float) -> dict[WatchedFile, Inspection]:
         known = self._inspections
         new_files = {file for file in files if (file, file.state) not in known}
-        saved_files = {file for file in new_files if self._journal.is_file_saved(file.fingerprint)}
+        saved_fingerprints = self._journal.find_saved_fingerprints([file.fingerprint for file in new_files])
+        saved_files = {file for file in new_files if file.fingerprint in saved_fingerprints}
         self.postpone_files(saved_files, now)  # They were saved after their directory was listed.
         with ThreadPoolExecutor(_HASH_THREAD_COUNT) as executor:
             futures = {file: executor.submit(self._inspect_file, file) for file in new_files - saved_files}

@@ -9,7 +9,7 @@ import fcntl
 import itertools
 import os
 import sqlite3
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 import msgspec
@@ -39,7 +39,8 @@ CREATE TABLE IF NOT EXISTS saved_contents (
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS exposure_times (submission_id TEXT PRIMARY KEY, time_s REAL) WITHOUT ROWID;
 """
-_MATCHES_FINGERPRINT = f"fingerprint IN (:fingerprint, substr(:fingerprint, 1, {FINGERPRINT_PREFIX_BYTES}))"
+_MAX_QUERY_PARAMETERS = 999
+"""The limit of SQLite before version 3.32."""
 
 
 class PendingFile(msgspec.Struct, frozen=True):
@@ -180,18 +181,23 @@ class WatchJournal(IngestJournal):
                     ) from None
             yield
 
-    def is_file_saved(self, fingerprint: bytes) -> bool:
-        return self._has_row("saved_files", fingerprint)
+    def find_saved_fingerprints(self, fingerprints: Collection[bytes]) -> set[bytes]:
+        keys, found = [*fingerprints, *(key[:FINGERPRINT_PREFIX_BYTES] for key in fingerprints)], set[bytes]()
+        for start in range(0, len(keys), _MAX_QUERY_PARAMETERS):
+            part = keys[start : start + _MAX_QUERY_PARAMETERS]
+            query = f"SELECT fingerprint FROM saved_files WHERE fingerprint IN ({','.join('?' * len(part))})"
+            with self._open_transaction() as database:
+                found.update(key for (key,) in database.execute(query, part))
+        return {key for key in fingerprints if key in found or key[:FINGERPRINT_PREFIX_BYTES] in found}
 
-    def lacks_record(self, fingerprint: bytes) -> bool:
-        """Whether the file is saved without a `FitsRecord`: it is not FITS, or release 0.3.0 submitted it."""
-        prefix = fingerprint[:FINGERPRINT_PREFIX_BYTES]
-        return self.is_file_saved(prefix) and not self._has_row("fits_records", fingerprint)
-
-    def _has_row(self, table: str, fingerprint: bytes) -> bool:
-        query = f"SELECT 1 FROM {table} WHERE {_MATCHES_FINGERPRINT}"
+    def list_unrecorded_prefixes(self) -> set[bytes]:
+        """Return the files that an earlier release saved without a `FitsRecord`, as 0.3.0 saved all."""
+        query = (
+            "SELECT fingerprint FROM saved_files WHERE length(fingerprint) = ? "
+            "AND fingerprint NOT IN (SELECT fingerprint FROM fits_records)"
+        )
         with self._open_transaction() as database:
-            return bool(database.execute(query, {"fingerprint": fingerprint}).fetchall())
+            return {key for (key,) in database.execute(query, (FINGERPRINT_PREFIX_BYTES,))}
 
     def find_saved_content(self, file: PendingFile, *, requires_same_time: bool) -> str | None:
         """Return the ID of a saved image with the bytes of `file`, and optionally its modification time."""

@@ -12,7 +12,7 @@ import random
 import re
 import stat
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import msgspec
@@ -35,6 +35,8 @@ _UNCACHED_FILE_COUNT = 2000
 """With up to this many files, each scan reads the metadata of all."""
 _RESCANNED_FILES_PER_S = 20_000
 """The rate above that count. Only a file's own metadata shows that it was overwritten in place."""
+_MAX_RESCANNED_FILES_PER_SCAN = 10_000
+"""Without this limit, a slow scan would make more directories due for the next one."""
 _TIMESTAMP_RESOLUTION_S = 10.0
 """A directory that was modified more recently can change again without getting another timestamp."""
 _TEMPORARY_NAME_PATTERN = re.compile(r"^\.|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE)
@@ -75,7 +77,8 @@ class _Directory(msgspec.Struct):
     change_time_ns: int
     scan_time: float
     """The Unix time at which the listing started."""
-    rescan_monotonic: float = 0.0
+    rescan_monotonic: float | None = None
+    """None if the next scan lists the directory again."""
     unsaved_files: dict[bytes, WatchedFile] = {}
     saved_fingerprints: set[bytes] = set()
     subdirectories: list[str] = []
@@ -100,11 +103,13 @@ def has_fingerprint(path: bytes | Path, fingerprint: bytes) -> bool:
 
 
 class DirectoryScanner:
-    def __init__(self, directory: Path, settle_s: float, is_saved: Callable[[bytes], bool]) -> None:
-        """`directory` is an absolute path without symbolic links."""
+    def __init__(
+        self, directory: Path, settle_s: float, find_saved: Callable[[Collection[bytes]], set[bytes]]
+    ) -> None:
+        """`directory` is an absolute path without symbolic links. `find_saved` filters fingerprints."""
         self._directory = directory
         self._settle_s = settle_s
-        self._is_saved = is_saved
+        self._find_saved = find_saved
         self._listings: dict[str, _Directory] = {}
         self._file_count = 0
         self._errors: dict[str, str | None] = {}
@@ -112,12 +117,13 @@ class DirectoryScanner:
         """The Unix time at which the last complete scan started."""
 
     def list_unsaved_files(self, now: float) -> list[WatchedFile]:
-        """Return each file that `is_saved` did not know when its directory was last listed.
+        """Return each file that `find_saved` did not know when its directory was last listed.
 
         One in an unreadable directory is left out.
         """
         known_errors, listings = self._errors, dict[str, _Directory]()
         self._errors, start_time = {}, time.time()
+        self._expire_listings(now)
         self._walk_directory(str(self._directory), frozenset(), listings, now)
         for path in self._errors.keys() - known_errors.keys():
             logger.warning("cannot scan %s: %s; retrying", path, self._errors[path])
@@ -125,6 +131,14 @@ class DirectoryScanner:
             self._listings, self._last_scan_time = listings, start_time
             self._file_count = sum(listing.file_count for listing in listings.values())
         return [file for listing in listings.values() for file in listing.unsaved_files.values()]
+
+    def _expire_listings(self, now: float) -> None:
+        file_count = 0
+        for listing in sorted(self._listings.values(), key=lambda listing: listing.rescan_monotonic or 0.0):
+            is_due = listing.rescan_monotonic is not None and listing.rescan_monotonic <= now
+            if is_due and file_count < _MAX_RESCANNED_FILES_PER_SCAN:
+                listing.rescan_monotonic = None
+                file_count += listing.file_count
 
     def _walk_directory(
         self, path: str, ancestors: frozenset[tuple[int, int]], listings: dict[str, _Directory], now: float
@@ -135,7 +149,7 @@ class DirectoryScanner:
                 return
             listing = self._listings.get(path)
             is_current = listing and listing.change_time_ns == metadata.st_ctime_ns
-            if not (listing and is_current and now < listing.rescan_monotonic):
+            if not (listing and is_current and listing.rescan_monotonic is not None):
                 listing = self._list_directory(path, metadata, now)
         except OSError as error:
             self._errors[path] = error.strerror
@@ -146,8 +160,8 @@ class DirectoryScanner:
 
     def _list_directory(self, path: str, directory_metadata: os.stat_result, now: float) -> _Directory:
         earlier = self._listings.get(path) or _Directory(0, self._last_scan_time or 0.0)
-        listing = _Directory(directory_metadata.st_ctime_ns, time.time(), now)
-        change_time = directory_metadata.st_ctime
+        listing = _Directory(directory_metadata.st_ctime_ns, time.time())
+        change_time, files = directory_metadata.st_ctime, dict[bytes, tuple[str, os.stat_result]]()
         with os.scandir(path) as entries:
             for entry in entries:
                 if _TEMPORARY_NAME_PATTERN.search(entry.name) or self._is_internal_link(entry):
@@ -160,25 +174,24 @@ class DirectoryScanner:
                 except OSError as error:
                     self._errors[entry.path] = error.strerror
                     continue
-                if not stat.S_ISREG(metadata.st_mode):
-                    continue
-                fingerprint = compute_fingerprint(entry.path, metadata)
-                change_time = max(change_time, metadata.st_ctime)
-                if fingerprint in earlier.saved_fingerprints or self._is_saved(fingerprint):
-                    listing.saved_fingerprints.add(fingerprint)
-                else:
-                    listing.unsaved_files[fingerprint] = earlier.unsaved_files.get(
-                        fingerprint
-                    ) or WatchedFile(
-                        *(Path(entry.path), fingerprint, self._estimate_readout(metadata, earlier), now),
-                        size=metadata.st_size,
-                        modification_time_ns=metadata.st_mtime_ns,
-                    )
+                if stat.S_ISREG(metadata.st_mode):
+                    files[compute_fingerprint(entry.path, metadata)] = entry.path, metadata
+                    change_time = max(change_time, metadata.st_ctime)
+        listing.saved_fingerprints = earlier.saved_fingerprints.intersection(files)
+        listing.saved_fingerprints |= self._find_saved(files.keys() - listing.saved_fingerprints)
+        for fingerprint, (file_path, metadata) in files.items():
+            if fingerprint not in listing.saved_fingerprints:
+                listing.unsaved_files[fingerprint] = earlier.unsaved_files.get(fingerprint) or WatchedFile(
+                    *(Path(file_path), fingerprint, self._estimate_readout(metadata, earlier), now),
+                    size=metadata.st_size,
+                    modification_time_ns=metadata.st_mtime_ns,
+                )
         if abs(listing.scan_time - change_time) > _TIMESTAMP_RESOLUTION_S + self._settle_s:
             # A small directory beside large ones gets an equal share of the rate, and so a short interval.
             file_count = min(self._file_count, listing.file_count * len(self._listings))
             interval_s = (file_count - _UNCACHED_FILE_COUNT) / _RESCANNED_FILES_PER_S
-            listing.rescan_monotonic += interval_s * random.uniform(0.5, 1.0)
+            if interval_s > 0:
+                listing.rescan_monotonic = now + interval_s * random.uniform(0.5, 1.0)
         return listing
 
     def _estimate_readout(self, metadata: os.stat_result, earlier: _Directory) -> float:
