@@ -6,6 +6,8 @@ import json
 import os
 import shutil
 import sqlite3
+import subprocess
+import sys
 from unittest import mock
 
 import numpy as np
@@ -13,6 +15,7 @@ import pytest
 from blake3 import blake3
 
 from polaris_relay.client.watch import watcher
+from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.planner import WatchOptions
 from polaris_relay.client.watch.saved_notices import SavedNotices
 from polaris_relay.config.cluster import ClusterConfig
@@ -23,6 +26,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.local_files import compute_file_key
 from tests import polling
 from tests.client.fits_files import PIXELS, write_fits
+from tests.deployment.releases import RELEASE_0_5_COMMIT, extract_release
 
 
 async def wait_until(condition):
@@ -290,3 +294,52 @@ async def test_second_watcher_of_a_journal_refuses_to_start(camera):
     await camera.hold_exposure("E")
     with pytest.raises(ConflictError, match="another watcher is using the ingest journal"):
         await asyncio.wait_for(camera.start_watcher(), 30)
+
+
+JOURNAL_PROGRAM = """
+import pathlib, sys
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.watch.journal import WatchJournal
+from polaris_relay.client.watch.planner import ImagePlanner, WatchOptions
+from polaris_relay.config.cluster import ClusterConfig
+
+directory, journal = pathlib.Path(sys.argv[1]), WatchJournal(pathlib.Path(sys.argv[2]))
+config, options = ClusterConfig({}, {}, {}), WatchOptions(settle_s=0)
+planner = ImagePlanner(config, directory, options, journal, create_declaration, lambda _: {})
+for image in planner.plan_images([], [], 0.0):
+    journal.update_image(image, [], is_saved=image.image_id.startswith("saved"))
+"""
+
+
+async def test_journal_of_release_0_5_is_continued_and_nothing_is_processed_again(camera):
+    await camera.stop_watchers()
+    image_ids = [
+        "saved",
+        "saved-moved",
+        "saved-compressed",
+        "held",
+        "held-moved",
+        "held-compressed",
+        "unsent",
+    ]
+    for minute, image_id in enumerate(image_ids):
+        cards = {"DATE-OBS": "2027-01-08", "UTSTART": f"03:0{minute}:00"}
+        write_fits(camera.directory / image_id / "a.fits", camera.generator.permutation(PIXELS), **cards)
+    (camera.directory / "saved/log.txt").write_text("clear")
+    environment = extract_release(RELEASE_0_5_COMMIT, camera.root / "release", compiles_pipeline=False)
+    camera.summit.journal.path = journal_path = camera.root / "old.sqlite"
+    command = [sys.executable, "-c", JOURNAL_PROGRAM, camera.directory, journal_path]
+    subprocess.run(command, env=environment, check=True)
+    journal = WatchJournal(journal_path)
+    for image in journal.list_pending_images():
+        if image.image_id != "unsent":
+            await camera.summit.upload_files(image.declaration, [file.local_path for file in image.files])
+    journal.close()
+    for state in ("saved", "held"):
+        os.renames(camera.directory / f"{state}-moved", camera.directory / "done" / state)
+    paths = [replace_by_gzip(path) for path in list(camera.directory.glob("*-compressed/a.fits"))]
+    paths += [camera.directory / name / "a.fits" for name in ("held", "done/held", "unsent")]
+    camera.start_watcher()
+    await wait_until(lambda: all(map(camera.has_notice, paths)) and camera.count_pending_images() == 0)
+    assert sorted(camera.list_processed_files()) == sorted(image_ids[3:])
+    assert camera.summit.stored.keys() - image_ids[3:] == {"saved-compressed_a", "held-compressed_a"}

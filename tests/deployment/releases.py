@@ -16,7 +16,7 @@ RELEASE_0_5_COMMIT = "a69b347"
 _REPOSITORY = Path(__file__).parents[2]
 
 
-def extract_release(commit: str, output_directory: Path) -> dict[str, str]:
+def extract_release(commit: str, output_directory: Path, *, compiles_pipeline: bool = True) -> dict[str, str]:
     """Extract the source of `commit`, and return the environment variables that make Python import it."""
     command = ["git", "-C", _REPOSITORY, "archive", commit, "src", "pyproject.toml"]
     try:
@@ -31,8 +31,7 @@ def extract_release(commit: str, output_directory: Path) -> dict[str, str]:
     # The release compiles its numba kernels here once, as its installation does, instead of in each worker.
     program = (
         "import asyncio, polaris_relay.testbed.precompilation as module\n"
-        "print(module.__file__)\n"
-        "asyncio.run(module.compile_pipeline())"
+        "print(module.__file__)\n" + "asyncio.run(module.compile_pipeline())" * compiles_pipeline
     )
     module_path = subprocess.check_output([sys.executable, "-c", program], env=environment, text=True)
     assert module_path.startswith(str(output_directory))

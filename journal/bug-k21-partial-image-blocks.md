@@ -1,0 +1,16 @@
+# K21: Partial images blocked notices and uploads
+
+Found by an independent tester. One image that became partial after its submission stopped all later notices. After a
+restart, four stopped all uploads.
+
+**Cause.** The only confirmation task and the four upload slots each waited for a milestone without a timeout.
+
+**Fix.** Each image has its own task, which polls its status and uploads what the summit lacks. It holds a slot only for
+a request or an upload. Images within their deadline have slots of their own. Idle images share a rate of ten polls a
+second. This replaces the confirmation queue and the loss monitor.
+
+**Cost.** With N unsaved images, a notice can lag by N/10 seconds.
+
+**Tests.**
+
+- `tests/client/test_watch_delivery.py::test_images_that_become_partial_delay_no_other_image`
