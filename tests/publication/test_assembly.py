@@ -1,8 +1,12 @@
+import random
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.batch import Column, CommittedBatch, DetectorStatus
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
 from polaris_relay.publication import assembly
 from polaris_relay.publication.assembly import EarlyResults, assemble_batch
 from tests.publication.samples import create_manifest, create_result
@@ -73,3 +77,27 @@ def test_early_results_of_the_oldest_images_are_dropped():
     for index in range(assembly.MAX_EARLY_IMAGES + 1):
         early_results.add_result(f"image-{index}", task, create_result("D0"), now=0.0)
     assert "image-0" not in early_results and "image-1" in early_results
+
+
+def test_largest_manifest_and_largest_results_fit_in_one_message_with_every_alert():
+    def lengthen_names(entry):
+        name, key = entry.detector.rjust(200, "0"), replace(entry.file.object_key, object_id="I" * 128)
+        file = replace(entry.file, object_key=key, name=name)
+        return replace(entry, file=file, reference=file, detector=name)
+
+    manifest, rng = create_manifest(detector_count=20_000), random.Random(0)
+    manifest = replace(manifest, entries=tuple(map(lengthen_names, manifest.entries)))
+    results = {
+        task: replace(
+            create_result(task.detector), columns=(Column("extras.x", "V2350", rng.randbytes(2350)),)
+        )
+        for task in manifest.list_tasks()
+    }
+    assert sum(result.size_bytes for result in results.values()) < assembly.MAX_BATCH_BYTES
+    value = CommittedBatch(manifest, assembly.encode_batch(manifest, results), "main", 0.0)
+    assert len(msgspec.msgpack.encode(value)) < MAX_MESSAGE_BYTES - 4096
+    batch = value.decode_batch()
+    assert batch.alert_count == 20_000 and any(result.columns for result in batch.results)
+    assert all(
+        item.columns or "extra fields are omitted" in item.problems[0].reason for item in batch.results
+    )

@@ -2,12 +2,14 @@
 
 import random
 
+import pytest
 from msgspec.structs import replace
 
 from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.samples import create_batch
+from tests.references.test_simulated_references import FIRST_ID, add_reference
 
 
 def publish_and_corrupt_batch():
@@ -75,3 +77,63 @@ def test_other_bytes_from_a_gateway_or_a_nondeterministic_pipeline_are_refused()
     assert not cluster.ledgers[BASE].batches.sequences
     gateway_batches[batch.manifest.sequence] = batch
     assert_restored(cluster, batch)
+
+
+def publish_with_replaced_prediction():
+    """Return a cluster, the summit's manifest with the first reference, and its batch with a second one."""
+    cluster = RecordingCluster(Scope.SYSTEM)
+    submission = cluster.camera.create_submission()
+    submission.stalled_names.add("D1.fits")
+    cluster.camera.submit_until_finished(submission)
+    reference_id = add_reference(cluster)
+    submission.stalled_names.clear()
+    manifests = cluster.ledgers[SUMMIT].machine.manifests
+    cluster.wait_until(lambda: manifests.list_manifests(submission.key), "the manifest")
+    (predicted,) = manifests.list_manifests(submission.key)
+    cluster.wait_for_convergence()
+    batch = cluster.ledgers[BASE].disk.batches[predicted.sequence]
+    assert (predicted.reference_id, batch.manifest.reference_id) == (FIRST_ID, reference_id)
+    return cluster, predicted, batch
+
+
+def corrupt_batch_and_revert_catalogs(cluster, predicted):
+    for name, ledger in cluster.ledgers.items():
+        ledger.crash_process()
+        ledger.disk.manifests[predicted.sequence] = predicted
+        ledger.corrupt_batch(predicted.sequence)
+        cluster.restart_ledger(name)
+        assert not ledger.batches.verify_batch(predicted.sequence)
+
+
+@pytest.mark.usefixtures("equal_results")
+@pytest.mark.parametrize("is_recomputed", [False, True])
+def test_restored_batch_has_the_committed_reference_although_the_catalog_has_the_prediction(is_recomputed):
+    cluster, predicted, batch = publish_with_replaced_prediction()
+    corrupt_batch_and_revert_catalogs(cluster, predicted)
+    for gateway in cluster.gateways.values() if is_recomputed else ():
+        gateway.replace_disk(None)
+        gateway.start_process()
+    assert_restored(cluster, batch)
+
+
+@pytest.mark.parametrize("has_prediction", [False, True])
+def test_index_row_without_inputs_needs_a_gateway_that_agrees_with_the_catalog(has_prediction):
+    cluster, predicted, batch = publish_with_replaced_prediction()
+    for ledger in cluster.ledgers.values():
+        header = ledger.disk.headers[predicted.sequence]
+        ledger.disk.headers[predicted.sequence] = replace(
+            header, summary=replace(header.summary, inputs=None)
+        )
+    corrupt_batch_and_revert_catalogs(cluster, predicted if has_prediction else batch.manifest)
+    cluster.scheduler.advance_clock(20)
+    assert list(cluster.ledgers[BASE].disk.batches.values()) == ([] if has_prediction else [batch])
+
+
+def test_rebuilt_catalog_has_the_committed_manifest():
+    cluster, predicted, batch = publish_with_replaced_prediction()
+    for ledger in cluster.ledgers.values():
+        ledger.crash_process()
+        ledger.disk.manifests, ledger.disk.state = {}, {}
+        ledger.start_process()
+    cluster.wait_for_convergence()
+    assert all(item.disk.manifests[predicted.sequence] == batch.manifest for item in cluster.ledgers.values())

@@ -93,3 +93,15 @@ async def test_retired_reference_is_not_used_even_after_a_rollback_of_the_summit
     for image_id in ("before", "named"):
         assert (await survey.read_json("reprocess", image_id))["reference_id"] == "first"
         assert list_sources(await survey.wait_for_batch(f"{image_id}+supp1")) == expected_sources
+
+
+async def test_retirement_names_waiting_images_while_a_proposer_is_silent(start_survey):
+    survey = await start_survey()
+    await survey.publish_image("published")
+    await survey.wait_for_reference_id("summit", "published")
+    await survey.wait_for_reference_id("archive", "published")
+    await survey.cluster.kill_nodes("main-ledger")
+    await survey.ingest_image("waiting", resubmit=True)
+    retirement = await survey.read_json("reference", "retire", "first")
+    assert (retirement["pending_sites"], retirement["affected_image_ids"]) == (["main"], ["waiting"])
+    assert "published with it: waiting" in (await survey.run_command("reference", "retire", "first")).stderr

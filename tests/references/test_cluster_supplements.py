@@ -196,3 +196,23 @@ async def test_late_files_without_detector_names_are_reached_as_after_release_0_
         if paths is renamed_paths:
             assert len((await survey.read_json("reprocess", image_id))["detectors"]) == 4
         assert list_sources(parent, await survey.wait_for_batch(f"{image_id}+supp1")) == expected_sources
+
+
+def write_rafts(paths):
+    """Return copies of `paths` in rafts of two CCDs, whose DETECTOR names only the slot in the raft."""
+    raft_paths = [path.with_name(f"R{index // 2}_S{index % 2}.fits") for index, path in enumerate(paths)]
+    for path, raft_path in zip(paths, raft_paths, strict=True):
+        fits.writeto(raft_path, fits.getdata(path), fits.Header({"DETECTOR": raft_path.stem[-2:]}))
+    return raft_paths
+
+
+async def test_reprocessing_of_an_unpaired_raft_publishes_one_supplement_without_alerts(start_survey):
+    survey = await start_survey()
+    reference_paths, paths = write_rafts(survey.reference_paths), write_rafts(survey.paths)
+    for paired_count in (2, 4):
+        image_id, unpaired_paths = f"image-{paired_count}", paths[paired_count : paired_count + 2]
+        await survey.add_reference(image_id, reference_paths[:paired_count])
+        await survey.publish_image(image_id, paths[: paired_count + 2], reference_id=image_id)
+        outcome = await reprocess_image(survey.operator, image_id, timeout_s=60)
+        assert (outcome.image_id, outcome.batch.alert_count) == (f"{image_id}+supp1", 0)
+        assert outcome.detectors == [path.name for path in unpaired_paths] and outcome.list_failures()

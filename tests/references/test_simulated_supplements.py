@@ -196,3 +196,17 @@ def test_lost_late_file_does_not_withhold_the_alerts_of_another():
         None,
         "no host that answers has an intact copy of the file",
     ]
+
+
+def test_batch_is_on_time_without_an_unreachable_reference_file_whose_alerts_follow():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.wait_for_convergence()
+    cluster.cut_links("public-internet", *OCEAN_LINKS)
+    for name in ("summit-relay-0", "base-relay-0"):
+        cluster.relays[name].corrupt_file(cluster.camera.submissions[0].files["D1.fits"])
+    image_id = cluster.submit_object().key.object_id
+    cluster.wait_until(lambda: image_id in cluster.checker.published, "the batch", timeout_s=60)
+    cluster.scheduler.advance_clock(40.0)
+    assert list(cluster.checker.published) == [image_id]
+    cluster.cut_links()
+    assert wait_for_alerts(cluster, image_id) == [image_id, f"{image_id}+supp1"]

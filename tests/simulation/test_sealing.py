@@ -298,7 +298,9 @@ def test_replicas_that_seal_different_cameras_agree_on_the_one_that_has_the_batc
 
 def test_replica_that_was_down_pins_the_activated_pipeline(monkeypatch):
     cluster = create_cluster(3)
-    monkeypatch.setattr(PipelineSelector, "activate_pipeline", lambda selector, name: None)
+    monkeypatch.setattr(
+        PipelineSelector, "activate_pipeline", lambda selector, name: selector.merge_activation((1.0, name))
+    )
     cluster.ledgers[REPLICAS[2]].crash_process()
     cluster.scheduler.advance_clock(3.0)
     activations = cluster.ledgers[SUMMIT].machine.ingest.activations

@@ -17,9 +17,9 @@ from polaris_relay.cli.ingest import (
 from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
-from polaris_relay.client import reprocessing
 from polaris_relay.client.ingest import IngestClient
 from polaris_relay.client.listing import list_cluster_objects
+from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.config.file import load_config
 from polaris_relay.model.api import CopyState, Milestone
@@ -69,14 +69,15 @@ def retire_reference(
 ) -> None:
     """Stop using a reference, permanently and at every site. Its files stay archived. Idempotent."""
     config = load_config(config_path)
-    sites = run_operator_query(config, lambda client: reprocessing.retire_reference(client, reference_id))
-    pending_sites = [site for site in config.sites if site not in sites]
+    retirement = run_operator_query(config, lambda client: request_retirement(client, reference_id))
     if as_json:
-        print_json({"reference_id": reference_id, "sites": sites, "pending_sites": pending_sites})
+        print_json(retirement)
         return
-    typer.echo(f"reference {reference_id}: retired at {', '.join(sites)}")
-    if pending_sites:
-        typer.echo(f"Warning: these sites learn of it later: {', '.join(pending_sites)}", err=True)
+    typer.echo(f"reference {reference_id}: retired at {', '.join(retirement.sites)}")
+    if sites := ", ".join(retirement.pending_sites):
+        typer.echo(f"Warning: these sites learn of it later: {sites}", err=True)
+    if image_ids := ", ".join(retirement.affected_image_ids):
+        typer.echo(f"Warning: these images may still be published with it: {image_ids}", err=True)
 
 
 @app.command("list")

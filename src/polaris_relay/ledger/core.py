@@ -33,6 +33,7 @@ from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.resolution import PinResolver
 from polaris_relay.ledger.references.selection import ReferenceIndex
+from polaris_relay.ledger.references.unreachable_files import ReferenceLossDetector
 from polaris_relay.ledger.restoration import BatchRestorer
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.sequences import SequenceAllocator
@@ -43,6 +44,7 @@ from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Manifest
+from polaris_relay.model.retirement import RetirementReply
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
 from polaris_relay.protocol.custody_messages import (
@@ -106,7 +108,7 @@ class LedgerCore:
         self.offers = offers = ManifestOffers(context, manifests, holdings, inventories)
         self.contents = contents = ContentsIndex(context, manifests, batches.find_sequence)
         self.references = references = ReferenceIndex(context, manifests, inventories)
-        self.pipelines = pipelines = PipelineSelector(context, manifests, inventories)
+        self.pipelines = pipelines = PipelineSelector(context, inventories)
         self.sequences = SequenceAllocator(context, manifests)
         self._manifest_sync = ManifestSync(context, manifests, inventories, offers)
 
@@ -158,25 +160,38 @@ class LedgerCore:
         self._knowledge = ReferenceKnowledge(
             context, manifests, holdings, inventories, offers, generations.records
         )
-        self.pins = PinResolver(
-            context, manifests, holdings, inventories, images, references, pipelines, self._knowledge
+        supplements = SupplementSealer(
+            context,
+            manifests,
+            holdings,
+            inventories,
+            images,
+            references,
+            pipelines,
+            contents,
+            batches,
+            self._knowledge,
+            self.sequences,
         )
-        self.supplements: SupplementSealer | None = None
-        if self._is_processing_site:
-            self.supplements = SupplementSealer(
-                context,
-                manifests,
-                holdings,
-                inventories,
-                images,
-                references,
-                pipelines,
-                contents,
-                batches,
-                self._knowledge,
-                self.sequences,
-            )
-        self._restorer = BatchRestorer(context, manifests, holdings, timeline, self.publisher, batches)
+        self.supplements = supplements if self._is_processing_site else None
+        self.pins = PinResolver(
+            context,
+            manifests,
+            holdings,
+            inventories,
+            images,
+            references,
+            pipelines,
+            self._knowledge,
+            supplements,
+        )
+        self._restorer = BatchRestorer(
+            context, manifests, holdings, timeline, self.publisher, batches, self.pins
+        )
+        self.publisher.set_withdrawal_check(references.uses_retired_reference)
+        self._reference_losses = ReferenceLossDetector(
+            context, manifests, holdings, inventories, images, self.publisher
+        )
         self._backups = BackupScheduler(context, images, holdings, timeline, self.publisher)
         self.outages = OutageLog(config, site, catalog, get_wall_time())
         self.deliveries = DeliveryMonitor(context, self.outages)
@@ -224,6 +239,7 @@ class LedgerCore:
             if machine is not None:
                 machine.handle_tick(now)
         self._restorer.handle_tick(now)
+        self._reference_losses.handle_tick(now)
         if self.context.role is SiteRole.STANDBY:
             self._backups.handle_tick(self.context.view, now)
         self.outages.record_view(self.context.view, self.context.get_wall_time())
@@ -250,6 +266,23 @@ class LedgerCore:
                 not self.context.replicas.siblings or not self.offers.find_unknown_manifests()
             )
         return has_heard_peers and self._has_caught_up
+
+    def retire_reference(self, reference_id: str) -> RetirementReply:
+        """Retire the reference, and name the images without a batch that may still be published with it."""
+        self.references.retire_reference(reference_id, self.sequences)
+        exposure = self.references.list_manifests(reference_id)[0].exposure
+        pending_ids = {
+            manifest.object_id
+            for manifest in map(self.manifests.get_manifest, self.images.without_local_batch)
+            if isinstance(manifest, BatchManifest)
+            and not manifest.exposure.is_calibration
+            and (
+                manifest.reference_id == reference_id
+                or (manifest.exposure.field, manifest.exposure.band) == (exposure.field, exposure.band)
+            )
+        }
+        accepted_ids = self.publisher.find_accepted_images(reference_id)
+        return RetirementReply(reference_id, True, sorted(accepted_ids), sorted(pending_ids))
 
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
         was_clock_known = self.publisher.camera_clock.is_known
@@ -300,7 +333,8 @@ class LedgerCore:
                 self._record_commit_latency(key, now)
         self.images.update_states(now)
         self._knowledge.update_state(now)
-        self._inventory_publisher.publish_inventory(self._knowledge, now)
+        self._inventory_publisher.publish_inventory(self._knowledge, self.pipelines, now)
+        self.pipelines.merge_peer_activations()
         for image in self.pins.list_outdated_images(now):
             self._resolve_image(image, now)
         site_inventories = [self.inventories.get_inventory(self.context.site)]
@@ -349,6 +383,7 @@ class LedgerCore:
             case ImageState.FRESH:
                 self._resolve_image(self.images.open_images[manifest.sequence], now)
             case ImageState.COMMITTED | ImageState.SUPERSEDED:
+                self._record_committed_manifest(manifest.object_key)
                 self._announce_batch(manifest.object_key)
 
     def _announce_batch(self, key: ObjectKey) -> None:

@@ -3,6 +3,7 @@
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import BULK_SPACE_MULTIPLE, SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -34,7 +35,9 @@ class InventoryPublisher:
         self._second_copies = second_copies
         self._bucket = bucket
 
-    def publish_inventory(self, knowledge: ReferenceKnowledge, now: float) -> None:
+    def publish_inventory(
+        self, knowledge: ReferenceKnowledge, pipelines: PipelineSelector, now: float
+    ) -> None:
         reports = self._holdings.reports.values()
         pipeline_ids = set.intersection(*(set(report.pipeline_ids) for report in reports)) if reports else ()
         inventory = Inventory(
@@ -46,6 +49,7 @@ class InventoryPublisher:
             evicted=self._holdings.evicted,
             distributed=self._context.sets.distributed,
             pipeline_ids=tuple(sorted(pipeline_ids)),
+            pipeline_activation=pipelines.activation,
             has_all_relays=self._holdings.has_no_pending_relays,
             lost=self._losses.lost,
             under_replicated=self._find_under_replicated(),

@@ -3,7 +3,8 @@
 The bytes come from a gateway's cache or, at the site that processed the image, from running its tasks again.
 
 Invariant: only bytes with the committed digest are taken. The rest of the value comes from this ledger's own
-index and catalog, so neither a gateway nor a nondeterministic pipeline can create a second version.
+index and catalog, so neither a gateway nor a nondeterministic pipeline can create a second version. A rebuilt
+catalog may have the summit's prediction of the reference and the pipeline, so the index determines those.
 """
 
 import itertools
@@ -14,16 +15,17 @@ from typing import NamedTuple
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.references.resolution import PinResolver
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.manifest import BatchManifest
-from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.protocol.network import Message
 from polaris_relay.protocol.publication_messages import BatchHeader, BatchRequest, BatchTransfer
-from polaris_relay.publication.assembly import ImageResults, assemble_batch
+from polaris_relay.publication.assembly import ImageResults, encode_batch
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.storage.batch_store import BatchStore
 
@@ -39,6 +41,8 @@ class _Restoration(NamedTuple):
     header: BatchHeader
     manifest: BatchManifest
     results: ImageResults
+    needs_confirmation: bool
+    """Whether a gateway must confirm the inputs of `manifest`, because release 0.4.0 did not index them."""
 
 
 class BatchRestorer:
@@ -50,6 +54,7 @@ class BatchRestorer:
         timeline: Timeline,
         publisher: Publisher,
         batches: BatchStore,
+        pins: PinResolver,
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -57,6 +62,7 @@ class BatchRestorer:
         self._timeline = timeline
         self._publisher = publisher
         self._batches = batches
+        self._pins = pins
         nodes = context.config.nodes
         self._gateways = itertools.cycle([name for name in nodes if nodes[name].role is NodeRole.GATEWAY])
         self._window: dict[SequenceNumber, _Restoration] = {}
@@ -73,7 +79,7 @@ class BatchRestorer:
             self._open_window(lost, now)
         if self._window and (gateway := next(self._gateways, None)):
             self._context.outbox.send(gateway, BatchRequest(list(self._window)))
-        for _, manifest, results in self._window.values():
+        for _, manifest, results, _ in self._window.values():
             request = ProcessRequest(
                 list(results.missing_tasks), self._timeline.estimate_manifest_age(manifest, now)
             )
@@ -83,7 +89,9 @@ class BatchRestorer:
     def handle_message(self, message: Message, now: float) -> None:
         match message:
             case BatchTransfer(batch) if restoration := self._window.get(batch.manifest.sequence):
-                self._restore_batch(restoration, batch.data, now)
+                has_same_inputs = get_batch_inputs(batch.manifest) == get_batch_inputs(restoration.manifest)
+                if has_same_inputs or not restoration.needs_confirmation:
+                    self._restore_batch(restoration, batch.data, now)
             case ProcessResults():
                 for restoration in self._window.values():
                     self._add_results(restoration, message, now)
@@ -98,9 +106,15 @@ class BatchRestorer:
                 self._batches.get_header(sequence),
                 self._manifests.get_manifest(sequence),
             )
-            if header and isinstance(manifest, BatchManifest):
-                self._window[sequence] = _Restoration(header, manifest, results := ImageResults(now))
-                if header.summary.processing_site == self._context.site:
+            if header is None or not isinstance(manifest, BatchManifest):
+                continue
+            summary = self._batches.get_summary(header.image_id)
+            inputs = summary.inputs if summary else None
+            needs_confirmation = inputs is None and manifest.reference_selection is not None
+            if manifest := self._pins.restore_inputs(manifest, inputs) if inputs else manifest:
+                results = ImageResults(now)
+                self._window[sequence] = _Restoration(header, manifest, results, needs_confirmation)
+                if header.summary.processing_site == self._context.site and not needs_confirmation:
                     results.expect_tasks(manifest.list_tasks())
                     self._assemble_if_complete(self._window[sequence], now)
 
@@ -112,8 +126,8 @@ class BatchRestorer:
 
     def _assemble_if_complete(self, restoration: _Restoration, now: float) -> None:
         if not restoration.results.missing_tasks:
-            batch = assemble_batch(restoration.manifest, restoration.results.by_task)
-            self._restore_batch(restoration, encode_record(batch), now)
+            data = encode_batch(restoration.manifest, restoration.results.by_task)
+            self._restore_batch(restoration, data, now)
 
     def _restore_batch(self, restoration: _Restoration, data: bytes, now: float) -> None:
         summary, extra = restoration.header.summary, {"image_id": restoration.header.image_id}

@@ -15,6 +15,8 @@ RETRIED_STATUSES = (DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE)
 LOST_FILE_REASON = "no host that answers has an intact copy of the file"
 LOST_FILE_REASONS = (LOST_FILE_REASON, "the only copy of the file was lost")
 """A detector with this reason, or that of release 0.4, is owed its alerts once the file is stored again."""
+LOST_REFERENCE_REASON = "no host that answers has an intact copy of the reference file"
+"""A detector with this reason is owed its alerts once its reference file is stored again."""
 
 _SUFFIX_PATTERN = re.compile(r"\+supp[1-9][0-9]*\Z")
 _MAX_PREFIX_LENGTH = 116

@@ -164,5 +164,7 @@ class LedgerApi:
 
         await self._driver.wait_until(is_replicated, _REPLICATION_TIMEOUT_S)
         if not await self._driver.call_core(lambda core, now: is_replicated(core)):
-            raise RetryableError("the summit's other ledger replicas have not confirmed the activation")
+            raise RetryableError(
+                "the summit's other ledgers or a processing site have not confirmed the activation"
+            )
         return create_json_response(activation)

@@ -22,10 +22,10 @@ class ReferenceApi:
 
     async def _retire_reference(self, request: web.Request) -> web.Response:
         reference_id = request.match_info["id"]
-        await self._driver.call_core(
-            lambda core, now: core.references.retire_reference(reference_id, core.sequences), is_write=True
+        reply = await self._driver.call_core(
+            lambda core, now: core.retire_reference(reference_id), is_write=True
         )
-        return create_json_response({"reference_id": reference_id, "retired": True})
+        return create_json_response(reply)
 
     async def _reprocess_image(self, request: web.Request) -> web.Response:
         body = await read_json_body(request, ReprocessRequest)

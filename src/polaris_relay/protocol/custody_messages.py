@@ -261,6 +261,8 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     distributed: SequenceSet = EMPTY_SEQUENCES
     """References that both processing sites have held at some time, or the standby site during an outage."""
     pipeline_ids: tuple[str, ...] = ()
+    pipeline_activation: tuple[float, str] | None = None
+    """`PipelineSelector.activation`. None from a release before 0.6.0."""
     has_all_relays: bool = False
     """Every relay answers, except those that the site has given up."""
     is_full: bool = False

@@ -5,16 +5,21 @@ Invariant: the batch bytes depend only on the manifest and the results, not on t
 
 from collections.abc import Mapping
 
+import msgspec
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, SupplementaryManifest
+from polaris_relay.model.records import encode_record
+from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
 
 MAX_ALERTS_PER_BATCH = 1_000_000
 """36 MB of detections, which fits in one message. A crowded field has 40,000 alerts."""
 MAX_BATCH_BYTES = 48_000_000
 """The size of MAX_ALERTS_PER_BATCH alerts without extra fields, which those fields may not exceed either."""
+MAX_VALUE_BYTES = MAX_MESSAGE_BYTES - 64 * 1024
+"""For a manifest and its encoded batch together. The rest is for the other fields of a message."""
 MAX_EARLY_IMAGES = 256
 MAX_EARLY_BYTES = 128 * 1024**2
 _RESULT_OVERHEAD_BYTES = 1024
@@ -36,25 +41,25 @@ def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
     return manifest.reference_problem or f"no file pairs with a file of reference {manifest.reference_id}"
 
 
-def _limit_alerts(results: list[DetectorResult]) -> list[DetectorResult]:
-    """Mark the detectors with the most alerts as failed until the rest fit in MAX_ALERTS_PER_BATCH."""
+def _limit_alerts(results: list[DetectorResult], max_count: int) -> list[DetectorResult]:
+    """Mark the detectors with the most alerts as failed until the rest fit in `max_count`."""
     limited, alert_count = [], 0
     for result in sorted(results, key=lambda result: (result.alert_count, result.detector)):
         alert_count += result.alert_count
-        if alert_count <= MAX_ALERTS_PER_BATCH:
+        if alert_count <= max_count:
             limited.append(result)
         else:
-            reason = f"batch too large: alert_count={result.alert_count} batch_limit={MAX_ALERTS_PER_BATCH}"
+            reason = f"batch too large: alert_count={result.alert_count} batch_limit={max_count}"
             limited.append(DetectorResult(result.detector, DetectorStatus.FAILED, reason))
     return limited
 
 
-def _limit_extra_fields(results: list[DetectorResult]) -> list[DetectorResult]:
-    """Remove the extra fields of the largest results until all fit in MAX_BATCH_BYTES. No alert is lost."""
+def _limit_extra_fields(results: list[DetectorResult], max_bytes: int) -> list[DetectorResult]:
+    """Remove the extra fields of the largest results until all fit in `max_bytes`. No alert is lost."""
     limited, size_bytes = [], sum(result.size_bytes for result in results)
     for result in sorted(results, key=lambda result: (-result.size_bytes, result.detector)):
-        if size_bytes > MAX_BATCH_BYTES and any(column.name.startswith(PREFIX) for column in result.columns):
-            reason = f"the extra fields are omitted: batch_bytes={size_bytes} limit={MAX_BATCH_BYTES}"
+        if size_bytes > max_bytes and any(column.name.startswith(PREFIX) for column in result.columns):
+            reason = f"the extra fields are omitted: batch_bytes={size_bytes} limit={max_bytes}"
             size_bytes -= result.size_bytes
             result = replace(
                 result,
@@ -88,15 +93,31 @@ def _select_extensions(result: DetectorResult, names: tuple[str, ...]) -> Detect
     )
 
 
-def assemble_batch(manifest: BatchManifest, results_by_task: Mapping[DetectorTask, DetectorResult]) -> Batch:
-    """Return the batch of `manifest`. `results_by_task` must hold a result for each of its tasks."""
+def encode_batch(manifest: BatchManifest, results_by_task: Mapping[DetectorTask, DetectorResult]) -> bytes:
+    """Return the data of the batch. Its limits are lowered until it fits in one message with `manifest`."""
+    max_data_bytes = MAX_VALUE_BYTES - len(msgspec.msgpack.encode(manifest))
+    for limit_percent in range(100, -1, -10):
+        data = encode_record(assemble_batch(manifest, results_by_task, limit_percent))
+        if len(data) <= max_data_bytes:
+            break
+    return data
+
+
+def assemble_batch(
+    manifest: BatchManifest, results_by_task: Mapping[DetectorTask, DetectorResult], limit_percent: int = 100
+) -> Batch:
+    """Return the batch of `manifest`. `results_by_task` must hold a result for each of its tasks.
+
+    `limit_percent` scales MAX_ALERTS_PER_BATCH and MAX_BATCH_BYTES.
+    """
     tasks = manifest.list_tasks()
     results = [results_by_task[task] for task in tasks]
     retried = manifest.retried_extensions if isinstance(manifest, SupplementaryManifest) else {}
     results = _limit_alerts(
-        [_select_extensions(r, retried[r.detector]) if r.detector in retried else r for r in results]
+        [_select_extensions(r, retried[r.detector]) if r.detector in retried else r for r in results],
+        MAX_ALERTS_PER_BATCH * limit_percent // 100,
     )
-    results = _limit_extra_fields(results)
+    results = _limit_extra_fields(results, MAX_BATCH_BYTES * limit_percent // 100)
     if manifest.reference_problem:
         warning = Problem(DetectorStatus.OK, manifest.reference_problem)
         results = [replace(result, problems=(*result.problems, warning)) for result in results]

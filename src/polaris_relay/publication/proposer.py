@@ -3,6 +3,7 @@
 Invariants:
 - Every ballot runs prepare, and no process uses a ballot twice.
 - A phase ends when a majority of each site of the ballot has confirmed its vote.
+- A result with a retired reference is proposed only if a ledger has already accepted it.
 - Only the process that owns the ballot declares the commit.
 
 Every ledger of the proposing site has a Proposer. The active one starts at once. Its siblings start in turn
@@ -18,6 +19,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.network import Priority
 from polaris_relay.protocol.publication_messages import (
@@ -58,6 +60,13 @@ class Value(NamedTuple):
         return cls(BatchHeader.from_batch(batch), batch)
 
 
+class Offer(NamedTuple):
+    """This site's result, which is encoded only if it is proposed."""
+
+    manifest: BatchManifest
+    create_batch: Callable[[], CommittedBatch]
+
+
 class _Transfer(NamedTuple):
     recipient: str
     deadline: float
@@ -84,21 +93,32 @@ class _Attempt:
 
 
 class Proposer:
-    def __init__(self, context: VoterContext, image_id: str, partner: Partner | None) -> None:
+    def __init__(
+        self,
+        context: VoterContext,
+        image_id: str,
+        partner: Partner | None,
+        is_withdrawn: Callable[[BatchManifest], bool],
+    ) -> None:
         self.partner = partner
         self.candidate: Value | None = None
         """The result of the other processing site."""
-        self.create_batch: Callable[[], CommittedBatch] | None = None
+        self.offer: Offer | None = None
         """Set while this site may propose its own result."""
         self.other_request_time = -math.inf
         """When another proposer last asked this ledger for a vote on the image."""
         self._config, self._replicas, self._membership, self._acceptor, self._outbox, self._rng = context
         self._image_id = image_id
+        self._is_withdrawn = is_withdrawn
         self._sites = list_quorum_sites(self._config, partner)
         self._attempt: _Attempt | None = None
         self._highest_round = self._ballot_count = self._preemption_count = self._transfer_count = 0
         self._value_time: float | None = None
         self._preemption_time = self._retry_time = -math.inf
+
+    @property
+    def proposed_batch(self) -> CommittedBatch | None:
+        return self._attempt.value.batch if self._attempt and self._attempt.value else None
 
     def reset_backoff(self) -> None:
         if self._attempt:
@@ -173,7 +193,7 @@ class Proposer:
     def _is_ballot_due(self, register: Register, priority: Priority, now: float) -> bool:
         """Without a value, only the active ledger prepares, only once, and not for a late image."""
         replicas = self._replicas
-        if not (register.value or self.candidate or self.create_batch):
+        if not (register.value or self.candidate or self.offer):
             return replicas.is_active and not self._ballot_count and priority is not Priority.BULK
         self._value_time = now if self._value_time is None else self._value_time
         wait_time, start_time = self._preemption_time, self._retry_time
@@ -205,10 +225,12 @@ class Proposer:
                 self._transfer_count += 1
         elif register.accepted and register.value:
             attempt.value = Value(register.accepted.header, register.value)
-        elif self.candidate:
+        elif self.candidate and not self._is_withdrawn(self.candidate.batch.manifest):
             attempt.value = self.candidate
-        elif self.create_batch:
-            attempt.value = Value.from_batch(self.create_batch())
+        elif self.offer and not self._is_withdrawn(self.offer.manifest):
+            attempt.value = Value.from_batch(self.offer.create_batch())
+        else:
+            self.candidate = None  # The next CandidateQuery then requests a new one.
 
     def _send_requests(
         self, attempt: _Attempt, priority: Priority, now: float, *, has_timed_out: bool

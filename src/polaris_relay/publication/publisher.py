@@ -21,13 +21,13 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.identifiers import NodeRole, ObjectKey
 from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import ResultProgress
 from polaris_relay.protocol.scheduling import is_within_deadline
-from polaris_relay.publication.assembly import EarlyResults, ImageResults, assemble_batch
+from polaris_relay.publication.assembly import EarlyResults, ImageResults, encode_batch
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
 from polaris_relay.publication.replicas import ReplicaMonitor
@@ -83,6 +83,7 @@ class Publisher:
         """By image ID, the open image whose results are collected. Of rivals, it is the first."""
         self.is_catalog_writable = True
         """Set by the driver, so that a sibling becomes active while the catalog cannot be committed."""
+        self._reschedule_time = 0.0
         self._events: list[PublicationEvent] = []
         self.counters: Counter[str] = self._replicator.counters
         self.counters.update(differing_results=0, conflicting_batches=0)
@@ -142,6 +143,9 @@ class Publisher:
         self._replicator.handle_tick(now)
         self._policy.send_reports()
         self._resolve_images()
+        if now >= self._reschedule_time:
+            self._reschedule_time = now + _ARRIVAL_REQUEST_INTERVAL_S
+            self._reschedule_requests(now)
         for image in self._images.values():
             self._advance_image(image, now)
 
@@ -177,6 +181,20 @@ class Publisher:
         self._images[image_id].readout_monotonic = readout_monotonic
         self._voter.open_image(resolved, readout_monotonic, now)
         self._advance_image(self._images[image_id], now)
+
+    def set_withdrawal_check(self, is_withdrawn: Callable[[BatchManifest], bool]) -> None:
+        """Propose no result for whose manifest `is_withdrawn` is true, unless a ledger has accepted it."""
+        if self._voter:
+            self._voter.is_withdrawn = is_withdrawn
+
+    def find_accepted_images(self, reference_id: str) -> set[str]:
+        """Return the images without a batch here whose accepted or proposed value uses the reference."""
+        return {
+            manifest.object_id
+            for manifest in (self._voter.list_accepted_manifests() if self._voter else ())
+            if get_batch_inputs(manifest).reference_id == reference_id
+            and not self._batches.find_header(manifest.object_id)
+        }
 
     def issue_token(self, now: float) -> bytes:
         """Return the opaque token that an ingest client journals before it first submits an image."""
@@ -294,23 +312,31 @@ class Publisher:
         for relay in self._live_relays:
             self._outbox.send(relay, request)
 
+    def _get_queue_order(self, image: OpenImage, now: float) -> tuple[bool, float]:
+        readout = image.readout_monotonic
+        return not is_within_deadline(now - readout, self._config.settings), readout
+
     def _count_queued_tasks(self, image: OpenImage, now: float) -> int:
         """Count the missing results of `image` and of the images that the relays process before it."""
-
-        def get_order(pending: OpenImage) -> tuple[bool, float]:
-            readout = pending.readout_monotonic
-            return not is_within_deadline(now - readout, self._config.settings), readout
-
-        order = get_order(image)
-        preceding = (other for other in self._images.values() if get_order(other) <= order)
+        order = self._get_queue_order(image, now)
+        preceding = (other for other in self._images.values() if self._get_queue_order(other, now) <= order)
         return sum(len(other.results.missing_tasks) for other in preceding)
+
+    def _reschedule_requests(self, now: float) -> None:
+        """Shorten each image's request intervals as the tasks before it finish."""
+        task_count = 0
+        for image in sorted(self._images.values(), key=lambda image: self._get_queue_order(image, now)):
+            task_count += len(image.results.missing_tasks)
+            interval_s = scale_retry_interval(_ARRIVAL_REQUEST_INTERVAL_S, task_count)
+            image.arrival_request_time = min(image.arrival_request_time, now + interval_s)
+            image.request_time = min(image.request_time, now + max(interval_s, _LATE_REQUEST_INTERVAL_S))
 
     def _find_own_batch(self, image_id: str) -> CommittedBatch | None:
         image = self._images.get(image_id)
         return self._create_value(image) if image and not image.results.missing_tasks else None
 
     def _create_value(self, image: OpenImage) -> CommittedBatch:
-        data = encode_record(assemble_batch(image.batch_manifest, image.results.by_task))
+        data = encode_batch(image.batch_manifest, image.results.by_task)
         reason = self._policy.update_reason(image.failover_reason) if image.failover_reason else None
         return CommittedBatch(image.batch_manifest, data, self._site, self._get_wall_time(), reason)
 

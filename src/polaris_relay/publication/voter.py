@@ -60,7 +60,7 @@ from polaris_relay.publication.peers import (
     list_quorum_sites,
     select_priority,
 )
-from polaris_relay.publication.proposer import Proposer, Value
+from polaris_relay.publication.proposer import Offer, Proposer, Value
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.vote_log import VoteLog
@@ -74,7 +74,7 @@ class _OpenCommit:
     """The work on an undecided image. Only manifests with different partners give it both roles."""
 
     readout_monotonic: float | None = None
-    create_batch: Callable[[], CommittedBatch] | None = None
+    offer: Offer | None = None
     proposer: Proposer | None = None
     sender: CandidateSender | None = None
     sibling_value: Value | None = None
@@ -127,6 +127,7 @@ class Voter:
             self.vote_log = VoteLog(
                 config, replicas.node_name, generations.records, self.catch_ups, registers, batches
             )
+        self.is_withdrawn: Callable[[BatchManifest], bool] = lambda manifest: False
         self._commits: dict[str, _OpenCommit] = {}
         self._resolution_time = self._sync_time = -math.inf
 
@@ -148,9 +149,9 @@ class Voter:
     ) -> None:
         """Propose this site's result, or send it to the proposing site. None withdraws the last offer."""
         commit, site = self._open_commit(manifest), get_proposing_site(self._config, manifest.partner)
-        commit.create_batch = create_batch
+        commit.offer = Offer(manifest, create_batch) if create_batch else None
         if commit.proposer:
-            commit.proposer.create_batch = create_batch
+            commit.proposer.offer = commit.offer
         if site != self._replicas.site:
             commit.sender = CandidateSender(self._context, site, create_batch) if create_batch else None
         self._advance_commit(commit, now)
@@ -166,6 +167,12 @@ class Voter:
         if is_useful and (batch := self._find_own_batch(manifest.object_id)):
             commit.preview, commit.preview_recipient = batch, ledger
             self._outbox.send(ledger, ResultPreview(batch), Priority.ALERT)
+
+    def list_accepted_manifests(self) -> list[BatchManifest]:
+        """Return the manifest of each value that this ledger has accepted, or has sent in an accept."""
+        batches = [register.value for register in self._registers.registers.values()]
+        batches += [commit.proposer.proposed_batch for commit in self._commits.values() if commit.proposer]
+        return [batch.manifest for batch in batches if batch]
 
     def close_image(self, image_id: str) -> None:
         self._commits.pop(image_id, None)
@@ -251,8 +258,8 @@ class Voter:
         previous, partner = commit.proposer, manifest.partner
         is_better = previous is None or (previous.partner is None and partner is not None)
         if is_better and get_proposing_site(self._config, partner) == self._replicas.site:
-            commit.proposer = Proposer(self._context, manifest.object_id, partner)
-            commit.proposer.create_batch = commit.create_batch
+            commit.proposer = Proposer(self._context, manifest.object_id, partner, self.is_withdrawn)
+            commit.proposer.offer = commit.offer
             commit.proposer.candidate = previous.candidate if previous else None
         return commit
 

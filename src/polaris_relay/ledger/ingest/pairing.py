@@ -106,8 +106,11 @@ def _pair_files(
         return next(filter(None, values), file.name)
 
     # One earlier file with the same headers is the same detector under another file name, if those headers
-    # distinguish the reference's files. A reference of one file cannot show that.
-    earlier_headers = {file.header_names for file in others if len(index.files) > 1}
+    # distinguish the reference's files. A reference of one file cannot show that, and an earlier file that is
+    # named by its file name shows the opposite.
+    earlier_headers = {
+        file.header_names for file in others if len(index.files) > 1 and file.detector != file.name
+    }
     repeated = {file.header_names for file in files} & earlier_headers
     detector_counts = value_counts - Counter(item for names in repeated for item in enumerate(names))
     labels = {file.name: choose_label(file) for file in files}

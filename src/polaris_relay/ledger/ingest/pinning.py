@@ -64,14 +64,11 @@ class Pinner:
         if declaration.object_key.kind is ObjectKind.REFERENCE or declaration.exposure.is_calibration:
             return Pin()
         # A summit that has lost its disk may lack an activation. The proposer then pins one.
-        has_history = self._inventories.get_inventory(self._context.site).has_reference_history
-        pipeline_id = (
-            self._pipelines.get_active_pipeline() if has_history else self._pipelines.find_active_pipeline()
-        )
+        pipeline_id = self._pipelines.get_active_pipeline() if self._pipelines.is_current else None
         if (reference_id := declaration.reference_id) is None:
             reference = self._references.find_newest_reference(declaration.exposure)
             if reference is None:
-                return Pin(selection=ReferenceSelection.NEWEST)
+                return Pin(pipeline_id=pipeline_id, selection=ReferenceSelection.NEWEST)
             return Pin(reference, reference.object_id, pipeline_id, ReferenceSelection.NEWEST)
         is_unknown = not self._references.list_manifests(reference_id)
         is_declared = ObjectKey(ObjectKind.REFERENCE, reference_id) in open_keys

@@ -5,6 +5,8 @@ that knowledge may be incomplete, the batch waits. The committed value includes 
 has the sequence number, the files and the placement of the sealed one.
 """
 
+import contextlib
+
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import SiteRole
@@ -19,6 +21,9 @@ from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.selection import (
     ReferenceIndex,
 )
+from polaris_relay.ledger.supplements.sealing import SupplementSealer
+from polaris_relay.model.api import BatchInputs
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import (
     BatchManifest,
     ReferenceManifest,
@@ -26,6 +31,7 @@ from polaris_relay.model.manifest import (
     SupplementaryManifest,
 )
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.publication.open_image import OpenImage
 
 UNKNOWN_REFERENCE_TIMEOUT_S = 600.0
@@ -33,15 +39,8 @@ UNKNOWN_REFERENCE_TIMEOUT_S = 600.0
 _RETRY_INTERVAL_S = 0.25
 
 
-def _apply_reference(manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
-    """Return `manifest` with its files paired with those of `reference`."""
-    manifest = replace(manifest, reference_id=reference.object_id if reference else None)
-    if isinstance(manifest, SupplementaryManifest):
-        return replace(
-            manifest, parent_entries=pair_entries(manifest.parent_entries, reference, is_lone_image=False)
-        )
-    is_lone_image = has_lone_image(manifest.entries, manifest.missing_files)
-    return replace(manifest, entries=pair_entries(manifest.entries, reference, is_lone_image=is_lone_image))
+def _add_warning(manifest: BatchManifest, warning: str) -> BatchManifest:
+    return replace(manifest, reference_problem="; ".join(filter(None, (manifest.reference_problem, warning))))
 
 
 def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
@@ -54,7 +53,7 @@ def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) ->
         f"reference {manifest.reference_id} has the band {reference_band!r} and the image has {band!r}, "
         "so a source's color may be reported as a change"
     )
-    return replace(manifest, reference_problem=problem)
+    return _add_warning(manifest, problem)
 
 
 class PinResolver:
@@ -68,6 +67,7 @@ class PinResolver:
         references: ReferenceIndex,
         pipelines: PipelineSelector,
         knowledge: ReferenceKnowledge,
+        supplements: SupplementSealer,
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -77,6 +77,7 @@ class PinResolver:
         self._references = references
         self._pipelines = pipelines
         self._knowledge = knowledge
+        self._supplements = supplements
         self._checked_references: tuple[SequenceSet, SequenceSet] | None = None
         self._retry_time = 0.0
 
@@ -85,9 +86,28 @@ class PinResolver:
         image.waiting_reason = self._find_waiting_reason(image, now)
         if image.waiting_reason is not None:
             return None
-        resolved = self._select_inputs(image.manifest)
+        try:
+            resolved = self._select_inputs(image.manifest)
+        except RetryableError as error:
+            image.waiting_reason = str(error)
+            return None
         image.inputs = self._find_inputs(resolved)
         return resolved
+
+    def restore_inputs(self, manifest: BatchManifest, inputs: BatchInputs) -> BatchManifest | None:
+        """Return `manifest` with the `inputs` of its committed batch, or None if they are not known here."""
+        if get_batch_inputs(manifest) == inputs:
+            return manifest
+        if inputs.reference_id is None:
+            return self._apply_reference(manifest, None)
+        manifest = replace(manifest, pipeline_id=inputs.pipeline_id)
+        candidates = self._references.list_manifests(inputs.reference_id)
+        with contextlib.suppress(RetryableError):
+            for reference in (item for item in candidates if isinstance(item, ReferenceManifest)):
+                restored = _check_band(self._apply_reference(manifest, reference), reference)
+                if get_batch_inputs(restored) == inputs:
+                    return restored
+        return None
 
     def list_outdated_images(self, now: float) -> list[OpenImage]:
         """Return the open images that are due to be resolved again."""
@@ -99,7 +119,7 @@ class PinResolver:
         return [
             image
             for image in self._images.open_images.values()
-            if has_changed or (is_retry_due and (image.waiting_reason or image.manifest.parent_image_id))
+            if has_changed or (is_retry_due and self._needs_retry(image))
         ]
 
     def explain_wait(self, sequence: SequenceNumber) -> str | None:
@@ -110,11 +130,45 @@ class PinResolver:
             return f"this site does not hold {manifest.object_key} yet" if manifest else None
         return image.waiting_reason
 
+    def _needs_retry(self, image: OpenImage) -> bool:
+        if image.waiting_reason or image.manifest.parent_image_id:
+            return True
+        resolved = image.batch_manifest
+        expected_id = self._pipelines.select_pipeline(image.manifest.pipeline_id)
+        return resolved.reference_id is not None and resolved.pipeline_id != expected_id
+
+    def _apply_reference(self, manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
+        """Return `manifest` with its files paired with those of `reference`."""
+        reference_id = reference.object_id if reference else None
+        if not isinstance(manifest, SupplementaryManifest):
+            is_lone_image = has_lone_image(manifest.entries, manifest.missing_files)
+            entries = pair_entries(manifest.entries, reference, is_lone_image=is_lone_image)
+            return replace(manifest, reference_id=reference_id, entries=entries)
+        entries = manifest.parent_entries
+        if reference is None:
+            entries = tuple(replace(entry, reference=None) for entry in entries)
+        else:
+            files = {None, *(entry.file for entry in reference.entries)}
+            if reference_id != manifest.reference_id or any(item.reference not in files for item in entries):
+                entries = self._supplements.pair_supplement(manifest, reference)
+        return replace(manifest, reference_id=reference_id, parent_entries=entries)
+
+    def _is_reference_fixed(self, manifest: BatchManifest) -> bool:
+        """The sealer of a supplementary image had the history, so only a retirement changes its choice."""
+        if manifest.reference_id is None:
+            return False
+        return manifest.reference_selection is ReferenceSelection.NAMED or (
+            isinstance(manifest, SupplementaryManifest)
+            and not self._references.is_retired(manifest.reference_id)
+        )
+
     def _find_waiting_reason(self, image: OpenImage, now: float) -> str | None:
         manifest = image.manifest
         if manifest.reference_selection is None:
             return None
-        needs_history = manifest.reference_selection is ReferenceSelection.NEWEST
+        if manifest.pipeline_id is None and not self._pipelines.is_current:
+            return "the pipeline cannot be selected: no other voting site has answered since the start"
+        needs_history = not self._is_reference_fixed(manifest)
         if reason := self._knowledge.explain_uncertainty(needs_history=needs_history, since=image.open_time):
             return f"the reference cannot be checked: {reason}"
         if manifest.reference_id is None or self._references.list_manifests(manifest.reference_id):
@@ -124,24 +178,28 @@ class PinResolver:
         return f"reference {manifest.reference_id} is not registered at any site that answers"
 
     def _select_inputs(self, manifest: BatchManifest) -> BatchManifest:
-        reference_id = manifest.reference_id
+        reference_id, is_fixed = manifest.reference_id, self._is_reference_fixed(manifest)
         if manifest.reference_selection is None:
             return manifest
-        if manifest.reference_selection is ReferenceSelection.NEWEST or reference_id is None:
+        if reference_id is None or not is_fixed:
             reference = self._references.find_newest_reference(manifest.exposure, manifest)
         elif (reference := self._references.find_named_reference(reference_id)) is None:
             cause = "is retired" if self._references.list_manifests(reference_id) else "was never registered"
             problem = f"reference {reference_id} {cause}"
             return replace(
-                _apply_reference(manifest, None), reference_id=reference_id, reference_problem=problem
+                self._apply_reference(manifest, None), reference_id=reference_id, reference_problem=problem
             )
-        if reference is not None and manifest.pipeline_id is None:
-            manifest = replace(manifest, pipeline_id=self._pipelines.get_active_pipeline())
-        if manifest.reference_selection is ReferenceSelection.NEWEST and self._knowledge.relies_on_summit:
+        pinned_id, pipeline_id = manifest.pipeline_id, self._pipelines.select_pipeline(manifest.pipeline_id)
+        if reference is not None and pipeline_id != pinned_id:
+            manifest = replace(manifest, pipeline_id=pipeline_id)
+            if pinned_id is not None:
+                warning = f"the image was sealed with pipeline {pinned_id}, which no site has installed now"
+                manifest = _add_warning(manifest, warning)
+        if not is_fixed and self._knowledge.relies_on_summit:
             site = self._context.site
             problem = f"{site} had lost its disks, so only the summit's disks show which reference is newest"
-            manifest = replace(manifest, reference_problem=problem)
-        return _check_band(_apply_reference(manifest, reference), reference)
+            manifest = _add_warning(manifest, problem)
+        return _check_band(self._apply_reference(manifest, reference), reference)
 
     def _find_inputs(self, manifest: BatchManifest) -> SequenceSet:
         keys = {entry.reference.object_key for entry in manifest.batch_entries if entry.reference}

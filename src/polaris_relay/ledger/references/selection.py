@@ -16,6 +16,7 @@ from polaris_relay.model.manifest import (
     RetirementManifest,
 )
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.batch_listing import get_batch_inputs
 
 
 class ReferenceIndex:
@@ -53,17 +54,25 @@ class ReferenceIndex:
         """Return the newest delivered reference of the field and band that precedes the sealing of `image`.
 
         The reference that the summit predicted for `image` counts as such. If there is none, any other
-        reference is better than an empty batch, although the batch may have to wait for its files.
+        reference is better than an empty batch, although the batch may have to wait for its files. If the
+        reference of `image` is retired, a later one may take its place.
         """
-        fallback = None
+        fallback, has_retired_choice = None, False
         for reference in self._iterate_references(exposure):
-            if image is not None and reference.object_id == image.reference_id:
-                return reference
+            is_predicted = image is not None and reference.object_id == image.reference_id
             is_later = image is not None and image.sequence in reference.preceding_images
-            if not is_later and self.is_delivered(reference.sequence):
-                return reference
-            fallback = fallback or reference
+            is_chosen = is_predicted or (not is_later and self.is_delivered(reference.sequence))
+            if self.is_retired(reference.object_id):
+                has_retired_choice |= is_chosen and image is not None
+            elif is_chosen:
+                return (self.find_newest_reference(exposure) if has_retired_choice else None) or reference
+            else:
+                fallback = fallback or reference
         return fallback
+
+    def uses_retired_reference(self, manifest: BatchManifest) -> bool:
+        reference_id = get_batch_inputs(manifest).reference_id
+        return reference_id is not None and self.is_retired(reference_id)
 
     def retire_reference(self, reference_id: str, sequences: SequenceAllocator) -> None:
         """Any ledger may do this, any number of times. The files stay, because older alerts need cutouts."""
@@ -78,9 +87,7 @@ class ReferenceIndex:
             )
 
     def _iterate_references(self, exposure: Exposure) -> Iterator[ReferenceManifest]:
-        """Yield the references of the field and band that are not retired, newest first."""
+        """Yield the references of the field and band, newest first, including retired ones."""
         for row in self._context.catalog.find_references(exposure.field, exposure.band):
-            if not self.is_retired(row.object_key.object_id) and isinstance(
-                manifest := self._manifests.get_manifest(row.sequence), ReferenceManifest
-            ):
+            if isinstance(manifest := self._manifests.get_manifest(row.sequence), ReferenceManifest):
                 yield manifest

@@ -3,8 +3,9 @@
 from collections.abc import Iterable
 
 from polaris_relay.model.batch import CommittedBatch, DetectorResult, DetectorStatus
+from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry
-from polaris_relay.model.supplements import LOST_FILE_REASONS, RETRIED_STATUSES
+from polaris_relay.model.supplements import LOST_FILE_REASONS, LOST_REFERENCE_REASON, RETRIED_STATUSES
 
 _PUBLISHED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
 
@@ -22,26 +23,28 @@ class Coverage:
     def __init__(self, batches: Iterable[CommittedBatch]) -> None:
         self.attempted: dict[str, FileEntry] = {}
         """The entries that some batch was computed from."""
-        self._lost_names: set[str] = set()
+        self.lost_files: dict[str, FileKey] = {}
+        """For each entry that its latest batch left out, the input file that no site could supply."""
         self._failed_extensions: dict[str, set[str]] = {}
         """For each file that has published alerts, the extensions that have not."""
         for batch in batches:
             self.attempted |= {entry.file.name: entry for entry in batch.manifest.batch_entries}
             file_names = {entry.detector: entry.file.name for entry in batch.manifest.batch_entries}
-            self._lost_names.difference_update(file_names.values())
+            for name in file_names.values():
+                self.lost_files.pop(name, None)
             for result in batch.decode_batch().results:
-                if result.status is DetectorStatus.FAILED and result.reason in LOST_FILE_REASONS:
-                    self._lost_names.add(file_names[result.detector])
+                if result.status is DetectorStatus.FAILED:
+                    entry = self.attempted[file_names[result.detector]]
+                    if result.reason in LOST_FILE_REASONS:
+                        self.lost_files[entry.file.name] = entry.file
+                    elif result.reason == LOST_REFERENCE_REASON and entry.reference:
+                        self.lost_files[entry.file.name] = entry.reference
                 if result.status in _PUBLISHED_STATUSES:
                     name, failed = file_names[result.detector], _find_failed_extensions(result)
                     self._failed_extensions[name] = self._failed_extensions.get(name, failed) & failed
 
     def list_published_entries(self) -> list[FileEntry]:
         return [self.attempted[name] for name in self._failed_extensions]
-
-    def list_lost_entries(self) -> list[FileEntry]:
-        """Return the entries that their latest batch left out because no site could supply the file."""
-        return [self.attempted[name] for name in sorted(self._lost_names)]
 
     def lacks_alerts(self, entry: FileEntry) -> bool:
         return entry.detector is not None and bool(self._failed_extensions.get(entry.file.name, True))

@@ -11,6 +11,7 @@ Whichever ledger's manifest is committed, no detector's alerts are published twi
 import contextlib
 import itertools
 import logging
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -75,6 +76,18 @@ class SupplementChain(NamedTuple):
         manifest = self.batches[0].manifest
         assert isinstance(manifest, ImageManifest)
         return manifest
+
+
+def _pair_with_parent(
+    parent: ImageManifest,
+    coverage: Coverage,
+    entries: Sequence[FileEntry],
+    reference: ReferenceManifest | None,
+) -> tuple[FileEntry, ...]:
+    """Pair `entries` as files of `parent`. Taken alone, they could have other detector names."""
+    is_lone_image = has_lone_image([*coverage.attempted.values(), *entries], parent.missing_files)
+    published = coverage.list_published_entries()
+    return pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
 
 
 class SupplementSealer:
@@ -158,9 +171,20 @@ class SupplementSealer:
                 f"no reference matches field={parent.exposure.field!r} band={parent.exposure.band!r} "
                 f"of image {parent_id}: add one, or name one with `polaris reprocess --reference-id`"
             )
-        manifest = self._seal_supplement(chain, coverage, entries, reference, pipeline_id)
+        manifest = self._seal_supplement(
+            chain, coverage, entries, reference, pipeline_id, request.reference_id
+        )
         detectors = sorted(entry.detector for entry in manifest.parent_entries if entry.detector)
         return ReprocessReply(ReprocessState.CREATED, chain.next_key.object_id, detectors)
+
+    def pair_supplement(
+        self, manifest: SupplementaryManifest, reference: ReferenceManifest
+    ) -> tuple[FileEntry, ...]:
+        """Pair the files of `manifest` with `reference`. Raises RetryableError without earlier batches."""
+        chain = self._load_chain(manifest.parent_image_id, manifest.object_id)
+        if chain.next_key != manifest.object_key:
+            raise RetryableError(f"this ledger lacks the batch of {chain.next_key}")
+        return _pair_with_parent(chain.parent, Coverage(chain.batches), manifest.parent_entries, reference)
 
     def _find_failures(self, decided: SequenceSet) -> None:
         """Read the summaries of the newest of `decided`, so that only a batch with failures is decoded."""
@@ -177,12 +201,14 @@ class SupplementSealer:
     def _poll_lost_files(self) -> None:
         for sequence in list(itertools.islice(self._lost_files, _MANIFESTS_PER_SCAN)):
             files = self._lost_files.pop(sequence)
-            if self._find_stored_files(files[0].object_key).isdisjoint(files):
+            if not self._find_stored_files(files):
                 self._lost_files[sequence] = files
 
-    def _find_stored_files(self, key: ObjectKey) -> set[FileKey]:
-        manifests = self._manifests.list_manifests(key)
-        return {e.file for manifest in manifests for e in self._holdings.list_stored_entries(manifest)}
+    def _find_stored_files(self, files: Collection[FileKey]) -> set[FileKey]:
+        keys = {file.object_key for file in files}
+        manifests = (manifest for key in sorted(keys) for manifest in self._manifests.list_manifests(key))
+        stored = {e.file for manifest in manifests for e in self._holdings.list_stored_entries(manifest)}
+        return stored.intersection(files)
 
     def _mark_examined(self, sequence: SequenceNumber) -> None:
         sets = self._context.sets
@@ -201,26 +227,29 @@ class SupplementSealer:
         parent, coverage = chain.parent, Coverage(chain.batches)
         self._check_preconditions()
         entries = [] if parent.exposure.is_calibration else self._list_late_entries(parent, coverage, {})
-        if lost_entries := coverage.list_lost_entries():
-            stored_files = self._find_stored_files(parent.object_key)
-            entries += [entry for entry in lost_entries if entry.file in stored_files]
+        stored_files = self._find_stored_files(coverage.lost_files.values())
+        recovered_names = sorted(name for name, file in coverage.lost_files.items() if file in stored_files)
+        entries += [coverage.attempted[name] for name in recovered_names]
         if not entries:
-            if lost_entries:
-                self._lost_files[sequence] = [entry.file for entry in lost_entries]
+            if coverage.lost_files:
+                self._lost_files[sequence] = list(coverage.lost_files.values())
             else:
                 self._mark_examined(sequence)
             return
         pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         # Without any reference, the batch names the files and the reason.
         reference = pinned or self._select_reference(parent, None)
-        self._seal_supplement(
-            chain, coverage, entries, reference, parent.pipeline_id or self._pipelines.get_active_pipeline()
-        )
+        installed_ids = self._inventories.get_inventory(self._context.site).pipeline_ids
+        pipeline_id = parent.pipeline_id
+        if pipeline_id is None or (installed_ids and pipeline_id not in installed_ids):
+            pipeline_id = self._pipelines.get_active_pipeline()
+        self._seal_supplement(chain, coverage, entries, reference, pipeline_id)
 
-    def _load_chain(self, parent_id: str) -> SupplementChain:
+    def _load_chain(self, parent_id: str, stop_id: str | None = None) -> SupplementChain:
+        """The chain ends before `stop_id`, even if that image has a batch."""
         batches: list[CommittedBatch] = []
         numbers, image_id = itertools.count(1), parent_id
-        while (sequence := self._batches.find_sequence(image_id)) is not None:
+        while image_id != stop_id and (sequence := self._batches.find_sequence(image_id)) is not None:
             if (batch := self._batches.get_batch(sequence)) is None:
                 raise RetryableError(f"the batch of image {image_id} is being repaired")
             # A camera of release 0.3.0 may have used the ID for an image with files of its own.
@@ -247,6 +276,10 @@ class SupplementSealer:
     def _check_preconditions(self) -> None:
         if reason := self._knowledge.explain_uncertainty():
             raise RetryableError(f"cannot select a reference: {reason}")
+        if not self._pipelines.is_current:
+            raise RetryableError(
+                "cannot select a pipeline: no other voting site has answered since the start"
+            )
 
     def _select_reference(self, parent: ImageManifest, reference_id: str | None) -> ReferenceManifest | None:
         exposure = parent.exposure
@@ -269,11 +302,15 @@ class SupplementSealer:
         entries: list[FileEntry],
         reference: ReferenceManifest | None,
         pipeline_id: str,
+        requested_id: str | None = None,
     ) -> SupplementaryManifest:
+        """`requested_id` is the reference that the operator has named."""
         parent = chain.parent
-        is_lone_image = has_lone_image([*coverage.attempted.values(), *entries], parent.missing_files)
-        published = coverage.list_published_entries()
-        paired = pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
+        paired = _pair_with_parent(parent, coverage, entries, reference)
+        named_id = requested_id or (
+            parent.reference_id if parent.reference_selection is ReferenceSelection.NAMED else None
+        )
+        is_named = reference is not None and reference.object_id == named_id
         extensions = {e.detector: coverage.list_retried_extensions(e) for e in paired if e.detector}
         manifest = SupplementaryManifest(
             sequence=self._sequences.create_sequence(needs_batch=True),
@@ -281,7 +318,7 @@ class SupplementSealer:
             exposure=parent.exposure,
             reference_id=reference.object_id if reference else None,
             pipeline_id=pipeline_id,
-            reference_selection=ReferenceSelection.NAMED if reference else ReferenceSelection.NEWEST,
+            reference_selection=ReferenceSelection.NAMED if is_named else ReferenceSelection.NEWEST,
             parent_image_id=parent.object_id,
             parent_entries=paired,
             retried_extensions={detector: names for detector, names in extensions.items() if names},

@@ -20,6 +20,7 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.supplements import LOST_REFERENCE_REASON
 from polaris_relay.protocol.custody_messages import CustodySignal
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
@@ -61,6 +62,8 @@ class SafetyChecker:
         """(relay, file) copies that a fault destroyed and that the relay has not stored again."""
         self._lost_files: set[FileKey] = set()
         """Files whose only copy a fault destroyed. Their batch may mark them as failed."""
+        self._damaged_files: set[FileKey] = set()
+        """Files of which a fault has ever destroyed a copy."""
         self._failed_files: set[FileKey] = set()
         """Files for which a published batch names a failure."""
         self.losses = LossBudget(config)
@@ -85,6 +88,7 @@ class SafetyChecker:
 
     def record_destruction(self, relay: str, file: FileKey) -> None:
         self._destroyed_files.add((relay, file))
+        self._damaged_files.add(file)
         if not any(disk.holds_file(file) for name, disk in self.relay_disks.items() if name != relay):
             self._lost_files.add(file)
 
@@ -156,7 +160,9 @@ class SafetyChecker:
             raise PromiseViolationError(
                 f"P3: the batch of {header.image_id} uses the replaced {batch.manifest.reference_id}"
             )
-        statuses = {result.detector: result.status for result in batch.decode_batch().results}
+        results = batch.decode_batch().results
+        statuses = {result.detector: result.status for result in results}
+        deferred_detectors = {result.detector for result in results if result.reason == LOST_REFERENCE_REASON}
         for task in batch.manifest.list_tasks():
             if statuses.get(task.detector) is DetectorStatus.OK:
                 self._check_pairing(task)
@@ -165,6 +171,8 @@ class SafetyChecker:
                     raise PromiseViolationError(
                         f"P3: the alerts of {task.science} are in both {first_id} and {header.image_id}"
                     )
+            elif task.detector in deferred_detectors and task.reference in self._damaged_files:
+                continue  # `is_awaiting_alerts` stays true, so a supplementary image must follow.
             elif task.science not in self._lost_files | self.failing_files:
                 raise PromiseViolationError(f"P3: the batch omits the alerts of {task.science}")
             elif task.detector in statuses:

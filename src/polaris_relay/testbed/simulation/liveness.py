@@ -11,7 +11,7 @@ import math
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
-from polaris_relay.testbed.simulation.deadline import check_deadline
+from polaris_relay.testbed.simulation.deadline import DEADLINE_S, check_deadline
 from polaris_relay.testbed.simulation.faults import FaultInjector
 
 SETTLING_TIME_S = 10.0
@@ -65,10 +65,16 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
     earlier = [item for item in cluster.camera.submissions if _must_commit(cluster, item, site, sites)]
     references = [item for item in cluster.camera.submissions if item.key.kind is ObjectKind.REFERENCE]
     submission = cluster.submit_object()
-    if references and not _has_files(cluster, references[-1], sites):
-        injector.counts["outage_without_reference"] += 1  # A missing reference may delay a batch.
-    elif not _has_summit_majority(cluster, submission, site):
+    if not _has_summit_majority(cluster, submission, site):
         injector.counts["outage_without_vote_logs"] += 1
+    elif references and not _has_files(cluster, references[-1], sites):
+        injector.counts["outage_without_reference"] += 1  # Some alerts follow in a supplementary image.
+        holders = [holder for holder in cluster.list_batch_holders() if holder.site == site]
+        cluster.wait_until(
+            lambda: all(holder.batches.find_header(submission.key.object_id) for holder in holders),
+            "the batch of an image whose reference lacks a file",
+            DEADLINE_S,
+        )
     else:
         injector.counts["images_across_outage"] += len(earlier)
         check_deadline(cluster, [submission, *earlier], [site])

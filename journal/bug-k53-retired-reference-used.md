@@ -1,0 +1,16 @@
+# K53: waiting images were published with a retired reference
+
+**Found by** independent testers.
+
+**Symptom.** Images that waited for the summit's vote used a reference that all four sites had retired, and `retire` did not name them.
+
+**Cause.** A retirement replaced only a site's own result. The proposer kept the other site's candidate. Separately, a value that the
+proposer's own acceptor had stored was invisible to the operator.
+
+**Fix.** The proposer checks for a retirement at the one point where it chooses a value. An accepted value may already be committed, so it stays. `retire`
+asks every ledger, and names the images with such a value. If a ledger of a processing site is silent, it names every waiting image that could use the reference.
+
+**Tests.** The first two in `tests/references/test_simulated_retirement.py`, and `test_retirement_names_waiting_images_while_a_proposer_is_silent` in
+`tests/references/test_cluster_references.py`.
+
+**Cost.** `retire` waits for the request timeout of a silent ledger.
