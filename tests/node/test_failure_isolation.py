@@ -14,14 +14,16 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.handshakes import HandshakeQueue
-from polaris_relay.model.errors import InvariantError, RetryableError
+from polaris_relay.model.errors import InvalidInputError, InvariantError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.node.ledger import Ledger
 from polaris_relay.node.ledger_driver import LedgerDriver, open_ledger_stores
 from polaris_relay.node.logs import JsonFormatter, exit_after_crash
 from polaris_relay.node.relay import run_relay
 from polaris_relay.protocol.ingest_messages import UploadQuery
 from polaris_relay.protocol.message_history import MAX_HISTORY_LENGTH
-from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.network import Envelope, Outgoing, Priority
+from polaris_relay.protocol.publication_messages import CandidateQuery
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
 from polaris_relay.security.generations import GenerationTable
@@ -120,3 +122,11 @@ def test_crash_report_lists_the_last_messages(monkeypatch, caplog):
     assert [line.partition(" ")[2] for line in lines] == [
         f"source=summit-ledger UploadQuery image/{index + 1}" for index in range(MAX_HISTORY_LENGTH)
     ]
+
+
+def test_oversized_message_does_not_drop_the_other_messages_of_a_ledger_step():
+    ledger = Mock()
+    ledger.mesh.send.side_effect = [InvalidInputError("message too large"), None]
+    messages = [Outgoing("base-ledger", CandidateQuery(image_id), Priority.CONTROL) for image_id in "ab"]
+    Ledger._send_messages(ledger, messages)
+    ledger.mesh.send.assert_called_with("base-ledger", CandidateQuery("b"), Priority.CONTROL)

@@ -14,7 +14,7 @@ from polaris_relay.custody.senders import filter_senders
 from polaris_relay.health.site_problems import find_batch_problems, find_neighbor_contacts, find_site_problems
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.ledger_api import LedgerApi
@@ -97,7 +97,10 @@ class Ledger:
     def _send_messages(self, messages: list[Outgoing]) -> None:
         for outgoing in messages:
             if self._is_peer_permitted(outgoing.destination):
-                self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+                try:
+                    self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+                except InvalidInputError as error:
+                    logger.error("cannot send a message: destination=%s: %s", outgoing.destination, error)
 
     def _handle_message(self, envelope: Envelope) -> None:
         if isinstance(envelope.message, AdmissionRequest | AdmissionReply):
