@@ -33,6 +33,8 @@ tests:
       - {series: 'polaris_problems{site="good", kind="pipeline_broken"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="storage_failing"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="storage_failing"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="batches_differ"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="batches_differ"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="files_lost"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="files_lost"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="subtraction_failed"}', values: "1x40"}
@@ -94,6 +96,7 @@ tests:
           - {labels: '{alertname="PolarisAlertsNotDelivered"}', value: 1}
           - {labels: '{alertname="PolarisPipelineBroken"}', value: 1}
           - {labels: '{alertname="PolarisStorageFailing"}', value: 1}
+          - {labels: '{alertname="PolarisBatchesDiffer"}', value: 1}
           - {labels: '{alertname="PolarisFilesLost"}', value: 1}
           - {labels: '{alertname="PolarisSubtractionFailed"}', value: 1}
           - {labels: '{alertname="PolarisDiskFull"}', value: 1}

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from polaris_relay.health.cluster import evaluate_health
 from polaris_relay.health.sites import Backlog, Observation
 from polaris_relay.health.timeliness import compute_timeliness, evaluate_images, format_share
-from polaris_relay.model.api import NodeStatus, SiteStatus
+from polaris_relay.model.api import BatchInputs, BatchSummary, NodeStatus, SiteStatus
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.client.test_report import create_summary
@@ -146,3 +146,34 @@ def test_watcher_is_up_while_any_summit_ledger_hears_it():
             {"dead": False} if index else {}
         )
     assert [problem.subject for problem in evaluate_health(CONFIG, observation).problems] == ["dead"]
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_kinds"),
+    [
+        ({"digest": "other"}, ["batches_differ"]),
+        ({"inputs": BatchInputs("other")}, ["batches_differ"]),
+        ({"inputs": None, "commit_time": 2.0}, []),
+    ],
+)
+def test_different_batches_for_one_image_are_a_problem(changes, expected_kinds):
+    observation, summary = observe_cluster(), BatchSummary("digest", 1, "main", 1.0, inputs=BatchInputs("r"))
+    for name, status in observation.ledger_statuses.items():
+        status.recent_batches = {"image": replace(summary, **changes) if name == MAIN_LEDGERS[2] else summary}
+    assert [problem.kind for problem in evaluate_health(CONFIG, observation).problems] == expected_kinds
+
+
+def test_batch_that_one_replica_has_refused_is_critical():
+    observation, ledger = observe_cluster(), MAIN_LEDGERS[1]
+    (node,) = (node for node in observation.ledger_statuses[ledger].nodes if node.name == ledger)
+    node.counters = {"conflicting_batches": 1}
+    health = evaluate_health(CONFIG, observation)
+    assert (health.state, [problem.kind for problem in health.problems]) == ("critical", ["batches_differ"])
+
+
+def test_overdue_image_shows_the_wait_that_only_one_replica_knows():
+    observation, ledgers = observe_cluster(), CONFIG.list_ledgers("summit")
+    for ledger in ledgers:
+        observation.ledger_statuses[ledger].overdue_count = 1
+    observation.ledger_statuses[ledgers[1]].commit_waits = {"image": "its vote log is new"}
+    assert any("vote log" in problem.message for problem in evaluate_health(CONFIG, observation).problems)

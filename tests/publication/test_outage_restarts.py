@@ -210,3 +210,14 @@ def test_register_of_an_earlier_release_opens(stamp_fields):
     fields = ["image-0", ballot, None, None, None, *stamp_fields]
     record = encode_record(msgspec.to_builtins(fields, builtin_types=[bytes]))
     assert decode_record(record, Register) == Register("image-0", ballot)
+
+
+@pytest.mark.xfail(strict=True, reason="K63: an image waits for its partner although another path is up")
+def test_backlog_that_names_base_commits_with_main_when_only_the_bypass_returns():
+    cluster = RecordingCluster(Scope.SYSTEM, has_bypass=True)
+    cluster.cut_links("summit-base", "summit-main")
+    for process in cluster.list_site_processes("base"):
+        process.crash_process()
+    submit_images(cluster)
+    cluster.cut_links()
+    cluster.wait_until(lambda: len(cluster.checker.published) == 3, "the batches", timeout_s=50.0)

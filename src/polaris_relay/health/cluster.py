@@ -10,7 +10,7 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
 from polaris_relay.health.problems import HealthProblem, ProblemKind, Severity, create_problem
 from polaris_relay.health.publishing import Publishing, find_publishing_site
-from polaris_relay.health.site_problems import find_batch_problems, find_site_problems
+from polaris_relay.health.site_problems import find_batch_problems, find_commit_waits, find_site_problems
 from polaris_relay.health.sites import Observation, SiteHealth, SiteState, evaluate_sites, list_members
 from polaris_relay.health.timeliness import (
     ImageHealth,
@@ -20,11 +20,13 @@ from polaris_relay.health.timeliness import (
     find_current_latency,
 )
 from polaris_relay.model.api import SiteStatus
+from polaris_relay.model.batch_comparison import find_differing_batches
 from polaris_relay.model.identifiers import NodeRole
 
 TIMELINESS_RANGE_S = 86_400
 """Equals the default range of `polaris report`."""
 _REPLICA_PROBLEM_KINDS = (
+    ProblemKind.BATCHES_DIFFER,
     ProblemKind.LEDGER_NOT_RECOVERED,
     ProblemKind.STORAGE_FAILING,
     ProblemKind.WATCHER_DOWN,
@@ -161,6 +163,14 @@ def _list_candidate_problems(
     for status in observation.ledger_statuses.values():
         problems = _add_reporting_site(find_site_problems(config, status), status)
         yield from (problem for problem in problems if problem.kind in _REPLICA_PROBLEM_KINDS)
+        site_status = sites[status.site].status
+        if site_status and site_status.overdue_count:
+            # Only the replica itself knows that its vote log makes it abstain.
+            yield from _add_reporting_site(find_commit_waits(status), status)
+    recent_batches = {name: status.recent_batches for name, status in observation.ledger_statuses.items()}
+    for image_id in find_differing_batches(recent_batches):
+        message = f"Two ledgers hold different batches for image {image_id}"
+        yield create_problem(ProblemKind.BATCHES_DIFFER, image_id, message)
     if statuses:
         status = max(statuses, key=lambda status: status.batch_count)
         yield from _add_reporting_site(find_batch_problems(status), status)

@@ -17,6 +17,7 @@ class Severity(enum.StrEnum):
 class ProblemKind(enum.StrEnum):
     """In the order of display, which puts a cause before its effects."""
 
+    BATCHES_DIFFER = "batches_differ"
     ALERTS_NOT_DELIVERED = "alerts_not_delivered"
     WATCHER_DOWN = "watcher_down"
     PIPELINE_BROKEN = "pipeline_broken"
@@ -53,6 +54,11 @@ class ProblemDefinition(NamedTuple):
 _NODE_ACTION = "Read the node's log, and start it. If its host is gone, run `polaris hosts replace HOST`."
 
 PROBLEM_DEFINITIONS = {
+    ProblemKind.BATCHES_DIFFER: ProblemDefinition(
+        Severity.CRITICAL,
+        "`polaris verify` names the images. Tell the subscribers, who may have received either version.",
+        0,
+    ),
     ProblemKind.ALERTS_NOT_DELIVERED: ProblemDefinition(
         Severity.CRITICAL, "Start a gateway. Subscribers then receive every batch that they missed.", 30
     ),

@@ -141,6 +141,9 @@ def _find_node_problems(node: NodeStatus, status: SiteStatus) -> Iterator[Health
         pipeline_ids, causes = ", ".join(node.pipeline_errors), dict.fromkeys(node.pipeline_errors.values())
         message = f"{node.name} cannot run {pipeline_ids}: {'; '.join(causes)}"
         yield create_problem(ProblemKind.PIPELINE_BROKEN, node.name, message)
+    if node.counters.get("conflicting_batches"):
+        message = f"{node.name} has refused a peer's batch, because it holds another one for the same image"
+        yield create_problem(ProblemKind.BATCHES_DIFFER, node.name, message)
     if node.storage_error:
         message = f"The storage of {node.name} is failing: {node.storage_error}"
         yield create_problem(ProblemKind.STORAGE_FAILING, node.name, message)
@@ -158,6 +161,13 @@ def _find_contact_problems(config: ClusterConfig, status: SiteStatus) -> Iterato
         )
 
 
+def find_commit_waits(status: SiteStatus) -> Iterator[HealthProblem]:
+    for reason in dict.fromkeys(status.commit_waits.values()):
+        image_ids = [image_id for image_id, other in status.commit_waits.items() if other == reason]
+        message = f"No batch for {', '.join(image_ids)}: {reason}"
+        yield create_problem(ProblemKind.PUBLICATION_STALLED, reason.partition(";")[0], message)
+
+
 def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[HealthProblem]:
     for subject, names in status.lost_files.items():
         message = f"No site has an intact copy of {format_names(names)} of {subject}"
@@ -166,10 +176,7 @@ def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[
         count, deadline_s = format_count(status.overdue_count, "image"), config.settings.deadline_s
         message = f"No batch for {count} past the {deadline_s:g} s deadline"
         yield create_problem(ProblemKind.PUBLICATION_STALLED, "images", message)
-    for reason in dict.fromkeys(status.commit_waits.values()):
-        image_ids = [image_id for image_id, other in status.commit_waits.items() if other == reason]
-        message = f"No batch for {', '.join(image_ids)}: {reason}"
-        yield create_problem(ProblemKind.PUBLICATION_STALLED, reason.partition(";")[0], message)
+    yield from find_commit_waits(status)
     if status.partial_count:
         message = f"Declared files are missing from {format_count(status.partial_count, 'partial image')}"
         yield create_problem(ProblemKind.IMAGES_PARTIAL, "images", message)
