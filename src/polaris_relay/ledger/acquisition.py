@@ -7,15 +7,18 @@ Invariants:
 - Only a copy that a reachable site reports now counts, and objects with the fewest copies go first.
 - Objects share a window only if they have the same urgency, the same number of copies and the same state
   of search. Neither a long class nor an unobtainable file can therefore hide another object.
+- A neighbor that is full, or has evicted an object, still passes its files on: the site that lacks them
+  requests them on that neighbor's behalf.
 """
 
 import itertools
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
 
 from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.eviction import EVICTING_ROLES
 from polaris_relay.ledger.holdings import (
     BULK_SPACE_MULTIPLE,
     EVICTION_SPACE_MULTIPLE,
@@ -28,7 +31,7 @@ from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.ledger.source_selection import SourceSelector
+from polaris_relay.ledger.source_selection import SourceSelector, TransitRoute
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -59,6 +62,10 @@ MAX_FAILURE_COUNT = 4
 """The search for an object that no routable site lists ends after this many requests without a file."""
 SEARCH_INTERVAL_S = 30.0
 """Minimum time between two passes over the objects whose search has failed."""
+STALL_FAILURE_COUNT = 5
+"""After this many requests without a file, a window's first object no longer waits for a neighbor's copy."""
+MAX_TRANSIT_BYTES = 256 * 10**6
+"""A window requests this much at a time through a full neighbor, whose transit cache must hold it."""
 
 
 @dataclass(eq=False)
@@ -74,8 +81,13 @@ class Acquisition:
     """Files stored since the last share query started."""
     queued_file_count: int = 0
     """Files of this object and of those before it in its window."""
+    queued_bytes: int = 0
+    """Size of the objects before it in its window."""
     window_index: int = 0
     failure_count: int = 0
+    is_stalled: bool = False
+    """It has reached STALL_FAILURE_COUNT since its holders last changed."""
+    transit_route: TransitRoute | None = None
     source: str | None = None
     holders: list[str] = field(default_factory=list)
 
@@ -153,11 +165,24 @@ class Acquirer:
             self._start_next_pass(now)
         self._follow_topology(view, now)
         self._update_window(now)
+        if self._context.role in EVICTING_ROLES:
+            self._holdings.next_file_bytes = self._find_next_file_bytes()
         if now >= self._next_confirmation_time:
             self._confirm_stored_objects(now)
         for acquisition in self.acquisitions.values() if is_active else ():
             if acquisition.query_time is not None and acquisition.query_time <= now:
                 self._start_cycle(acquisition)
+
+    def _find_next_file_bytes(self) -> int:
+        """A refill is left out, because it must not cause an eviction."""
+        sizes = (
+            file.size
+            for sequence, item in self.acquisitions.items()
+            if not item.window_index and item.urgency >= Urgency.BACKLOG
+            if item.holders and sequence not in self._holdings.evicted
+            for file in item.missing
+        )
+        return max(sizes, default=0)
 
     def _start_next_pass(self, now: float) -> None:
         """Each urgency has its own pass, which runs to its end, so that every object gets its turn."""
@@ -207,7 +232,7 @@ class Acquirer:
 
     def _update_window(self, now: float) -> None:
         images, holdings = self._images, self._holdings
-        urgent_inputs = list(images.fresh_manifests), self._topology
+        urgent_inputs = self._find_fresh(), self._topology
         if now < self._next_window_time and urgent_inputs == self._urgent_inputs:
             return
         self._urgent_inputs = urgent_inputs
@@ -216,7 +241,7 @@ class Acquirer:
         inputs = (
             (inventories, self._inventories.reachable_sites, self._topology, refills, holdings.receipts),
             (images.without_local_batch, images.without_known_batch, images.required),
-            (list(images.fresh_manifests), self._incomplete, self._exhausted, self._deferred),
+            (urgent_inputs, self._incomplete, self._exhausted, self._deferred),
             (
                 holdings.unavailable,
                 holdings.evicted,
@@ -234,7 +259,8 @@ class Acquirer:
 
     def _select_refills(self) -> SequenceSet:
         """Return the oldest evicted objects that fit, so that a refill never causes the next eviction."""
-        holdings, selected, total_bytes = self._holdings, [], 0
+        holdings, selected = self._holdings, []
+        total_bytes = len(holdings.reports) * holdings.next_file_bytes
         for sequence in itertools.islice(holdings.evicted - self._deferred, MAX_CONCURRENT_REFILLS):
             if (acquisition := self.acquisitions.get(sequence)) and holdings.has_free_space(
                 EVICTION_SPACE_MULTIPLE
@@ -266,11 +292,17 @@ class Acquirer:
         needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
         return needed and needed - self.find_postponed()
 
+    def _find_fresh(self) -> SequenceSet:
+        """Return the fresh images, and the references that they wait for."""
+        fresh = self._images.fresh_manifests
+        inputs = join_sequences(self._images.open_images[sequence].inputs for sequence in fresh)
+        return SequenceSet.from_numbers(fresh) | (inputs & self._manifests.references)
+
     def _split_by_alert_urgency(self, sequences: SequenceSet) -> dict[Urgency, SequenceSet]:
         """Partition `sequences`. BACKLOG has all those that no batch depends on."""
         images = self._images
         members = {
-            Urgency.FRESH: SequenceSet.from_numbers(images.fresh_manifests),
+            Urgency.FRESH: self._find_fresh(),
             Urgency.UNPROCESSED: images.without_known_batch | (images.required & self._manifests.references),
             Urgency.REFERENCE: self._manifests.references | images.required,
             Urgency.BACKLOG: sequences,
@@ -313,7 +345,7 @@ class Acquirer:
         previous: dict[SequenceNumber, Acquisition],
         now: float,
     ) -> None:
-        file_count = 0
+        file_count = queued_bytes = 0
         for object_count, sequence in enumerate(sequences):
             if object_count >= WINDOW_OBJECTS or (file_count >= WINDOW_FILES and object_count >= 2):
                 return
@@ -325,13 +357,32 @@ class Acquirer:
                 acquisition = Acquisition(manifest, urgency, now + PUSH_GRACE_S * is_pushed)
             holders = self._sources.list_holders(sequence)
             if holders != acquisition.holders:
+                acquisition.is_stalled = False
                 self._reset_backoff(acquisition, now)
-            if urgency < Urgency.BACKLOG <= acquisition.urgency:
+            if (
+                urgency < Urgency.BACKLOG <= acquisition.urgency
+                or urgency is Urgency.FRESH < acquisition.urgency
+            ):
                 acquisition.query_time = now  # Its last query may still be queued behind the whole backlog.
             acquisition.urgency, acquisition.holders = urgency, holders
             self.acquisitions[sequence] = acquisition
             file_count += len(acquisition.manifest.entries)
             acquisition.queued_file_count, acquisition.window_index = file_count, object_count
+            acquisition.queued_bytes = queued_bytes
+            if object_count < PIPELINED_OBJECTS:
+                queued_bytes += acquisition.manifest.total_bytes
+                if holders and not acquisition.transit_route and self._update_transit_route(acquisition):
+                    self._reset_backoff(acquisition, now)
+
+    def _update_transit_route(self, acquisition: Acquisition) -> TransitRoute | None:
+        route = None
+        if acquisition.window_index < PIPELINED_OBJECTS:
+            sequence = acquisition.manifest.sequence
+            route = self._sources.find_transit_route(sequence, is_stalled=acquisition.is_stalled)
+        # A full neighbor fetches the files that a first batch waits for by itself.
+        is_due = acquisition.urgency >= Urgency.REFERENCE and acquisition.queued_bytes < MAX_TRANSIT_BYTES
+        acquisition.transit_route = route if route and (is_due or not route.uses_reserve) else None
+        return acquisition.transit_route
 
     def _start_cycle(self, acquisition: Acquisition) -> None:
         acquisition.query_time = None
@@ -359,6 +410,10 @@ class Acquirer:
         acquisition.failure_count += 1
         is_fresh = acquisition.urgency is Urgency.FRESH
         backoff_s = min(MIN_RETRY_S * 2 ** min(acquisition.failure_count - 1, 10), MAX_RETRY_S)
+        if acquisition.transit_route:  # No receipt announces that the neighbor has the files.
+            backoff_s = MIN_RETRY_S
+        if acquisition.failure_count >= STALL_FAILURE_COUNT and not acquisition.window_index:
+            acquisition.is_stalled = True
         interval_s = FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s
         file_count = max(acquisition.queued_file_count, _MIN_FILES_PER_CYCLE * acquisition.window_index)
         acquisition.query_time = now + scale_retry_interval(interval_s, file_count)
@@ -392,8 +447,12 @@ class Acquirer:
         urgency, age_s = acquisition.urgency, self._estimate_age(acquisition, now)
         missing = acquisition.missing.values()
 
+        relays = list(holdings.reports)
+        if acquisition.failure_count // 2 % 2:  # A storage error may keep a relay from taking its files.
+            relays = [relay for relay in relays if not holdings.reports[relay].faults] or relays
+
         def create_request(entries: Collection[FileEntry]) -> FileRequest:
-            targets = context.placement.assign_files(context.site, entries, holdings.reports)
+            targets = context.placement.assign_files(context.site, entries, relays)
             return FileRequest(targets, urgency, age_s)
 
         if self._bucket.may_have_files(sequence):
@@ -408,18 +467,45 @@ class Acquirer:
             for relay, targets in transit_requests:
                 context.outbox.send(relay, FileRequest(targets, urgency, age_s), urgency.request_priority)
         sources = [acquisition.source]
+        if route := self._update_transit_route(acquisition):
+            self._request_transit(acquisition, route, age_s)
+            sources.append(route.neighbor)
         if urgency is Urgency.FRESH:
             # The first choice may only have been reconnecting, and alerts cannot wait for its next turn.
             sources.append(self._sources.choose_source(sequence, 0))
+        for site in filter(None, dict.fromkeys(sources)):
+            self._send_requests(acquisition, site, missing, create_request)
+
+    def _request_transit(self, acquisition: Acquisition, route: TransitRoute, age_s: float) -> None:
+        """Have the missing files sent to the neighbor of `route`, from which a later cycle fetches them."""
+        urgency, missing = acquisition.urgency, list(acquisition.missing.values())
+        if route.uses_reserve:
+            urgency, limit_bytes = Urgency.REFERENCE, MAX_TRANSIT_BYTES - acquisition.queued_bytes
+            sizes = itertools.accumulate(entry.file.size for entry in missing)
+            missing = missing[: 1 + sum(size < limit_bytes for size in sizes)]
+
+        def create_request(entries: Collection[FileEntry]) -> FileRequest:
+            shares = self._sources.assign_entries(route.neighbor, entries).items()
+            return FileRequest({relay: [e.file for e in share] for relay, share in shares}, urgency, age_s)
+
+        for site in route.sources:
+            self._send_requests(acquisition, site, missing, create_request)
+
+    def _send_requests(
+        self,
+        acquisition: Acquisition,
+        site: str,
+        missing: Collection[FileEntry],
+        create_request: Callable[[Collection[FileEntry]], FileRequest],
+    ) -> None:
+        outbox, sequence, urgency = self._context.outbox, acquisition.manifest.sequence, acquisition.urgency
         # Only the first object of a window shows that its source is stalled. The others are queued behind it.
         is_stalled = not acquisition.window_index and acquisition.failure_count >= MAX_FAILURE_COUNT - 1
         is_broadcast = is_stalled or urgency is Urgency.FRESH
-        for site in filter(None, dict.fromkeys(sources)):
-            requests = self._sources.address_requests(site, sequence, missing, is_broadcast=is_broadcast)
-            for relay, entries in requests.items():
-                context.outbox.send(relay, create_request(entries), urgency.request_priority)
-            restores = (
-                {} if urgency is Urgency.FRESH else self._sources.address_restores(site, sequence, missing)
-            )
-            for relay, entries in restores.items():
-                context.outbox.send(relay, RestoreRequest(create_request(entries)), urgency.request_priority)
+        requests = self._sources.address_requests(site, sequence, missing, is_broadcast=is_broadcast)
+        for relay, entries in requests.items():
+            outbox.send(relay, create_request(entries), urgency.request_priority)
+        # A fresh image that no site lists is still arriving, so no bucket is searched for it.
+        if urgency is not Urgency.FRESH or acquisition.holders:
+            for relay, entries in self._sources.address_restores(site, sequence, missing).items():
+                outbox.send(relay, RestoreRequest(create_request(entries)), urgency.request_priority)

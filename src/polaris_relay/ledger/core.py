@@ -45,7 +45,7 @@ from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.retirement import RetirementReply
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
 from polaris_relay.protocol.custody_messages import (
     FilesLost,
@@ -130,6 +130,7 @@ class LedgerCore:
             share_queries,
             bucket,
             self._check_batch,
+            lambda: self.ingest.find_extended_manifests() if self.ingest else EMPTY_SEQUENCES,
         )
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
         self._inventory_publisher = InventoryPublisher(

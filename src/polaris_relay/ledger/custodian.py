@@ -5,6 +5,7 @@ Every replica answers requests. Only the active one starts work of its own, whic
 and reads. Each policy is safe when several replicas run it at once.
 """
 
+from collections.abc import Callable
 from functools import partial
 
 from polaris_relay.config.cluster import SiteRole
@@ -65,6 +66,7 @@ class Custodian:
         share_queries: ShareQueryTracker,
         bucket: BucketContents,
         check_batch: BatchCheck,
+        find_extended: Callable[[], SequenceSet],
     ) -> None:
         self._context = context
         self._holdings = holdings
@@ -74,6 +76,7 @@ class Custodian:
         self._second_copies = second_copies
         self._share_queries = share_queries
         self._is_throttled = False
+        self._running_request_ids: set[int] = set()
         common = (context, manifests, images, holdings, share_queries)
         self.acquirer = Acquirer(*common, inventories, losses, bucket)
         self._bucket_requests = BucketRequestTracker(context, holdings, bucket)
@@ -90,7 +93,7 @@ class Custodian:
             losses,
             check_batch,
         )
-        self._evictor = Evictor(*common, inventories)
+        self._evictor = Evictor(*common, inventories, find_extended)
         self._rebalancer = Rebalancer(*common, second_copies)
         self._scrubber = Scrubber(context, manifests, holdings, self.verifier)
 
@@ -116,7 +119,8 @@ class Custodian:
                 self._inventories.handle_update(source, update, now)
             case InventoryAcknowledgement() as acknowledgement:
                 self._inventories.handle_acknowledgement(source, acknowledgement)
-            case VerificationRequest(request_id, sequences):
+            case VerificationRequest(request_id, sequences) if request_id not in self._running_request_ids:
+                self._running_request_ids.add(request_id)
                 callback = partial(self._send_verification, source, request_id)
                 self.verifier.start_verification(
                     sequences & self._holdings.receipts, callback, now, needs_one_copy=True
@@ -160,4 +164,5 @@ class Custodian:
     def _send_verification(
         self, ledger: str, request_id: int, verification: Verification, now: float
     ) -> None:
+        self._running_request_ids.remove(request_id)
         self._context.outbox.send(ledger, VerificationReply(request_id, verification.verified))

@@ -4,6 +4,9 @@ Invariant: an image is released only after two other sites have read their copie
 answer to a request of this round. The standby counts only sites that never evict, so two concurrent
 evictions cannot rely on each other's copy.
 
+An image is evicted with all of its manifests. It stays while a manifest that cannot be evicted lists one of
+its files, and at the source site until the whole image is saved.
+
 Each round carries its own evidence, so replicas that evict at the same time can only free more space than
 was needed. A round expires on this ledger's clock and its release on the relay's, so a replica that resumes
 after a pause deletes nothing on old evidence.
@@ -11,6 +14,7 @@ after a pause deletes nothing on old evidence.
 
 import itertools
 import logging
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
@@ -22,7 +26,9 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import (
     EvictionNotice,
@@ -39,17 +45,23 @@ MAX_IMAGES_PER_ROUND = 8
 MAX_BYTES_PER_ROUND = 4 * 10**9
 """A round frees nothing until it ends, so it takes no further image once it has this many bytes."""
 ROUND_TIMEOUT_S = 60.0
-MAX_ROUND_TIMEOUT_S = 480.0
-"""A round may take twice as long as the one before it did, within these two limits."""
+"""A round may take this long, or twice as long as the one before it did."""
+REQUEST_INTERVAL_S = 480.0
+"""A longer round repeats its request. A ledger of release 0.5.0 reads the files again for each repeat."""
+RETRY_INTERVAL_S = 60.0
+"""Other images go first for at least this long after an image could not be evicted."""
+MAX_EXAMINED_IMAGES = 64
 ROUND_INTERVAL_S = 1.0
 """Lets the relays report the space that the last round freed."""
 
 
 @dataclass
 class _Round:
-    request_id: int
-    sequences: SequenceSet
+    request: VerificationRequest
+    images: dict[ObjectKey, SequenceSet]
+    """The manifests of each image that too few sites have verified so far."""
     start_time: float
+    request_time: float
     deadline: float
     pending_ledgers: dict[str, str]
     """The ledger that was asked at each site that has not replied."""
@@ -62,6 +74,10 @@ def _find_replicated(copies: list[SequenceSet], candidates: SequenceSet) -> Sequ
     return join_sequences(reduce(and_, group, candidates) for group in groups)
 
 
+def _collect_sequences(manifests: list[Manifest]) -> SequenceSet:
+    return SequenceSet.from_numbers(manifest.sequence for manifest in manifests)
+
+
 class Evictor:
     def __init__(
         self,
@@ -71,7 +87,10 @@ class Evictor:
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
         inventories: InventoryExchange,
+        find_extended: Callable[[], SequenceSet],
     ) -> None:
+        """`find_extended` returns the manifests of the images that have declared, unsealed additions."""
+        self._find_extended = find_extended
         self._context = context
         self._manifests = manifests
         self._images = images
@@ -82,6 +101,9 @@ class Evictor:
         self._round: _Round | None = None
         self._next_round_time = 0.0
         self._last_duration_s = 0.0
+        self._deferred = EMPTY_SEQUENCES
+        """Manifests that could not be evicted. They wait until `_retry_time`, or until no other is left."""
+        self._retry_time = 0.0
 
     def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
@@ -89,25 +111,33 @@ class Evictor:
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
             self._finish_round(self._round, now)
+        if self._round and now >= self._round.request_time + REQUEST_INTERVAL_S:
+            self._send_requests(self._round, now)
         if now < self._next_round_time:
             return
         if self._round:
             self._finish_round(self._round, now)
         is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
-        if is_evicting and not self._holdings.has_free_space(EVICTION_SPACE_MULTIPLE):
+        if is_evicting and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE):
             self._start_round(now)
 
     def handle_reply(self, site: str, reply: VerificationReply, now: float) -> None:
         current = self._round
-        if not current or current.request_id != reply.request_id or site not in current.pending_ledgers:
+        if (
+            not current
+            or current.request.request_id != reply.request_id
+            or site not in current.pending_ledgers
+        ):
             return
         del current.pending_ledgers[site]
         current.verified.append(reply.verified)
-        evictable = _find_replicated(current.verified, current.sequences)
-        current.sequences -= evictable
-        for manifest in filter(None, map(self._manifests.get_manifest, evictable)):
-            self._share_queries.start_query(manifest, partial(self._release_image, current.deadline))
-        if not current.pending_ledgers or not current.sequences:
+        for key, sequences in list(current.images.items()):
+            if sum(not sequences - verified for verified in current.verified) >= REQUIRED_COPY_COUNT:
+                del current.images[key]
+                if manifest := self._manifests.get_manifest(next(iter(sequences))):
+                    callback = partial(self._release_image, sequences, current.deadline)
+                    self._share_queries.start_query(manifest, callback)
+        if not current.pending_ledgers or not current.images:
             self._finish_round(current, now)
 
     def _list_verifiers(self) -> dict[str, str]:
@@ -122,55 +152,88 @@ class Evictor:
     def _find_evictable(self) -> SequenceSet:
         receipts = [self._inventories.get_inventory(site).receipts for site in self._list_verifiers()]
         needed = self._manifests.references | self._images.without_local_batch | self._images.required
-        return _find_replicated(receipts, (self._holdings.stored & self._manifests.sequences) - needed)
+        if self._context.role is SiteRole.SOURCE:
+            needed |= self._context.sets.incomplete | self._find_extended()
+        return _find_replicated(receipts, self._manifests.sequences - needed)
+
+    def _list_released_manifests(self, key: ObjectKey, evictable: SequenceSet) -> list[Manifest]:
+        """Return the `evictable` manifests of the image, or none if another manifest keeps it here."""
+        manifests, defeated = self._manifests.list_manifests(key), self._context.sets.defeated
+        released = [manifest for manifest in manifests if manifest.sequence in evictable]
+        retained = _collect_sequences(manifests) - evictable - (defeated - self._holdings.receipts)
+        if self._context.role is SiteRole.SOURCE and retained - defeated:
+            return []
+        overlapping = (other for manifest in released for other in self._manifests.list_overlapping(manifest))
+        return [] if retained and any(other.sequence in retained for other in overlapping) else released
 
     def _start_round(self, now: float) -> None:
-        if not (sequences := self._select_oldest(self._find_evictable())):
+        if not (images := self._select_oldest(self._find_evictable(), now)):
             return
-        request = VerificationRequest(self._context.rng.getrandbits(63), sequences)
-        deadline = now + min(max(ROUND_TIMEOUT_S, 2 * self._last_duration_s), MAX_ROUND_TIMEOUT_S)
-        self._next_round_time = deadline
-        self._round = _Round(request.request_id, sequences, now, deadline, self._list_verifiers())
-        for ledger in self._round.pending_ledgers.values():
-            self._context.outbox.send(ledger, request)
+        request = VerificationRequest(self._context.rng.getrandbits(63), join_sequences(images.values()))
+        self._next_round_time = deadline = now + max(ROUND_TIMEOUT_S, 2 * self._last_duration_s)
+        self._round = _Round(request, images, now, now, deadline, self._list_verifiers())
+        self._send_requests(self._round, now)
 
-    def _select_oldest(self, evictable: SequenceSet) -> SequenceSet:
-        """Return as many of the oldest images as the fullest relay needs to release."""
-        needed_bytes = min(-self._holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE), MAX_BYTES_PER_ROUND)
-        selected: list[SequenceNumber] = []
-        for sequence in itertools.islice(evictable, MAX_IMAGES_PER_ROUND):
-            if needed_bytes > 0 and (manifest := self._manifests.get_manifest(sequence)):
-                selected.append(sequence)
-                needed_bytes -= manifest.total_bytes
-        return SequenceSet.from_numbers(selected)
+    def _send_requests(self, current: _Round, now: float) -> None:
+        current.request_time = now
+        for ledger in current.pending_ledgers.values():
+            self._context.outbox.send(ledger, current.request)
+
+    def _select_oldest(self, evictable: SequenceSet, now: float) -> dict[ObjectKey, SequenceSet]:
+        """Return the manifests of as many of the oldest images as the fullest relay needs to release."""
+        candidates = (evictable & self._holdings.stored) - self._deferred
+        if self._deferred and (not candidates or now >= self._retry_time):
+            self._deferred, self._next_round_time = EMPTY_SEQUENCES, now + ROUND_INTERVAL_S
+            return {}
+        needed_bytes = min(
+            self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE), MAX_BYTES_PER_ROUND
+        )
+        selected: dict[ObjectKey, SequenceSet] = {}
+        # Files may be here on their way to another site, which fetches its oldest images first.
+        in_use = self._inventories.find_needed_by_peers(candidates)
+        examined = itertools.islice(
+            itertools.chain(candidates - in_use, reversed(in_use)), MAX_EXAMINED_IMAGES
+        )
+        for manifest in filter(None, map(self._manifests.get_manifest, examined)):
+            if needed_bytes <= 0 or len(selected) >= MAX_IMAGES_PER_ROUND:
+                break
+            if not (released := self._list_released_manifests(manifest.object_key, evictable)):
+                self._defer_manifests(_collect_sequences([manifest]), now)
+            elif manifest.object_key not in selected:
+                selected[manifest.object_key] = _collect_sequences(released)
+                needed_bytes -= sum(file.size for file in {e.file for item in released for e in item.entries})
+        return selected
+
+    def _defer_manifests(self, sequences: SequenceSet, now: float) -> None:
+        self._deferred |= sequences
+        self._retry_time = now + max(RETRY_INTERVAL_S, 2 * self._last_duration_s)
 
     def _finish_round(self, finished: _Round, now: float) -> None:
         duration_s = min(now, finished.deadline) - finished.start_time
-        if finished.pending_ledgers and finished.sequences:  # An interrupted round gives only a lower bound.
+        if finished.pending_ledgers and finished.images:  # An interrupted round gives only a lower bound.
             duration_s = max(duration_s, self._last_duration_s)
         self._last_duration_s = duration_s
+        if finished.images and (not finished.pending_ledgers or now >= finished.deadline):
+            self._defer_manifests(join_sequences(finished.images.values()), now)
         self._round = None
         self._next_round_time = now + ROUND_INTERVAL_S
 
-    def _release_image(self, deadline: float, result: ShareQueryResult, now: float) -> None:
+    def _release_image(
+        self, verified: SequenceSet, deadline: float, result: ShareQueryResult, now: float
+    ) -> None:
         manifest = result.manifest
-        if now > deadline or manifest.sequence not in (evictable := self._find_evictable()):
+        released = self._list_released_manifests(manifest.object_key, verified & self._find_evictable())
+        if now > deadline or _collect_sequences(released) != verified:
             return
         logger.warning(
             "evicting %s for lack of space", manifest.object_key, extra={"image_id": manifest.object_id}
         )
-        # Another manifest that lists the same files would otherwise fetch them again.
-        released = {entry.file for entry in manifest.entries}
-        covered = SequenceSet.from_numbers(
-            other.sequence
-            for other in self._manifests.list_manifests(manifest.object_key)
-            if other.sequence != manifest.sequence
-            and other.sequence in evictable
-            and all(entry.file in released for entry in other.entries)
-        )
+        # A relay obeys one release for each query, so that release has the files of the other manifests too.
+        others = [other for other in released if other.entries and other.sequence != manifest.sequence]
+        other_files = [entry.file for other in others for entry in other.entries]
         for relay, indexes in result.shares.items():
-            if covered:
-                self._context.outbox.send(relay, EvictionNotice(covered))
-            files = [manifest.entries[index].file for index in indexes]
+            if others:
+                self._context.outbox.send(relay, EvictionNotice(_collect_sequences(others)))
+            files = list(dict.fromkeys([*(manifest.entries[index].file for index in indexes), *other_files]))
             self._context.outbox.send(relay, ReleaseFiles(files, result.query_id, is_eviction=True))
             self._holdings.record_eviction(relay, manifest.sequence, now)

@@ -15,6 +15,7 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
+from polaris_relay.ledger.shared_files import SharedPlacementChecker, unify_placement
 from polaris_relay.model.identifiers import NodeRole, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.ranges import RangeSet
@@ -56,6 +57,7 @@ class _Derived:
     """The sets that follow from one state of the reports, each computed when it is first read."""
 
     calculator: ReceiptCalculator
+    shared: SharedPlacementChecker
     claims: dict[str, ShareClaims]
     complete: SequenceSet
     unevaluated: SequenceSet
@@ -88,15 +90,16 @@ class _Derived:
 
     @cached_property
     def misplaced(self) -> SequenceSet:
-        return self.local_receipts - self.calculator.find_placed()
+        return self.local_receipts - self.calculator.find_placed() - self.shared.placed
 
     @cached_property
     def duplicated(self) -> SequenceSet:
-        return self.receipts & (self.calculator.find_duplicated() | self.bucket.held)
+        return self.receipts & (self.calculator.find_duplicated() | self.shared.duplicated | self.bucket.held)
 
     @cached_property
     def with_second_copies(self) -> SequenceSet:
-        return self.local_receipts & self.calculator.find_with_second_copies()
+        by_rule = self.calculator.find_with_second_copies() - self.shared.placed
+        return self.local_receipts & (by_rule | self.shared.duplicated)
 
 
 class SiteHoldings:
@@ -107,10 +110,13 @@ class SiteHoldings:
         self._relays = context.config.list_nodes(context.site, NodeRole.RELAY)
         self._replacement_timeout_s = context.config.settings.relay_replacement_timeout_s
         self._calculator = ReceiptCalculator(context.placement, context.site, manifests)
+        self._shared = SharedPlacementChecker(context, manifests, self._calculator)
         self.reports: dict[str, RelayReport] = {}
         """The current report of each relay that is answering."""
         self.expected_bytes = 0
         """Size of the uploads that the summit is waiting for. It counts as used space."""
+        self.next_file_bytes = 0
+        """Size of the largest backlog file that the site is about to fetch."""
         self._nonces = {relay: context.rng.getrandbits(63) for relay in self._relays}
         self._echoed_incarnations: dict[str, bytes] = {}
         self._request_times: dict[str, float] = {}
@@ -216,7 +222,7 @@ class SiteHoldings:
     def assign_shares(self, manifest: Manifest, has_second_copy: bool = False) -> Mapping[str, RangeSet]:
         """Return the share that each answering relay should hold."""
         placement, site = self._context.placement, self._context.site
-        layout = tuple(placement.list_relays(site))
+        layout, manifest = tuple(placement.list_relays(site)), unify_placement(self._manifests, manifest)
         return placement.assign_shares(site, manifest, layout, self.absent_relays, has_second_copy)[1]
 
     def find_under_replicated(self, references: SequenceSet) -> SequenceSet:
@@ -238,6 +244,11 @@ class SiteHoldings:
     def has_free_space(self, reserve_multiple: float, added_bytes: int = 0) -> bool:
         """Whether each answering relay keeps `reserve_multiple` reserves free if they share `added_bytes`."""
         return self.compute_spare_bytes(reserve_multiple) >= added_bytes
+
+    def compute_shortage_bytes(self, reserve_multiple: float) -> float:
+        """Return the bytes to delete until `reserve_multiple` reserves are free and `next_file_bytes` fit."""
+        file_shortage_bytes = len(self.reports) * self.next_file_bytes - self.compute_spare_bytes(1.0)
+        return max(0.0, file_shortage_bytes, -self.compute_spare_bytes(reserve_multiple))
 
     def compute_spare_bytes(self, reserve_multiple: float, free_fraction: float = 0.0) -> float:
         """Return the bytes that the answering relays can share and stay above both limits of free space.
@@ -318,6 +329,8 @@ class SiteHoldings:
     def finish_step(self) -> None:
         if self._get_derived().unevaluated:
             self._calculator.evaluate_irregular()
+        if self._context.sets.needing_manifest_merge and self._shared.check_manifests(self.misplaced):
+            self._derived = None
 
     def _renew_nonce(self, relay: str) -> None:
         self._nonces[relay] = self._context.rng.getrandbits(63)
@@ -337,7 +350,7 @@ class SiteHoldings:
                 released = self._releases[relay]
                 current[relay] = current[relay].without_shares(released).with_evictions(released)
             was_complete = calculator.complete
-            calculator.update_claims(current)
+            self._shared.discard_results(calculator.update_claims(current))
             if 0 < len(moving := calculator.unevaluated & was_complete) <= _MAX_IMMEDIATE_EVALUATIONS:
                 calculator.evaluate_irregular(moving)
         elif (
@@ -350,6 +363,7 @@ class SiteHoldings:
             current = derived.claims
         self._derived = _Derived(
             calculator,
+            self._shared,
             current,
             calculator.complete,
             calculator.unevaluated,

@@ -16,7 +16,7 @@ from msgspec.structs import asdict, replace
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import group_by_count
+from polaris_relay.model.shares import group_by_count, join_sequences
 from polaris_relay.protocol.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
 from polaris_relay.protocol.network import Outbox
 
@@ -97,6 +97,11 @@ class InventoryExchange:
         return group_by_count(
             sequences, (held for peer in peers for held in (peer.receipts, peer.duplicated))
         )
+
+    def find_needed_by_peers(self, sequences: SequenceSet) -> SequenceSet:
+        """Return those of `sequences` that a reachable site lacks and has space for."""
+        peers = (peer for peer in self.list_reachable_inventories() if not peer.is_full)
+        return join_sequences(sequences - peer.receipts - peer.evicted - peer.unavailable for peer in peers)
 
     def list_peer_inventories(self) -> list[Inventory]:
         """Return the inventories of the reachable sites and of the siblings."""

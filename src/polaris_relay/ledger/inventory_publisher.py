@@ -53,7 +53,7 @@ class InventoryPublisher:
             has_all_relays=self._holdings.has_no_pending_relays,
             lost=self._losses.lost,
             under_replicated=self._find_under_replicated(),
-            is_full=not self._holdings.has_free_space(BULK_SPACE_MULTIPLE),
+            is_full=self._holdings.compute_shortage_bytes(BULK_SPACE_MULTIPLE) > 0,
             references=self._manifests.references,
             has_reference_history=knowledge.has_complete_history,
             has_stored_history=knowledge.has_stored_history,

@@ -74,6 +74,13 @@ class ManifestIndex:
         manifests = map(self.get_manifest, self._catalog.list_sequences(key))
         return [manifest for manifest in manifests if manifest is not None]
 
+    def list_overlapping(self, manifest: Manifest) -> list[Manifest]:
+        """Return the other manifests that list a file of `manifest`, in sequence order."""
+        sequences = sorted(set(self.list_sequences(manifest.object_key)) - {manifest.sequence})
+        files = {entry.file for entry in manifest.entries} if sequences else set()
+        others = filter(None, map(self.get_manifest, sequences))
+        return [other for other in others if any(entry.file in files for entry in other.entries)]
+
     def list_supplement_keys(self, key: ObjectKey) -> list[ObjectKey]:
         """Return the supplementary images of `key`, in order."""
         if key.kind is not ObjectKind.IMAGE:

@@ -7,6 +7,8 @@ Invariants:
 - A ledger releases files only if every answering relay has replied with that ledger's own layout. The first
   owner then precedes the releasing relay in a ranking that all replicas share, so no two of them can each
   delete the copy that the other relies on.
+- That ranking belongs to the file, whichever manifests list it (`shared_files`). The holders store the
+  manifest that defines it before the read, and a ledger that lacks one of their manifests releases nothing.
 - While a relay is absent, no file is moved only because of its placement.
 """
 
@@ -21,8 +23,8 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.model.identifiers import FileKey, ObjectKind
-from polaris_relay.model.manifest import scale_retry_interval
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Manifest, scale_retry_interval
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, Urgency
@@ -42,6 +44,8 @@ class _Job:
     """None while a share query runs."""
     file_counts: tuple[int, ...] = ()
     """How many files each relay held at the last query."""
+    object_key: ObjectKey | None = None
+    """Known from the first query on."""
 
 
 class Rebalancer:
@@ -85,11 +89,15 @@ class Rebalancer:
                 sequence, previous.get(sequence) or _Job(has_second_copy, urgency, now)
             )
             job.has_second_copy, job.urgency = has_second_copy, urgency
-        for sequence, job in self._jobs.items():
+        # A query cancels the release of any other manifest of its object, so their jobs alternate.
+        busy_keys = {job.object_key for job in self._jobs.values() if job.query_time is None}
+        for sequence, job in sorted(self._jobs.items(), key=lambda item: item[1].query_time or 0.0):
             is_due = job.query_time is not None and job.query_time <= now
-            if is_due and (manifest := self._manifests.get_manifest(sequence)):
-                job.query_time = None
-                callback = partial(self._handle_shares, job, False)
+            manifest = self._manifests.get_manifest(sequence) if is_due else None
+            if manifest and manifest.object_key not in busy_keys:
+                busy_keys.add(manifest.object_key)
+                job.query_time, job.object_key = None, manifest.object_key
+                callback = partial(self._handle_shares, job, None)
                 # A new object's second copy is due within a minute, so its queries wait for no slot.
                 slot_urgency = None if job.urgency is Urgency.BACKLOG else job.urgency
                 self._share_queries.start_query(manifest, callback, urgency=slot_urgency)
@@ -112,7 +120,10 @@ class Rebalancer:
         for sequence, urgency in planner.additions.items():
             yield sequence, True, urgency
 
-    def _handle_shares(self, job: _Job, is_verified: bool, result: ShareQueryResult, now: float) -> None:
+    def _handle_shares(
+        self, job: _Job, verified_sequences: SequenceSet | None, result: ShareQueryResult, now: float
+    ) -> None:
+        """If the query has read the files, `verified_sequences` are the manifests that listed them before."""
         manifest, shares = result.manifest, result.shares
         if self._jobs.get(manifest.sequence) is not job:
             return
@@ -125,6 +136,10 @@ class Rebalancer:
         lacking = {
             i for relay, indexes in assigned.items() for i in set(indexes) - set(shares.get(relay, ()))
         }
+        # A site that is short of space cannot wait for a move to a relay that may be full.
+        is_for_space = manifest.sequence in self._second_copies.releases
+        overlapping = self._manifests.list_overlapping(manifest)
+        retained = set() if is_for_space else self._list_second_copies(overlapping)
         surplus = {
             relay: files
             for relay, indexes in shares.items()
@@ -132,12 +147,12 @@ class Rebalancer:
                 files := [
                     manifest.entries[i].file
                     for i in indexes
-                    if i not in lacking and i not in assigned.get(relay, ())
+                    if i not in lacking
+                    and i not in assigned.get(relay, ())
+                    and (relay, manifest.entries[i].file) not in retained
                 ]
             )
         }
-        # A site that is short of space cannot wait for a move to a relay that may be full.
-        is_for_space = manifest.sequence in self._second_copies.releases
         if lacking and not is_for_space:
             self._request_copies(result, assigned, job.urgency, now)
         elif not surplus:
@@ -145,12 +160,36 @@ class Rebalancer:
                 self._record_stall(manifest.sequence, now)
             elif not self._holdings.has_all_relays:
                 self._copied = self._copied.with_number(manifest.sequence)
-        elif is_verified:
-            for relay, files in surplus.items():
-                self._context.outbox.send(relay, ReleaseFiles(files, result.query_id))
-        else:
-            job.query_time = None
-            self._share_queries.start_query(manifest, partial(self._handle_shares, job, True), verify=True)
+        elif self._synchronize_manifests(result, overlapping):
+            sequences = SequenceSet.from_numbers(item.sequence for item in (manifest, *overlapping))
+            if sequences == verified_sequences:
+                for relay, files in surplus.items():
+                    self._context.outbox.send(relay, ReleaseFiles(files, result.query_id))
+            else:
+                job.query_time = None
+                callback = partial(self._handle_shares, job, sequences)
+                self._share_queries.start_query(manifest, callback, verify=True)
+
+    def _list_second_copies(self, manifests: list[Manifest]) -> set[tuple[str, FileKey]]:
+        """Return each relay and file of those `manifests` that are to have a second copy."""
+        planner = self._second_copies
+        return {
+            (relay, manifest.entries[index].file)
+            for manifest in manifests
+            if planner.keeps_second_copy(manifest.sequence) or manifest.sequence in planner.additions
+            for relay, indexes in self._holdings.assign_shares(manifest, True).items()
+            for index in indexes
+        }
+
+    def _synchronize_manifests(self, result: ShareQueryResult, overlapping: list[Manifest]) -> bool:
+        """Return whether this ledger and the holders have the same manifests. Sends those that they lack."""
+        stored = [reply.report.manifests for reply in result.replies.values() if reply.held]
+        unstored = [item for item in overlapping if any(item.sequence not in known for known in stored)]
+        for manifest in unstored:
+            self._share_queries.start_query(manifest, lambda result, now: None)
+        return not unstored and all(
+            result.manifest.sequence in known and not known - self._manifests.sequences for known in stored
+        )
 
     def _record_progress(self, job: _Job, result: ShareQueryResult, now: float) -> None:
         """Jobs queue behind each other at the relays, so the progress of one renews the timeout of all."""

@@ -55,14 +55,15 @@ class ReceiptCalculator:
         self.unevaluated = EMPTY_SEQUENCES
         """Irregular objects that may be complete, and wait for `evaluate_irregular`."""
 
-    def update_claims(self, claims: Mapping[str, ShareClaims]) -> None:
+    def update_claims(self, claims: Mapping[str, ShareClaims]) -> SequenceSet:
+        """Replace the claims, and return the manifests whose claims have changed."""
         previous, self._claims = self._claims, claims
         changes = join_sequences(
             _find_changes(previous.get(relay, NO_CLAIMS), claims.get(relay, NO_CLAIMS))
             for relay in {**previous, **claims}
         )
         if not changes:
-            return
+            return changes
         claimed = {rule: self._join_claims(rule) for rule in self._list_rules()}
         self._claimed_by_all, self._regular = {}, EMPTY_SEQUENCES
         for rule, sequences in claimed.items():
@@ -78,6 +79,7 @@ class ReceiptCalculator:
         self._evaluated_complete -= changes
         self.unevaluated = ((self.unevaluated | changes) & needing_merge) - self._regular
         self.complete = self._regular | self._evaluated_complete
+        return changes
 
     def evaluate_irregular(self, selection: SequenceSet | None = None) -> None:
         """Evaluate the newest of `selection` or `unevaluated`, up to a limit that keeps the step short."""

@@ -2,15 +2,27 @@
 
 import itertools
 from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.eviction import EVICTING_ROLES
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.model.identifiers import FileKey, NodeRole
 from polaris_relay.model.manifest import FileEntry
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import NetworkView
 from polaris_relay.transport.routing import find_tree_path, list_neighbors
+
+
+class TransitRoute(NamedTuple):
+    """A route through a `neighbor` that does not fetch the object itself."""
+
+    neighbor: str
+    sources: list[str]
+    """The sites next to `neighbor` that are asked to send it the files."""
+    uses_reserve: bool
+    """The neighbor takes the files only into its reserved space or its transit cache."""
 
 
 class SourceSelector:
@@ -23,7 +35,8 @@ class SourceSelector:
         self._inventories = inventories
         self._paths: dict[str, list[str]] = {}
         """The sites from the first hop to each site that has a route, nearest site first."""
-        self._neighbors: list[str] = []
+        self._neighbors: dict[str, list[str]] = {}
+        """The neighbors of each neighbor."""
 
     @property
     def routable_sites(self) -> list[str]:
@@ -33,7 +46,8 @@ class SourceSelector:
         config, links, own_site = self._config, view.live_links, self._site
         paths = [find_tree_path(config, links, own_site, site) for site in config.sites if site != own_site]
         self._paths = {path[-1]: path[1:] for path in sorted(filter(None, paths), key=len)}
-        self._neighbors = list_neighbors(config, links, own_site)
+        neighbors = list_neighbors(config, links, own_site)
+        self._neighbors = {site: list_neighbors(config, links, site) for site in neighbors}
 
     def list_holders(self, sequence: SequenceNumber) -> list[str]:
         get_inventory = self._inventories.get_inventory
@@ -56,8 +70,26 @@ class SourceSelector:
         # No complete copy is on its way. Partial copies at several neighbors may still add up to one.
         upstream = self._paths.get(self._config.get_site(SiteRole.SOURCE), [])[:1]
         direct_holders = [site for site in self._neighbors if site in holders]
-        candidates = list(dict.fromkeys(direct_holders + upstream + self._neighbors))
+        candidates = list(dict.fromkeys([*direct_holders, *upstream, *self._neighbors]))
         return candidates[failure_count % len(candidates)] if candidates else None
+
+    def find_transit_route(self, sequence: SequenceNumber, *, is_stalled: bool) -> TransitRoute | None:
+        """Return a route if no neighbor holds the object, and none fetches it or that `is_stalled`."""
+        reachable_sites, get_inventory = self._inventories.reachable_sites, self._inventories.get_inventory
+        holders = [site for site in self.list_holders(sequence) if site in reachable_sites]
+        if self._neighbors.keys() & holders or (not is_stalled and self.find_supply_path(sequence)):
+            return None
+        for neighbor, adjacent_sites in self._neighbors.items():
+            is_blocked = is_stalled and bool(holders)
+            if neighbor not in reachable_sites or (self._will_forward(neighbor, sequence) and not is_blocked):
+                continue
+            # Without a complete copy, any site may have some of the files.
+            sources = [site for site in holders or self._paths if site in adjacent_sites]
+            uses_reserve = is_blocked or get_inventory(neighbor).is_full
+            # Only eviction frees the reserved space again.
+            if sources and (not uses_reserve or self._config.sites[neighbor].role in EVICTING_ROLES):
+                return TransitRoute(neighbor, sources[:1] if holders else sources, uses_reserve)
+        return None
 
     def address_transit_requests(
         self, sequence: SequenceNumber, entries: Collection[FileEntry], failure_count: int
@@ -88,7 +120,7 @@ class SourceSelector:
         has_second_copy = sequence in inventory.duplicated or sequence in inventory.duplicating
         if is_broadcast or not has_second_copy or site not in self._inventories.reachable_sites:
             return dict.fromkeys(self._config.list_nodes(site, NodeRole.RELAY), entries)
-        return self._assign_entries(site, entries)
+        return self.assign_entries(site, entries)
 
     def address_restores(
         self, site: str, sequence: SequenceNumber, entries: Collection[FileEntry]
@@ -96,10 +128,10 @@ class SourceSelector:
         """Return the relays of `site` to ask for `entries` from their object store, if it may have them."""
         is_offloaded = sequence in self._inventories.get_inventory(site).offloaded
         if self._config.sites[site].object_store and (is_offloaded or not self.list_holders(sequence)):
-            return self._assign_entries(site, entries)
+            return self.assign_entries(site, entries)
         return {}
 
-    def _assign_entries(self, site: str, entries: Collection[FileEntry]) -> dict[str, list[FileEntry]]:
+    def assign_entries(self, site: str, entries: Collection[FileEntry]) -> dict[str, list[FileEntry]]:
         absent_relays = self._inventories.get_inventory(site).absent_relays
         live_relays = set(self._placement.list_relays(site)).difference(absent_relays)
         entries_by_relay: dict[str, list[FileEntry]] = {}
@@ -111,4 +143,6 @@ class SourceSelector:
     def _will_forward(self, site: str, sequence: SequenceNumber) -> bool:
         inventory = self._inventories.get_inventory(site)
         is_reachable = site in self._inventories.reachable_sites
+        if self._config.sites[site].object_store and sequence in inventory.unavailable:
+            return False  # The site may be waiting for its bucket.
         return is_reachable and not inventory.is_full and sequence not in inventory.evicted

@@ -90,7 +90,9 @@ class ShareClaims(msgspec.Struct, frozen=True, omit_defaults=True):
         """Claim the entries `held` of a manifest. `candidates` has this relay's share under some rules."""
         single = SequenceSet.from_numbers([sequence])
         claims = self.without_shares(single)
-        if held or not any(share for rule, share in candidates.items() if not rule.is_replicated):
+        # A file that only passes through, or was in flight at the eviction, must not start a refill.
+        shares = [share for rule, share in candidates.items() if share and not rule.is_replicated]
+        if not shares or any(not share - held for share in shares):
             claims = replace(claims, evicted=claims.evicted - single)
         rules = [rule for rule, share in candidates.items() if share == held and (held or not rule.owners)]
         if rules:

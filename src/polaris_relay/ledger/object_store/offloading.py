@@ -22,7 +22,6 @@ from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTrack
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import ReleaseFiles
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
 
@@ -171,9 +170,8 @@ class Offloader:
 
     def _list_due_manifests(self, candidates: SequenceSet, now: float) -> Iterator[Manifest]:
         """Yield the objects to release, oldest first. Those that another site is about to fetch go last."""
-        peers = self._inventories.list_reachable_inventories()
-        lacking = (candidates - p.receipts - p.evicted - p.unavailable for p in peers if not p.is_full)
-        in_use = join_sequences([*lacking, candidates & SequenceSet.from_numbers(self._restore_times)])
+        in_use = self._inventories.find_needed_by_peers(candidates)
+        in_use |= candidates & SequenceSet.from_numbers(self._restore_times)
         idle = candidates - in_use
         spare_bytes = self._holdings.compute_spare_bytes(
             PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction

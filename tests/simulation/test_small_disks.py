@@ -1,0 +1,154 @@
+"""Sites that are short of space delete only safe copies, and keep passing files on."""
+
+import pytest
+
+from polaris_relay.config.cluster import Settings
+from polaris_relay.ledger import eviction
+from polaris_relay.ledger.custodian import Custodian
+from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, VerificationRequest
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_repair import OCEAN_LINKS, cut_links, save_images
+from tests.simulation.test_replicated_custody import record_messages
+
+FILE_SIZES = {"D0.fits": 500_000, "D1.fits": 500_000}
+
+
+def create_cluster(relay_count=1, **settings):
+    options = SimulationOptions(
+        Scope.SYSTEM, relay_count, 0, settings=Settings(**settings), tick_interval_s=0.2
+    )
+    return ScriptedCluster(options)
+
+
+def limit_capacity(cluster, site, free_bytes):
+    for relay in cluster.relays.values():
+        if relay.site == site:
+            relay.disk.capacity_bytes = sum(file.size for file in relay.disk.blocks) + free_bytes
+
+
+def delete_files(cluster, site, files):
+    for relay in cluster.relays.values():
+        for file in files if relay.site == site else ():
+            relay._store.delete_file(file)
+
+
+def count_files(cluster, site, files):
+    return sum(site in cluster.checker.find_file_sites(file) for file in files)
+
+
+def assert_idle(cluster):
+    cluster.scheduler.advance_clock(40.0)
+    messages = record_messages(cluster)
+    cluster.scheduler.advance_clock(20.0)
+    assert not [item for item in messages if isinstance(item[2], ReleaseFiles | FileRequest)]
+
+
+def test_summit_keeps_a_partial_image_until_it_is_saved():
+    cluster = create_cluster(seal_timeout_s=2.0)
+    partial = cluster.camera.create_submission()
+    partial.stalled_names = {"D1.fits"}
+    cluster.camera.submit_until_finished(partial)
+    cluster.wait_for_commit()
+    newer_files = save_images(cluster)
+    limit_capacity(cluster, "summit", 0)
+    cluster.wait_until(lambda: cluster.checker.eviction_count, "an eviction")
+    cluster.scheduler.advance_clock(5.0)
+    assert count_files(cluster, "summit", partial.files.values()) == 1
+    assert count_files(cluster, "summit", newer_files) == 0
+
+    partial.stalled_names = set()
+    cluster.wait_until(lambda: partial.is_finished, "the late file")
+    limit_capacity(cluster, "summit", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "summit", partial.files.values()), "its eviction")
+    assert_idle(cluster)
+
+
+@pytest.mark.parametrize("free_bytes", [0, 2_300_000], ids=["full", "less than a file above the reserve"])
+def test_backlog_passes_through_a_base_that_is_full_of_incomplete_images(free_bytes):
+    cluster = create_cluster()
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster, 3, file_sizes={"D0.fits": 1_000_000, "D1.fits": 1_000_000})
+    cluster.wait_until(lambda: len(cluster.checker.published) == 3, "the batches")
+    delete_files(cluster, "base", files[::2])
+    limit_capacity(cluster, "base", free_bytes)
+    cut_links(cluster, [])
+    cluster.wait_until(lambda: count_files(cluster, "archive", files) == len(files), "the backlog", 25.0)
+    assert_idle(cluster)
+
+
+@pytest.mark.parametrize(
+    "lost_indexes",
+    [{"summit": 0}, {"main": 0, "archive": 0}, {"summit": 0, "main": 1, "archive": 1}],
+    ids=["summit", "last copy", "no complete copy"],
+)
+def test_repair_passes_through_a_base_that_has_evicted_the_image(lost_indexes):
+    cluster = create_cluster(relay_count=2)
+    files = save_images(cluster, 6, file_sizes=FILE_SIZES)
+    cluster.wait_for_convergence()
+    limit_capacity(cluster, "base", 2_500_000)
+    cluster.wait_until(lambda: not count_files(cluster, "base", files[:2]), "the eviction")
+    cluster.scheduler.advance_clock(5.0)
+    for site, index in lost_indexes.items():
+        delete_files(cluster, site, [files[index]])
+    cluster.wait_until(
+        lambda: all(count_files(cluster, site, files) == len(files) for site in lost_indexes), "the repair"
+    )
+    assert_idle(cluster)
+
+
+def test_base_evicts_for_a_backlog_file_that_is_larger_than_its_reserve():
+    cluster = create_cluster()
+    files = save_images(cluster, 2)
+    cluster.wait_for_convergence()
+    delete_files(cluster, "base", [files[2]])
+    limit_capacity(cluster, "base", files[2].size)
+    cluster.wait_until(lambda: count_files(cluster, "base", files[2:]) == 2, "the repair")
+    assert_idle(cluster)
+
+
+def test_image_that_cannot_be_verified_does_not_stop_eviction(monkeypatch):
+    cluster = create_cluster()
+    files = save_images(cluster, 2)
+    cluster.wait_for_convergence()
+    unreadable = cluster.ledgers[SUMMIT].machine.manifests.list_sequences(files[0].object_key)
+    send_verification = Custodian._send_verification
+
+    def omit_oldest_image(custodian, ledger, request_id, verification, now):
+        verification.verified -= SequenceSet.from_numbers(unreadable)
+        send_verification(custodian, ledger, request_id, verification, now)
+
+    monkeypatch.setattr(Custodian, "_send_verification", omit_oldest_image)
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "base", files[2:]), "the eviction")
+    assert count_files(cluster, "base", files[:2]) == 2
+
+
+def test_eviction_finishes_however_long_the_verification_takes(monkeypatch):
+    for name, value in vars(eviction).copy().items():
+        if name.endswith("_S"):
+            monkeypatch.setattr(eviction, name, value / 60)
+    cluster = create_cluster()
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    send_verification = cluster.ledgers[ARCHIVE].create_callback(Custodian._send_verification)
+    monkeypatch.setattr(
+        Custodian,
+        "_send_verification",
+        lambda *arguments: cluster.scheduler.call_later(1000 / 60, send_verification, *arguments),
+    )
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "base", files), "the eviction", 90.0)
+
+
+def test_long_round_repeats_a_lost_verification_request(monkeypatch):
+    monkeypatch.setattr(eviction, "REQUEST_INTERVAL_S", 3.0)
+    cluster = create_cluster()
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    requests = cluster.network.add_filter(VerificationRequest, source=BASE)
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: len(requests.withheld) == 2, "the requests")
+    cluster.network.filters.clear()
+    cluster.wait_until(lambda: not count_files(cluster, "base", files), "the eviction", 10.0)
