@@ -11,6 +11,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.object_store_messages import RecordKind
 from polaris_relay.storage.bucket import READ_BYTES, UPLOAD_PART_BYTES, Bucket
+from tests.storage.samples import flip_bit
 
 
 @pytest.fixture
@@ -105,3 +106,21 @@ def test_wrong_bucket_or_credentials_are_errors_and_not_missing_files(minio, tmp
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(RetryableError, match="SignatureDoesNotMatch"):
         Bucket(ObjectStoreConfig("survey", endpoint_url=minio.endpoint_url)).verify_file(file)
+
+
+def corrupt_backend_file(minio, key):
+    """Flip a bit in MinIO's own copy of `key`. A small object is inside its metadata file."""
+    paths = (path for path in (minio.directory / "data/survey" / key).rglob("*") if path.is_file())
+    path = max(paths, key=lambda path: path.stat().st_size)
+    flip_bit(path, path.stat().st_size // 2)
+
+
+@pytest.mark.parametrize("size", [1, 50_000, 3 * READ_BYTES], ids=["metadata", "first part", "later part"])
+def test_object_that_rots_inside_the_service_is_corrupt_and_is_replaced(minio, bucket, tmp_path, size):
+    file, path = create_file(tmp_path, size)
+    bucket.upload_file(file, path)
+    corrupt_backend_file(minio, *minio.list_keys("survey"))
+    with pytest.raises((CorruptDataError, NotFoundError)):
+        bucket.verify_file(file)
+    bucket.upload_file(file, path)
+    assert b"".join(bucket.read_file(file)) == path.read_bytes()

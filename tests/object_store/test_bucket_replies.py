@@ -81,3 +81,9 @@ def test_web_page_in_place_of_a_reply_is_a_retryable_error(bucket, tmp_path, mon
         bucket.list_records(RecordKind.DAMAGE)
     with pytest.raises(RetryableError):
         bucket.upload_file(*create_file(tmp_path, UPLOAD_PART_BYTES + 1))
+
+
+def test_object_is_not_corrupt_if_the_whole_service_fails(bucket, tmp_path, monkeypatch):
+    monkeypatch.setattr(ObjectHandler, "do_GET", lambda handler: handler.send_reply(503, {}, b""))
+    with pytest.raises(RetryableError):
+        bucket.verify_file(create_file(tmp_path, 100)[0])

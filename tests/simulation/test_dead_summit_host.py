@@ -144,3 +144,26 @@ def test_batch_meets_its_deadline_when_hosts_of_summit_and_base_die_with_the_sam
     assert cluster.scheduler.now - death_time < 0.8 * DEADLINE_S
     holders["D1.fits"].start_process()
     assert list_reasons(cluster, f"{image_id}+supp1") == [None]
+
+
+@pytest.mark.parametrize("dead_site", ["main", "base"])
+def test_unreachable_neighbor_of_the_summit_does_not_delay_the_other_detectors(dead_site):
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 2, 0, has_bypass=True, tick_interval_s=0.1))
+    for process in cluster.list_site_processes(dead_site):
+        process.crash_process()
+    cluster.scheduler.advance_clock(10.0)
+    relay = cluster.relays["summit-relay-1"]
+    relay._send_chunk = lambda peer: None
+    submission = cluster.submit_image_once()
+    manifests = cluster.ledgers[SUMMIT].machine.manifests
+    cluster.wait_until(lambda: manifests.list_manifests(submission.key), "the manifest")
+    (lost_file,) = filter(relay.disk.holds_file, submission.files.values())
+    cluster.checker.failing_files.add(lost_file)
+    relay.crash_process()
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", DEADLINE_S)
+    assert len(cluster.checker.alert_images) == 1
+
+    del relay._send_chunk
+    for process in (relay, *cluster.list_site_processes(dead_site)):
+        process.start_process()
+    cluster.wait_until(lambda: len(cluster.checker.alert_images) == 2, "the supplementary image")

@@ -2,8 +2,11 @@
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.verification import SCRUB_PASS_INTERVAL_S
+from polaris_relay.protocol.custody_messages import ShareQuery
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_repair import save_images
+from tests.simulation.test_replicated_custody import record_messages
 
 
 def stop_relay_during_a_pass(replacement_timeout_s):
@@ -50,3 +53,44 @@ def test_replica_that_is_not_active_scrubs_its_own_batches():
     replica.corrupt_batch(sequence)
     cluster.wait_until(lambda: replica.disk.batches.get(sequence), "the repair")
     assert not replica.machine.context.replicas.is_active
+
+
+def test_answering_relays_are_scrubbed_in_every_pass_while_a_sibling_is_absent():
+    cluster, _, sibling = stop_relay_during_a_pass(replacement_timeout_s=600)
+    cluster.scheduler.advance_clock(2 * SCRUB_PASS_INTERVAL_S)
+    corrupt_image_file(sibling)
+    cluster.wait_until(lambda: not sibling.disk.corrupt_files, "the quarantine", 2 * SCRUB_PASS_INTERVAL_S)
+
+
+def test_newly_active_ledger_continues_the_pass():
+    settings = Settings(scrub_mb_per_s=1.0)  # 10 s for each object.
+    cluster = ScriptedCluster(
+        SimulationOptions(Scope.SYSTEM, 1, 0, {"archive": 3}, settings=settings, tick_interval_s=0.2)
+    )
+    save_images(cluster, 4)
+    messages = record_messages(cluster)
+
+    def list_scrubbed_ids():
+        queries = (item for _, target, item in messages if target == "archive-relay-0")
+        return [item.manifest.object_id for item in queries if isinstance(item, ShareQuery) and item.verify]
+
+    cluster.wait_until(lambda: len(list_scrubbed_ids()) == 2, "the second object")
+    cluster.scheduler.advance_clock(2.0)
+    cluster.ledgers[ARCHIVE].crash_process()
+    cluster.wait_until(lambda: len(list_scrubbed_ids()) == 3, "the takeover")
+    assert list_scrubbed_ids() == ["reference-0", "image-1", "image-2"]
+
+
+def test_verification_ends_if_a_relay_reports_and_never_reads(monkeypatch):
+    monkeypatch.setattr("polaris_relay.ledger.share_queries.READ_TIMEOUT_S", 1.0, raising=False)
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, 0, tick_interval_s=0.2))
+    (file,) = save_images(cluster, file_sizes={"D0.fits": 1000})
+    cluster.wait_for_convergence()
+    cluster.network.add_filter(ShareQuery, destination="archive-relay-0")
+    core, reports = cluster.ledgers[ARCHIVE].machine, []
+    sequences = core.manifests.list_sequences(file.object_key)
+    core.verifier.start_verification(
+        sequences, lambda item, _: reports.append(item.report), cluster.scheduler.now
+    )
+    cluster.wait_until(lambda: reports, "the report", 10.0)
+    assert "storage_error" in [problem.problem for problem in reports[0].problems]

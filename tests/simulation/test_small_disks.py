@@ -6,8 +6,10 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, VerificationRequest
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links, save_images
 from tests.simulation.test_replicated_custody import record_messages
@@ -152,3 +154,19 @@ def test_long_round_repeats_a_lost_verification_request(monkeypatch):
     cluster.wait_until(lambda: len(requests.withheld) == 2, "the requests")
     cluster.network.filters.clear()
     cluster.wait_until(lambda: not count_files(cluster, "base", files), "the eviction", 10.0)
+
+
+@pytest.mark.parametrize("relay_count", [1, 2])
+def test_backlog_passes_a_base_relay_that_cannot_write(monkeypatch, relay_count):
+    cluster = create_cluster(relay_count)
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster, file_sizes=FILE_SIZES)
+    cluster.wait_for_commit()
+    store = cluster.relays["base-relay-0"]._store
+    faults = (StorageFault(files[0].object_key, files[0].name, "read-only file system"),)
+    monkeypatch.setattr(store, "write_blocks", lambda *arguments: False)
+    monkeypatch.setattr(MemoryFileStore, "faults", property(lambda self: faults if self is store else ()))
+    delete_files(cluster, "base", files)
+    cut_links(cluster, [])
+    cluster.wait_until(lambda: count_files(cluster, "archive", files) == 2, "the backlog", 90.0)
+    assert count_files(cluster, "base", files) == (2 if relay_count > 1 else 0)

@@ -1,6 +1,8 @@
 import _sqlite3
 import contextlib
 import ctypes
+import sqlite3
+from unittest.mock import Mock
 
 import pytest
 
@@ -35,3 +37,21 @@ def test_updates_of_one_key_are_coalesced_while_commits_fail(tmp_path):
         database._connection.execute("PRAGMA query_only=OFF")
         database.commit()
         assert database.query("SELECT * FROM rows") == [("a", 99)]
+
+
+@pytest.mark.parametrize("error", [sqlite3.OperationalError("disk I/O error"), OSError("no space")])
+def test_failed_reopening_after_a_full_disk_is_retried(tmp_path, monkeypatch, error):
+    error.sqlite_errorcode = sqlite3.SQLITE_IOERR
+    with monkeypatch.context() as patch:
+        patch.setattr("polaris_relay.storage.database._is_exclusive", lambda connection: True)
+        database = Database(tmp_path / "test.sqlite", "CREATE TABLE rows (value)", 1)
+        patch.setattr("polaris_relay.storage.database.open_database", Mock(side_effect=error))
+        database.write("INSERT INTO rows VALUES (1)")
+        database.commit()
+        database.discard_writes()
+        database.write("INSERT INTO rows VALUES (2)")
+        with pytest.raises(RetryableError):
+            database.commit()
+    with contextlib.closing(database):
+        database.commit()
+        assert database.query("SELECT * FROM rows") == [(1,), (2,)]

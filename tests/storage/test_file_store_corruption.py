@@ -1,8 +1,11 @@
 """Bit rot, and files or catalogs that are deleted while the store is open or closed."""
 
 import asyncio
+import errno
+import os
 import shutil
 import threading
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -288,3 +291,41 @@ async def test_storage_error_is_returned_with_its_path_until_the_path_works_agai
     (tmp_path / "moved").rename(directory)
     assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [])
     assert not store.faults
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_corrupt_file_is_not_claimed_while_its_quarantine_fails(open_store, monkeypatch, is_restarted):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    flip_bit(await store.get_path(samples[1].key), 70_000)
+    with monkeypatch.context() as patch:
+        patch.setattr(durable, "quarantine_file", Mock(side_effect=OSError(errno.EROFS, "read-only")))
+        await store.confirm_share(manifest, True, {})
+        store = await open_store() if is_restarted else store
+        assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
+        assert list_claimed_indexes(store, manifest) == [0, 2]
+        assert not await list_held_blocks(store, samples[1]) and store.faults
+    await store.write_chunk(*samples[1].create_chunk())
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [])
+
+
+@pytest.mark.parametrize("is_transfer", [False, True], ids=["verification", "transfer"])
+async def test_unreadable_file_is_not_claimed_until_a_read_succeeds(open_store, monkeypatch, is_transfer):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    unreadable_path, open_path = await store.get_path(samples[1].key), os.open
+
+    def open_other_path(path, *arguments, **options):
+        if str(path) == str(unreadable_path):
+            raise OSError(errno.EACCES, "permission denied")
+        return open_path(path, *arguments, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "open", open_other_path)
+        if is_transfer:
+            assert await store.read_chunk(samples[1].create_chunk()[0]) is None
+        else:
+            await store.confirm_share(manifest, True, {})
+        assert 1 not in list_claimed_indexes(store, manifest)
+        assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
+    assert await store.confirm_share(manifest, False, {}) == Share([0, 1, 2], [])

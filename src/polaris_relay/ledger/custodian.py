@@ -83,6 +83,8 @@ class Custodian:
         self._offloader: Offloader | None = None
         if object_store := context.config.sites[context.site].object_store:
             self._offloader = Offloader(*common, inventories, object_store, bucket, self._bucket_requests)
+        else:
+            bucket.clear_records()
         self.verifier = Verifier(
             context.site,
             manifests,
@@ -117,6 +119,7 @@ class Custodian:
                 self._offloader.handle_fault(key)
             case InventoryUpdate() as update:
                 self._inventories.handle_update(source, update, now)
+                self._scrubber.adopt_progress(update.scrub_progress)
             case InventoryAcknowledgement() as acknowledgement:
                 self._inventories.handle_acknowledgement(source, acknowledgement)
             case VerificationRequest(request_id, sequences) if request_id not in self._running_request_ids:
@@ -143,6 +146,7 @@ class Custodian:
             self._scrubber.handle_tick(now, is_throttled=self._is_throttled)
         else:
             self._scrubber.scrub_batches(now)
+        self._inventories.scrub_progress = self._scrubber.progress
         self.verifier.handle_tick(now)
 
     def finish_step(self, now: float) -> None:

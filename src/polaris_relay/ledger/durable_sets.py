@@ -55,8 +55,10 @@ class DurableSets:
     second_copy_admitted = _DurableSet("second-copy-admitted")
     """The objects to which COPY_LIMIT applies. The others were stored by a release without second copies."""
     remote_receipts = _DurableSet("remote-receipts")
-    """At the summit, the objects that a site beyond its neighbors has last listed."""
+    """At the summit, the objects that the primary site or an archive has last listed."""
     unscrubbed = _DurableSet("unscrubbed")
+    unscrubbed_during_absence = _DurableSet("unscrubbed-during-absence")
+    """The rest of the pass that runs in place of `unscrubbed` while a relay is absent."""
     unscrubbed_batches = _DurableSet("unscrubbed-batches")
     bucket_manifests = _DurableSet("bucket/manifests")
     bucket_batches = _DurableSet("bucket/batches")

@@ -34,6 +34,15 @@ def count_overdue_images(core: LedgerCore, now: float) -> int:
     return len(waiting) - sum(map(is_on_time, filter(None, newest)))
 
 
+def count_relay_objects(core: LedgerCore, relay: str) -> int | None:
+    """Return `NodeStatus.object_count`. An object counts until the relay has said that it has no file."""
+    unsealed_keys = core.ingest.list_unsealed_keys(relay) if core.ingest else []
+    if relay not in core.holdings.reports or unsealed_keys is None:
+        return None
+    sequences = core.holdings.find_possible_shares(relay) | core.offers.find_unknown_manifests()
+    return len(sequences) + len(unsealed_keys)
+
+
 def find_unavailable_images(core: LedgerCore) -> SequenceSet:
     """Return the images that lack files because a relay does not answer."""
     if core.holdings.has_all_relays:

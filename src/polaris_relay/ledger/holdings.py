@@ -201,9 +201,10 @@ class SiteHoldings:
             return EMPTY_SEQUENCES
         return join_sequences(sequences & held for held in self._abandoned.values()) - self.receipts
 
-    def get_share(self, relay: str) -> SequenceSet:
-        """Return the objects of which `relay` holds a file, or the empty set if it is not answering."""
-        return self.reports[relay].claims.stored if relay in self.reports else EMPTY_SEQUENCES
+    def find_possible_shares(self, relay: str) -> SequenceSet:
+        """Return the objects of which an answering relay claims a file, or may hold one that is needed."""
+        claims = self.reports[relay].claims
+        return claims.stored | (self._manifests.sequences - self.receipts - self.evicted - claims.confirmed)
 
     def list_missing_entries(self, manifest: Manifest) -> list[FileEntry]:
         """Return the files that no relay claims, or none while an answering relay has not looked for them."""

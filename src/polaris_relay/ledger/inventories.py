@@ -17,7 +17,12 @@ from msgspec.structs import asdict, replace
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
-from polaris_relay.protocol.custody_messages import Inventory, InventoryAcknowledgement, InventoryUpdate
+from polaris_relay.protocol.custody_messages import (
+    Inventory,
+    InventoryAcknowledgement,
+    InventoryUpdate,
+    ScrubProgress,
+)
 from polaris_relay.protocol.network import Outbox
 
 HEARTBEAT_INTERVAL_S = 0.5
@@ -75,6 +80,7 @@ class InventoryExchange:
         self._sources = {site: config.list_ledgers(site)[0] for site in config.sites if site != self._site}
         """For each other site, the ledger whose inventory arrived last."""
         self._recipients: list[str] = []
+        self.scrub_progress: ScrubProgress | None = None
         self.reachable_sites: list[str] = []
         """The other sites from which a ledger has sent an inventory recently."""
         self.sibling_inventories: dict[str, Inventory] = {}
@@ -181,7 +187,10 @@ class InventoryExchange:
         self._inventory = inventory
 
     def _create_update(self, peer: _Peer) -> InventoryUpdate:
-        update = InventoryUpdate(self._incarnation, self._version, None, peer.received)
+        progress = self.scrub_progress if peer.site == self._site else None
+        update = InventoryUpdate(
+            self._incarnation, self._version, None, peer.received, scrub_progress=progress
+        )
         if peer.acknowledged is None or peer.acknowledged[0] != self._incarnation:
             return replace(update, inventory=self._inventory)
         if (base_version := peer.acknowledged[1]) == self._version:

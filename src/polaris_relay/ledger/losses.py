@@ -4,7 +4,7 @@ Invariants:
 - A batch waits for half of the deadline after the search for its files has failed, whatever the image's
   age, because a camera may upload them again or a relay may return. A file that comes later gets a
   supplementary image.
-- An object is reported as lost only when every absent relay has been given up.
+- An object is reported as lost only when every neighbor answers, and every absent relay has been given up.
 """
 
 import math
@@ -33,7 +33,7 @@ class _FailedSearch:
     object_key: ObjectKey
     files: list[FileKey]
     start_time: float
-    """Since when every neighbor has been reachable, and has supplied none of `files`."""
+    """Since when the reachable neighbors have supplied none of `files`."""
 
 
 class LossDetector:
@@ -50,7 +50,8 @@ class LossDetector:
         self._inventories = inventories
         links = [link.sites for link in context.config.links.values() if context.site in link.sites]
         self._neighbors = {site for sites in links for site in sites} - {context.site}
-        self._remote_sites = sorted(context.config.sites.keys() - self._neighbors - {context.site})
+        standby_site = context.config.get_site(SiteRole.STANDBY)
+        self._remote_sites = sorted(context.config.sites.keys() - {standby_site, context.site})
         self._unheard_sites = set(self._remote_sites)
         """The remote sites of which this process has had no inventory."""
         self._stored_inputs: object = None
@@ -76,6 +77,7 @@ class LossDetector:
         if (
             age_s > _WAIT_DEADLINE_SHARE * context.config.settings.deadline_s
             and self._holdings.has_no_pending_relays
+            and self._neighbors.issubset(self._inventories.reachable_sites)
             and all(self._inventories.get_inventory(site).has_all_relays for site in self._neighbors)
             and not self._is_on_absent_relay(sequence)
         ):
@@ -128,7 +130,12 @@ class LossDetector:
             elif now >= search.start_time + max(wait_s, min_wait_s) and self._holdings.has_no_recent_absence(
                 now
             ):
-                self.send_loss(SiteRole.STANDBY, FilesLost(sequence, search.files))
+                has_standby = (
+                    self._context.config.get_site(SiteRole.STANDBY) in self._inventories.reachable_sites
+                )
+                self.send_loss(
+                    SiteRole.STANDBY if has_standby else SiteRole.PRIMARY, FilesLost(sequence, search.files)
+                )
 
     def _store_remote_receipts(self) -> None:
         """Inventories live in memory, and a restart in an outage must not make a saved file count as lost."""
@@ -145,14 +152,14 @@ class LossDetector:
         return any(sequence in self._inventories.get_inventory(site).unavailable for site in other_sites)
 
     def _may_have_other_copy(self, sequence: SequenceNumber) -> bool:
-        """Whether a site last listed a copy, or one that may have the files cannot be searched."""
-        if sequence in self._context.sets.remote_receipts:
+        """Whether a site last listed a copy, or no neighbor can be searched."""
+        reachable_sites = self._inventories.reachable_sites
+        if sequence in self._context.sets.remote_receipts or self._neighbors.isdisjoint(reachable_sites):
             return True
         for site in self._context.config.sites.keys() - {self._context.site}:
             inventory = self._inventories.get_inventory(site)
-            may_have_files = site in self._neighbors or sequence in inventory.unavailable
             if sequence in inventory.receipts or (
-                may_have_files and site not in self._inventories.reachable_sites
+                sequence in inventory.unavailable and site not in reachable_sites
             ):
                 return True
         return False

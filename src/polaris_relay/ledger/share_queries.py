@@ -15,6 +15,7 @@ from dataclasses import dataclass, field
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
+from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import ShareQuery, ShareReply, Urgency
 
 QUERY_INTERVAL_S = 1.0
@@ -24,6 +25,9 @@ MAX_RUNNING_QUERIES_WITHOUT_ALERTS = 8
 """For each urgency, while no overdue batch needs the relays."""
 THROTTLED_QUERY_INTERVAL_S = 2.0
 """Between the queries of a throttled urgency. A real-size object needs longer for its transfer anyway."""
+READ_TIMEOUT_S = 600.0
+MIN_READ_BYTES_PER_S = 1e6
+"""A relay has READ_TIMEOUT_S, plus the time for the whole object at this rate, to read its files again."""
 
 
 @dataclass(frozen=True)
@@ -56,6 +60,7 @@ class _Query:
     replies: dict[str, ShareReply] = field(default_factory=dict)
     next_send_times: dict[tuple[str, bytes], float] = field(default_factory=dict)
     """By relay and incarnation, so that a restarted relay is asked again at once."""
+    read_deadlines: dict[tuple[str, bytes], float] = field(default_factory=dict)
 
 
 class ShareQueryTracker:
@@ -92,6 +97,8 @@ class ShareQueryTracker:
         """Finish the queries that have all their replies, and send those that are due."""
         reports = self._holdings.reports
         for query_id, query in list(self._queries.items()):
+            if query.verify:
+                self._expire_reads(query_id, query, now)
             if all(self._has_reply(query, relay) for relay in reports):
                 del self._queries[query_id]
                 replies = {relay: query.replies[relay] for relay in reports}
@@ -113,6 +120,18 @@ class ShareQueryTracker:
                     acknowledged, absent = (report.incarnation, report.version), self._holdings.absent_relays
                     message = ShareQuery(query_id, query.manifest, acknowledged, query.verify, absent)
                     self._context.outbox.send(relay, message)
+
+    def _expire_reads(self, query_id: int, query: _Query, now: float) -> None:
+        """Answer with a fault for each relay that keeps reporting, and whose disk hangs."""
+        for relay, report in self._holdings.reports.items():
+            if (process := (relay, report.incarnation)) not in query.read_deadlines:
+                timeout_s = READ_TIMEOUT_S + query.manifest.total_bytes / MIN_READ_BYTES_PER_S
+                query.read_deadlines[process] = now + timeout_s
+            elif now > query.read_deadlines[process] and not self._has_reply(query, relay):
+                key, cause = query.manifest.object_key, "reading the files timed out"
+                names = [None, *(entry.file.name for entry in query.manifest.entries)]
+                faults = tuple(StorageFault(key, name, cause) for name in names)
+                query.replies[relay] = ShareReply(query_id, [], [], report, faults)
 
     def _admit_query(self, query: _Query) -> None:
         self._queries[self._context.rng.getrandbits(63)] = query

@@ -335,7 +335,7 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
     if name == core.context.replicas.node_name:
         status.is_up, status.counters = True, {**core.publisher.counters, **core.deliveries.counters}
     elif status.role is NodeRole.RELAY:
-        status.object_count = len(core.holdings.get_share(name))
+        status.object_count = health_facts.count_relay_objects(core, name)
         if report := core.holdings.reports.get(name):
             status.free_bytes, status.capacity_bytes = report.free_bytes, report.capacity_bytes
             status.storage_error = report.faults[-1].cause if report.faults else None

@@ -17,7 +17,9 @@ from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.manifest import BatchManifest, Manifest
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.custody_messages import ScrubProgress
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
 
 CONCURRENT_OBJECTS = 4
@@ -187,7 +189,8 @@ class Verifier:
 class Scrubber:
     """Verifies one object at a time, at `scrub_mb_per_s` per relay. A pass continues across restarts.
 
-    It waits for an absent relay until the site gives that relay up, because the relay's files are not read.
+    The pass waits for an absent relay until the site gives that relay up, because the relay's files are not
+    read. The other relays are scrubbed in separate passes meanwhile.
     """
 
     def __init__(
@@ -203,21 +206,39 @@ class Scrubber:
         self._verifier = verifier
         relay_count = len(context.placement.list_relays(context.site))
         self._rate_bytes_per_s = context.config.settings.scrub_mb_per_s * 1e6 * relay_count
+        self.progress: ScrubProgress | None = None
+        self._has_started_absence_pass = False
         self._interval_s = 0.0
         """The time that the last object takes at the configured rate."""
         self._next_scrub_time = self._next_batch_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
     def handle_tick(self, now: float, *, is_throttled: bool) -> None:
         delay_s = (THROTTLED_INTERVAL_FACTOR - 1) * self._interval_s if is_throttled else 0.0
-        if now < self._next_scrub_time + delay_s or not self._holdings.has_no_pending_relays:
+        if now < self._next_scrub_time + delay_s or not self._holdings.reports:
             return
-        sequence = next(iter(self._sets.unscrubbed), None)
-        if sequence is None:
-            self._sets.unscrubbed = self._manifests.sequences
-            self._next_scrub_time = now + SCRUB_PASS_INTERVAL_S
-        else:
+        sets, has_absence = self._sets, not self._holdings.has_no_pending_relays
+        if has_absence and not self._has_started_absence_pass:
+            sets.unscrubbed_during_absence = sets.unscrubbed_during_absence or sets.unscrubbed
+        self._has_started_absence_pass = has_absence
+        sequence = next(iter(sets.unscrubbed_during_absence if has_absence else sets.unscrubbed), None)
+        if sequence is not None:
             self._next_scrub_time = float("inf")
             self._verifier.start_verification([sequence], partial(self._schedule_next, sequence, now), now)
+            return
+        self._next_scrub_time = now + SCRUB_PASS_INTERVAL_S
+        if has_absence:
+            sets.unscrubbed_during_absence = self._manifests.sequences
+        else:
+            sets.unscrubbed = self._manifests.sequences
+
+    def adopt_progress(self, progress: ScrubProgress | None) -> None:
+        """Follow the pass of a sibling, so that this replica continues it if it becomes active."""
+        if progress and (self.progress is None or progress.object_count > self.progress.object_count):
+            self.progress, last, known = progress, progress.last_sequence, self._manifests.sequences
+            later = known.select_epochs([epoch for epoch in known.epochs if epoch >= last.epoch])
+            self._sets.unscrubbed = later - SequenceSet(
+                {last.epoch: RangeSet.from_range(0, last.counter + 1)}
+            )
 
     def scrub_batches(self, now: float) -> None:
         """Verify the next batches if they are due. A replica that is not active calls this on each tick."""
@@ -235,8 +256,11 @@ class Scrubber:
         self, sequence: SequenceNumber, start_time: float, verification: Verification, now: float
     ) -> None:
         """The interval runs from `start_time`, so that slow replies do not lower the configured rate."""
-        if self._holdings.has_no_pending_relays:
-            self._sets.unscrubbed = self._sets.unscrubbed.with_membership(sequence, False)
+        sets = self._sets
+        sets.unscrubbed_during_absence = sets.unscrubbed_during_absence.without_number(sequence)
+        if self._holdings.has_no_pending_relays and not self._has_started_absence_pass:
+            sets.unscrubbed = sets.unscrubbed.without_number(sequence)
+            self.progress = ScrubProgress(self.progress.object_count + 1 if self.progress else 1, sequence)
         self._interval_s = max(
             verification.report.verified_bytes / self._rate_bytes_per_s,
             verification.file_count / MAX_SCRUBBED_FILES_PER_S,

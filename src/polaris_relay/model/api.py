@@ -250,7 +250,7 @@ class NodeStatus(msgspec.Struct):
     free_bytes: int | None = None
     capacity_bytes: int | None = None
     object_count: int | None = None
-    """Objects of which this relay holds a file that the site relies on. 0 when it is fully drained."""
+    """Objects of which this relay may hold a needed file. 0 when it is drained, and None if unknown."""
     counters: dict[str, int] = {}
     """Cumulative since the node started, such as stored_bytes, duplicate_bytes and quarantined_files."""
     pipeline_errors: dict[str, str] = {}

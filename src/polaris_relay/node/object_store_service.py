@@ -30,7 +30,7 @@ from polaris_relay.protocol.object_store_messages import (
     RestoreRequest,
 )
 from polaris_relay.runtime.tasks import TaskSet
-from polaris_relay.storage.bucket import Bucket
+from polaris_relay.storage.bucket import Bucket, ServiceError
 from polaris_relay.storage.file_store import FileStore
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
@@ -177,7 +177,7 @@ class ObjectStoreService:
         try:
             while (part := await loop.run_in_executor(self._reader_threads, next, parts, None)) is not None:
                 yield part
-        except (NotFoundError, CorruptDataError):
+        except (NotFoundError, CorruptDataError, ServiceError):
             self._send_to_ledgers(BucketFault(file.object_key))
             raise
 

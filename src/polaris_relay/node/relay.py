@@ -8,9 +8,11 @@ import asyncio
 import contextlib
 import gc
 import importlib
+from functools import partial
 from pathlib import Path
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.custody.placement import Placement
 from polaris_relay.node.data_mount import check_data_directory
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import count_pipeline_workers
@@ -36,6 +38,7 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
         store = await stack.enter_async_context(
             await FileStore.open(Path(node.data_directory), capacity_bytes, hot_worker_count)
         )
+        await store.assign_to_relay(node_name, partial(Placement(config).apply_rule, node.site))
         relay_server = await import_task
         gc.freeze()  # Excludes these imports from collections too, as `start_periodic_collection` does.
         await relay_server.serve_relay(config, node_name, store, pool, disk_history)

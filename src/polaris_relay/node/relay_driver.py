@@ -42,6 +42,7 @@ from polaris_relay.protocol.custody_messages import (
     Urgency,
 )
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
+from polaris_relay.protocol.object_store_messages import BucketReply, BucketRequest
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.scheduler_statistics import read_cpu_wait_s
 from polaris_relay.runtime.tasks import exit_on_error
@@ -194,6 +195,9 @@ class RelayDriver:
             self.uploads.handle_message(envelope)
         if self.object_store is not None:
             self.object_store.handle_message(envelope)
+        elif isinstance(envelope.message, BucketRequest):
+            error = f"{self._node_name}: its configuration has no object_store table"
+            self.mesh.send(envelope.source, BucketReply(envelope.message.request_id, error=error))
         if self._cutouts is not None:
             self._cutouts.handle_message(envelope)
 

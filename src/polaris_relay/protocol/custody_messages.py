@@ -289,6 +289,12 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """Objects with a receipt, of which some file is only in the object store."""
 
 
+class ScrubProgress(msgspec.Struct, frozen=True, array_like=True):
+    object_count: int
+    """Counts the objects that the site's running ledgers have scrubbed, so the higher value is the newer."""
+    last_sequence: SequenceNumber
+
+
 class InventoryUpdate(Message, frozen=True):
     """Ledger to ledger, periodically and on change."""
 
@@ -302,6 +308,8 @@ class InventoryUpdate(Message, frozen=True):
     """The update applies to this version or any later one. Version 0 is the empty inventory."""
     changed_epochs: tuple[int, ...] = ()
     """With a `base_version`, the sets of `inventory` replace only these epochs."""
+    scrub_progress: ScrubProgress | None = None
+    """Sent only to the replicas of the sender's site."""
 
     @property
     def is_heartbeat(self) -> bool:

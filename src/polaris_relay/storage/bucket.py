@@ -3,6 +3,7 @@
 Invariants:
 - An object becomes visible only if the bytes that were sent match the file's digest.
 - No file replaces another of the same name, and no reader gets all the bytes of a file that has changed.
+- An object that the service keeps failing to return, while it lists the bucket, is corrupt.
 """
 
 import base64
@@ -10,14 +11,21 @@ import contextlib
 import hashlib
 import re
 import threading
-from collections.abc import Generator, Iterator
+import time
+from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import botocore.config
 import botocore.session
 from blake3 import blake3
-from botocore.exceptions import BotoCoreError, ClientError, NoCredentialsError
+from botocore.exceptions import (
+    BotoCoreError,
+    ClientError,
+    HTTPClientError,
+    IncompleteReadError,
+    NoCredentialsError,
+)
 from botocore.parsers import ResponseParserError
 from urllib3.exceptions import HTTPError
 
@@ -36,6 +44,8 @@ UPLOAD_PART_BYTES = 40 * 1024**2
 """A detector's file is one request, and the largest permitted file is under the limit of 10,000 parts."""
 READ_BYTES = 1024**2
 TIMEOUT_S = 10.0
+MAX_READ_ATTEMPTS = 3
+READ_RETRY_DELAY_S = 0.5
 _MAX_CONNECTIONS = 32
 _DIGEST_METADATA = "blake3"
 _COMMIT_TIME_METADATA = "commit-time"
@@ -51,6 +61,11 @@ _RECORD_PATTERN = re.compile(r"([0-7][0-9a-f]{15})-([0-9]{1,12})")
 Group = tuple[int, int]
 """An epoch, and a counter divided by RECORDS_PER_GROUP."""
 Record = Manifest | CommittedBatch
+T = TypeVar("T")
+
+
+class ServiceError(RetryableError):
+    """The service took a request and failed it. MinIO answers so for an object that has rotted."""
 
 
 class _KeyExistsError(RetryableError):
@@ -106,8 +121,7 @@ class Bucket:
         return any(self._find_object("head_object", key) for key in self._format_file_keys(file))
 
     def verify_file(self, file: FileKey) -> None:
-        for _ in self.read_file(file):
-            pass
+        self._retry_read(lambda: sum(map(len, self.read_file(file))))
 
     def upload_file(self, file: FileKey, path: Path) -> None:
         """Store `path` unless the bucket has `file` intact. Raises CorruptDataError if `path` has changed."""
@@ -119,7 +133,11 @@ class Bucket:
     def _upload_unless_intact(self, file: FileKey, path: Path) -> None:
         key, alternate_key = self._format_file_keys(file)
         condition = {"IfNoneMatch": "*"}
-        if existing := self._find_object("head_object", key):
+        try:
+            existing = self._retry_read(lambda: self._find_object("head_object", key))
+        except CorruptDataError:
+            existing, condition = None, {}
+        if existing:
             with contextlib.suppress(NotFoundError, CorruptDataError):
                 return self.verify_file(file)
             key, condition = alternate_key if self._is_other_file(existing, file) else key, {}
@@ -143,6 +161,20 @@ class Bucket:
 
     def read_record(self, kind: RecordKind, sequence: SequenceNumber) -> tuple[Record, float | None]:
         """Return a manifest, or a batch with its commit time. Raises CorruptDataError if it has changed."""
+        return self._retry_read(lambda: self._read_record(kind, sequence))
+
+    def _retry_read(self, read_object: Callable[[], T]) -> T:
+        """Raises CorruptDataError if every attempt fails, and a listing succeeds after each."""
+        for attempt_index in range(MAX_READ_ATTEMPTS):
+            time.sleep(attempt_index * READ_RETRY_DELAY_S)
+            try:
+                return read_object()
+            except ServiceError as error:
+                cause = str(error)
+                self._send_request("list_objects_v2", Prefix=f"{self._prefix}{RecordKind.DAMAGE}/", MaxKeys=1)
+        raise CorruptDataError(f"the object is unreadable: attempt_count={MAX_READ_ATTEMPTS}: {cause}")
+
+    def _read_record(self, kind: RecordKind, sequence: SequenceNumber) -> tuple[Record, float | None]:
         key = self._format_record_key(kind, sequence)
         reply = self._send_request("get_object", Key=key)
         with contextlib.closing(reply["Body"]) as body, self._convert_errors():
@@ -274,6 +306,11 @@ class Bucket:
                 raise NotFoundError(f"{self._config.url}: {error}") from error
             if code == "PreconditionFailed":
                 raise _KeyExistsError(f"{self._config.url}: {error}") from error
-            raise RetryableError(f"{self._config.url}: {error}") from error
-        except (BotoCoreError, HTTPError, ResponseParserError) as error:
+            is_server_error = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0) >= 500
+            raise (ServiceError if is_server_error else RetryableError)(
+                f"{self._config.url}: {error}"
+            ) from error
+        except (HTTPClientError, IncompleteReadError, HTTPError) as error:
+            raise ServiceError(f"{self._config.url}: {error}") from error
+        except (BotoCoreError, ResponseParserError) as error:
             raise RetryableError(f"{self._config.url}: {error}") from error

@@ -112,6 +112,7 @@ class Database:
         self._connection = open_database(path, schema, version)
         self._schema, self._version = schema, version
         self._is_exclusive = _is_exclusive(self._connection)
+        self._needs_reopening = False
         self._inode = path.stat().st_ino
         self._pending_writes: dict[Hashable, _Write] = {}
         self._unapplied_writes: dict[Hashable, _Write] = {}
@@ -129,7 +130,8 @@ class Database:
 
     def discard_writes(self) -> None:
         """Drop the writes that a failed commit has kept."""
-        self._connection.rollback()
+        if not self._needs_reopening:
+            self._connection.rollback()
         self._pending_writes.clear()
         self._unapplied_writes.clear()
 
@@ -147,14 +149,15 @@ class Database:
         try:
             self._apply_writes()
             self._connection.commit()
-            if self._is_exclusive:
-                # The disk has space again. The exclusive lock would keep out the node's query process.
-                self._connection.close()
-                self._connection = open_database(self._path, self._schema, self._version)
-                self._is_exclusive = _is_exclusive(self._connection)
         except sqlite3.DatabaseError as error:
             raise self._handle_error(error) from error
         self._pending_writes.clear()
+        if self._is_exclusive:
+            # The disk has space again. The exclusive lock would keep out the node's query process.
+            self._connection.close()
+            self._needs_reopening = True
+            with contextlib.suppress(RetryableError):  # The writes are durable, and the next use retries.
+                self._reopen_connection()
 
     def check_file(self) -> None:
         """Raise DatabaseLostError if the file was deleted or replaced since it was opened."""
@@ -169,9 +172,20 @@ class Database:
 
     def close(self) -> None:
         """Close the connection. Uncommitted writes are dropped."""
+        self._needs_reopening = False
         self._connection.close()
 
+    def _reopen_connection(self) -> None:
+        try:
+            self._connection = open_database(self._path, self._schema, self._version)
+        except (sqlite3.DatabaseError, OSError) as error:
+            raise RetryableError(f"cannot reopen the database: path={self._path}: {error}") from error
+        self._needs_reopening, self._is_exclusive = False, _is_exclusive(self._connection)
+        self.check_file()
+
     def _apply_writes(self) -> None:
+        if self._needs_reopening:
+            self._reopen_connection()
         for statement, parameters in self._unapplied_writes.values():
             self._connection.execute(statement, parameters)
         self._unapplied_writes.clear()

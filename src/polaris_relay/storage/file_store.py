@@ -293,6 +293,12 @@ class FileStore:
             pool, shares.confirm_share, self._store, manifest, verify, candidates, order=order
         )
 
+    async def assign_to_relay(self, relay_name: str, apply_rule: shares.ShareFunction) -> None:
+        """Record whose store this is. Another relay's claims are revoked, because they imply other files."""
+        await self._pools.submit_call(
+            PoolName.QUERY, shares.assign_to_relay, self._store, relay_name, apply_rule
+        )
+
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return await self._pools.submit_call(PoolName.QUERY, shares.get_manifest, self._store, sequence)
 

@@ -107,6 +107,9 @@ class IngestCore:
         extended = (item for item in self._open_objects.objects.values() if item.has_pending_additions())
         return SequenceSet.from_numbers(sequence for item in extended for sequence in item.contents.sequences)
 
+    def list_unsealed_keys(self, relay: str) -> list[ObjectKey] | None:
+        return self._open_objects.list_unsealed_keys(relay)
+
     def count_rival_files(self, key: ObjectKey, names: Iterable[str]) -> int:
         """Count the `names` that the most advanced submission of `key` lacks, and that another one has."""
         open_object = self._open_objects.objects.get(key)

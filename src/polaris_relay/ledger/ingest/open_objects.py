@@ -221,6 +221,17 @@ class OpenObjects:
             if stored.object_key not in self.objects:
                 self._context.outbox.send(relay, ObjectClosed(stored.object_key))
 
+    def list_unsealed_keys(self, relay: str) -> list[ObjectKey] | None:
+        """Return the objects of which `relay` may hold a file that no manifest lists, or None if unknown."""
+        if relay not in self._recovered_relays:
+            return None
+        return [
+            key
+            for key, item in self.objects.items()
+            if relay not in item.files_by_relay
+            or any(file.name not in item.contents.entries for file in item.files_by_relay[relay])
+        ]
+
     def has_recovered(self, now: float) -> bool:
         """Whether the relays that answer have sent their declarations. One of release 0.4 never does."""
         timeout_s, relays = self._context.config.settings.link_timeout_s, self._holdings.reports

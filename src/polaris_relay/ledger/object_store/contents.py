@@ -76,6 +76,11 @@ class BucketContents:
             self.vanished = (self.vanished | (absent & self.get_records(kind))) - present
         setattr(self._sets, _SET_NAMES[kind], (self.get_records(kind) - absent) | present)
 
+    def clear_records(self) -> None:
+        """Delete the stored listing of a bucket that the site no longer uses."""
+        for name in _SET_NAMES.values():
+            setattr(self._sets, name, EMPTY_SEQUENCES)
+
     def record_upload(self, sequence: SequenceNumber) -> None:
         """Record that every file of the object has just been uploaded, or was found intact."""
         self.uploaded = self.uploaded.with_number(sequence)

@@ -22,7 +22,8 @@ from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTrack
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.protocol.custody_messages import ReleaseFiles
+from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.custody_messages import ReleaseFiles, Urgency
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
 
 logger = logging.getLogger(__name__)
@@ -33,6 +34,7 @@ BATCH_WAIT_S = 15.0
 UPLOAD_WINDOW_OBJECTS = 3
 """At each end of the sequence numbers, so that a new image does not wait for ten years of old ones."""
 RELEASE_WINDOW_OBJECTS = 4
+MAX_CONCURRENT_CONFIRMATIONS = 4
 RETRY_INTERVAL_S = 10.0
 RELEASE_TIMEOUT_S = 60.0
 """A read-back is valid for this long, so a ledger that resumes after a pause releases nothing."""
@@ -72,7 +74,9 @@ class Offloader:
         self._checks: set[SequenceNumber] = set()
         self._restore_times: dict[SequenceNumber, float] = {}
         self._unclaimed: dict[ObjectKey, None] = {}
-        self._failed = EMPTY_SEQUENCES
+        self._failed = self._confirming = EMPTY_SEQUENCES
+        self._unchecked_ages = EMPTY_SEQUENCES
+        """The rest of a pass that finds the due objects behind one with a later readout time."""
         self._next_plan_time = self._next_retry_time = context.start_time
 
     def handle_file_stored(self, key: ObjectKey) -> None:
@@ -107,6 +111,24 @@ class Offloader:
         if is_active and self._contents.is_reachable and self._holdings.reports:
             self._start_uploads(now)
             self._start_releases(now)
+            self._confirm_revoked_shares()
+
+    def _confirm_revoked_shares(self) -> None:
+        """A lost catalog, or the release of another manifest of the object, leaves files unclaimed."""
+        reports = self._holdings.reports.values()
+        revoked = join_sequences(report.manifests - report.claims.confirmed for report in reports)
+        revoked = (revoked & self._holdings.offloaded) - self._failed - self._confirming
+        count = MAX_CONCURRENT_CONFIRMATIONS - len(self._confirming)
+        for manifest in filter(
+            None, map(self._manifests.get_manifest, itertools.islice(reversed(revoked), count))
+        ):
+            self._confirming = self._confirming.with_number(manifest.sequence)
+            self._share_queries.start_query(manifest, self._finish_confirmation, urgency=Urgency.REFILL)
+
+    def _finish_confirmation(self, result: ShareQueryResult, now: float) -> None:
+        self._confirming = self._confirming.without_number(result.manifest.sequence)
+        if any(reply.faults for reply in result.replies.values()):
+            self._failed = self._failed.with_number(result.manifest.sequence)
 
     def _claim_restored_files(self, now: float, *, is_active: bool) -> None:
         """No acquisition queries an object that has a receipt, and only claimed files are released."""
@@ -183,11 +205,18 @@ class Offloader:
                 yield manifest
             return
         retention_s = self._config.local_retention_days * _SECONDS_PER_DAY
+
+        def is_due(manifest: Manifest) -> bool:
+            return self._timeline.estimate_manifest_age(manifest, now) >= retention_s
+
         for epoch in sorted(idle.epochs):
             manifests = filter(None, map(self._manifests.get_manifest, idle.select_epochs([epoch])))
-            yield from itertools.takewhile(
-                lambda manifest: self._timeline.estimate_manifest_age(manifest, now) >= retention_s, manifests
-            )
+            yield from itertools.takewhile(is_due, manifests)
+        idle -= SequenceSet.from_numbers(self._releases)
+        unchecked = (self._unchecked_ages & idle) or idle
+        sample = SequenceSet.from_numbers(itertools.islice(unchecked, 1))
+        self._unchecked_ages = unchecked - sample
+        yield from filter(is_due, filter(None, map(self._manifests.get_manifest, sample)))
 
     def _check_shares(self, result: ShareQueryResult, now: float) -> None:
         manifest, indexes = result.manifest, set[int]().union(*result.shares.values())
@@ -211,6 +240,8 @@ class Offloader:
         # Several manifests of one object can list the same file.
         sequences = SequenceSet.from_numbers(self._manifests.list_sequences(manifest.object_key))
         dependents = (sequences & self._holdings.local_receipts).with_number(manifest.sequence)
+        overlapping = (other.sequence for other in self._manifests.list_overlapping(manifest))
+        dependents |= SequenceSet.from_numbers(overlapping) - self._context.sets.defeated
         if now > deadline or dependents - self._find_releasable():
             self._failed = self._failed.with_number(manifest.sequence)
             return

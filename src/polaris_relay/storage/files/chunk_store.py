@@ -348,5 +348,9 @@ class ChunkStore:
         block_digests = self.complete.get_block_digests(file, path)
         if block_digests is None:
             return None
-        with open_descriptor(path) as descriptor, self.locks.get_lock(file).release_temporarily():
+        with (
+            self.complete.invalidate_on_error(file),
+            open_descriptor(path) as descriptor,
+            self.locks.get_lock(file).release_temporarily(),
+        ):
             return read_chunk_data(descriptor, chunk, block_digests)

@@ -3,6 +3,7 @@
 Invariants:
 - A file gets its final name only after its content is synced and has matched the file digest.
 - An existing path is never overwritten, and a copy that fails its digest is quarantined, not deleted.
+- A file whose read has failed counts as held again only after a read that matches its digest.
 - Only the file digest can prove a file corrupt. Block digests of complete files are not stored on disk: they
   are cached in memory, or recomputed in the same pass that checks the file digest.
 """
@@ -12,7 +13,7 @@ import errno
 import logging
 import os
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -56,12 +57,22 @@ class CompleteFiles:
         self._synced_directories: set[Path] = set()
         self._directory_mutex = threading.Lock()
 
+    @contextlib.contextmanager
+    def invalidate_on_error(self, file: FileKey) -> Iterator[None]:
+        """End the claims on `file` if reading it, or moving it to the quarantine, raises OSError."""
+        try:
+            yield
+        except OSError:
+            self._index.invalidate_file(file)
+            raise
+
     def find_path(self, file: FileKey) -> Path | None:
         """Return the path that holds `file`. An unindexed or modified file is read first."""
-        for is_alternate in (False, True):
-            path = self._layout.get_file_path(file, is_alternate)
-            if self._identify_content(path, file, is_alternate) == file:
-                return path
+        with self.invalidate_on_error(file):
+            for is_alternate in (False, True):
+                path = self._layout.get_file_path(file, is_alternate)
+                if self._identify_content(path, file, is_alternate) == file:
+                    return path
         return None
 
     def find_primary_content(self, file: FileKey) -> FileKey | None:
@@ -194,10 +205,11 @@ class CompleteFiles:
             return None
 
     def _check_content(self, file: FileKey, path: Path, *, from_device: bool) -> bytes | None:
-        actual = self._hash_file(path, from_device=from_device)
-        if actual is None or not actual.matches_file(file):
-            self._quarantine_file(file, path)
-            return None
+        with self.invalidate_on_error(file):
+            actual = self._hash_file(path, from_device=from_device)
+            if actual is None or not actual.matches_file(file):
+                self._quarantine_file(file, path)
+                return None
         self._cache_digests(file, actual.block_digests)
         return actual.block_digests
 

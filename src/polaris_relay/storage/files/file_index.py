@@ -43,6 +43,8 @@ _MAX_CACHED_ENTRIES = 24_000
 """They take about 7 MB."""
 _MIN_ROW_ENTRIES, _MAX_ROW_ENTRIES = 48, 6000
 """A row counts within these limits, so the cache has 4 to 500 rows."""
+_INVALID_MTIME_NS = -1
+"""Marks an entry whose file has failed a read. No path matches it, so each look-up reads the file again."""
 
 
 class IndexEntry(msgspec.Struct, frozen=True, array_like=True):
@@ -69,6 +71,8 @@ class Summary(msgspec.Struct, frozen=True):
     claims: ShareClaims = NO_CLAIMS
     """Absent from a catalog of release 0.3.0. The ledger then has each share confirmed from the rows."""
     used_bytes: int = 0
+    relay_name: str | None = None
+    """The relay to which the rules of `claims` assign these files. Absent up to release 0.5.0."""
 
 
 def _measure_row(row: ObjectRow) -> int:
@@ -80,7 +84,9 @@ def _get_entry_key(file: FileKey, is_alternate: bool) -> str:
 
 
 def _find_entries(row: ObjectRow, manifest: Manifest, excluded_names: Container[str | None]) -> RangeSet:
-    indexed = {(entry.name, entry.digest) for entry in row.entries.values()}
+    indexed = {
+        (entry.name, entry.digest) for entry in row.entries.values() if entry.mtime_ns != _INVALID_MTIME_NS
+    }
     files = enumerate(entry.file for entry in manifest.entries)
     return RangeSet.from_values(
         index
@@ -143,6 +149,25 @@ class FileIndex:
             if entry := row.entries.pop(_get_entry_key(file, is_alternate), None):
                 self.summary = replace(self.summary, used_bytes=self.summary.used_bytes - entry.size)
                 self._revoke_row(row)
+
+    def invalidate_file(self, file: FileKey) -> None:
+        """Revoke the claims on `file` durably. It cannot be claimed until `add_entry` is called again."""
+        revocation_count = self._revocation_count
+        with self._lock_row(file.object_key) as row:
+            for entry_key in (_get_entry_key(file, is_alternate) for is_alternate in (False, True)):
+                entry = row.entries.get(entry_key)
+                if entry and entry.digest == file.digest and entry.mtime_ns != _INVALID_MTIME_NS:
+                    row.entries[entry_key] = replace(entry, mtime_ns=_INVALID_MTIME_NS)
+                    self._revoke_row(row)
+        if self._revocation_count > revocation_count:
+            self.commit()
+
+    def set_relay_name(self, relay_name: str, *, keeps_claims: bool) -> None:
+        with self._mutex:
+            if not keeps_claims:
+                self._revoke_sequences(self.summary.claims.confirmed)
+            self.summary = replace(self.summary, relay_name=relay_name)
+        self.commit()
 
     def revoke_object(self, key: ObjectKey) -> None:
         """Remove the claims of the object's manifests."""
@@ -311,7 +336,7 @@ class FileIndex:
             self._cached_rows.clear()
             self._dirty_rows.clear()
             self.summary = self._written_summary = Summary(
-                claims=ShareClaims(evicted=self.summary.claims.evicted)
+                claims=ShareClaims(evicted=self.summary.claims.evicted), relay_name=self.summary.relay_name
             )
         self._database = self._open_empty_database()
         manifests = scan_manifests(self._layout)

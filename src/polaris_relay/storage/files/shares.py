@@ -1,7 +1,9 @@
 """Blocking operations on a relay's share of an object: the files of a manifest that this relay holds."""
 
+import contextlib
+import itertools
 import logging
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey
@@ -15,6 +17,38 @@ from polaris_relay.storage.files.layout import list_directory
 from polaris_relay.storage.files.manifest_files import has_identical_manifest, read_manifest, write_manifest
 
 logger = logging.getLogger(__name__)
+
+_SAMPLED_CLAIMS_PER_RULE = 64
+
+ShareFunction = Callable[[Manifest, ShareRule], Mapping[str, RangeSet]]
+"""Returns the entry indexes that a rule assigns to each relay."""
+
+
+def assign_to_relay(store: ChunkStore, relay_name: str, apply_rule: ShareFunction) -> None:
+    previous_name = store.index.summary.relay_name
+    if previous_name != relay_name:
+        keeps_claims = False
+        with contextlib.suppress(OSError, RetryableError):
+            keeps_claims = previous_name is None and _has_own_claims(store, relay_name, apply_rule)
+        if not keeps_claims:
+            logger.warning("revoking claims that may be another relay's: previous_name=%s", previous_name)
+        store.index.set_relay_name(relay_name, keeps_claims=keeps_claims)
+
+
+def _has_own_claims(store: ChunkStore, relay_name: str, apply_rule: ShareFunction) -> bool:
+    """Whether the catalog lists the files that the oldest and newest claims of each rule imply."""
+    for rule, sequences in store.index.summary.claims.by_rule.items():
+        samples = (
+            itertools.islice(order, _SAMPLED_CLAIMS_PER_RULE // 2)
+            for order in (sequences, reversed(sequences))
+        )
+        for manifest in filter(
+            None, (read_manifest(store.layout, item) for item in set(itertools.chain(*samples)))
+        ):
+            share = apply_rule(manifest, rule).get(relay_name)
+            if rule.owners and (not share or share - store.index.find_indexed_entries(manifest, ())):
+                return False
+    return True
 
 
 def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None:

@@ -1,0 +1,110 @@
+"""A ledger's decisions at a site with an object store, whose bucket accepts every request."""
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.config.cluster import ObjectStoreConfig
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.model.shares import NO_CLAIMS
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.object_store_messages import (
+    BucketReply,
+    BucketRequest,
+    RecordKind,
+    RestoreRequest,
+)
+from polaris_relay.testbed.simulation import cluster as simulation
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT
+from tests.simulation.test_repair import cut_links, save_images
+from tests.simulation.test_small_disks import count_files, create_cluster
+
+
+@pytest.fixture
+def create_bucket_cluster(monkeypatch):
+    monkeypatch.setattr("polaris_relay.ledger.verification.SCRUB_PASS_INTERVAL_S", 1e6)
+
+    def start_cluster(site, retention_s, **settings):
+        sites, config = (
+            simulation.STANDARD_SITES,
+            ObjectStoreConfig("survey", local_retention_days=retention_s / 86_400),
+        )
+        monkeypatch.setattr(
+            simulation, "STANDARD_SITES", sites | {site: replace(sites[site], object_store=config)}
+        )
+        cluster = create_cluster(**settings)
+        ledger, requests = cluster.ledgers[f"{site}-ledger"], cluster.network.add_filter(BucketRequest)
+
+        def serve_requests():
+            contents, now = ledger.machine.bucket, cluster.scheduler.now
+            contents.record_contact(now)
+            contents.update_records(RecordKind.MANIFEST, contents.uploaded, EMPTY_SEQUENCES)
+            contents.uploaded = EMPTY_SEQUENCES
+            while requests.withheld:
+                relay, envelope = requests.withheld.pop()
+                ledger.receive_message(Envelope(relay, BucketReply(envelope.message.request_id), now))
+            cluster.scheduler.call_later(0.2, serve_requests)
+
+        serve_requests()
+        return cluster
+
+    return start_cluster
+
+
+def wait_for_release(cluster, files):
+    cluster.wait_until(lambda: not count_files(cluster, "archive", files), "the release")
+
+
+def test_files_are_released_after_a_relay_has_lost_its_catalog(create_bucket_cluster):
+    cluster = create_bucket_cluster("archive", retention_s=20.0)
+    files = save_images(cluster)
+    cluster.wait_until(lambda: len(cluster.ledgers[ARCHIVE].machine.bucket.stored) == 2, "the upload")
+    cluster.scheduler.advance_clock(1.0)
+    cluster.relays["archive-relay-0"].disk.claims = NO_CLAIMS
+    wait_for_release(cluster, files)
+
+
+def test_late_files_are_released_with_the_first_files(create_bucket_cluster):
+    cluster = create_bucket_cluster("archive", retention_s=20.0, seal_timeout_s=2.0)
+    cluster.camera.stalled_names = {"D1.fits"}
+    submission = cluster.submit_object()
+    cluster.wait_for_commit()
+    cluster.camera.stalled_names = set()
+    cluster.wait_for_convergence()
+    wait_for_release(cluster, submission.files.values())
+
+
+def test_future_readout_time_does_not_retain_later_images(create_bucket_cluster):
+    cluster = create_bucket_cluster("archive", retention_s=20.0)
+    future = cluster.camera.create_submission()
+    declaration = cluster.camera._prepare_declaration(future)
+    future.declaration = replace(declaration, exposure=Exposure(declaration.exposure.readout_time + 3600))
+    cluster.camera.submit_until_finished(future)
+    cluster.wait_until(lambda: future.is_finished, "the first image")
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    cluster.restart_ledger(ARCHIVE)  # The ages now follow from the readout times.
+    wait_for_release(cluster, files)
+    assert count_files(cluster, "archive", future.files.values()) == 2
+
+
+def test_fresh_image_is_restored_from_the_bucket_of_the_summit(create_bucket_cluster):
+    cluster = create_bucket_cluster("summit", retention_s=0.0)
+    cut_links(cluster, ["summit-base"])
+    cluster.submit_image_once()
+    cluster.wait_until(lambda: len(cluster.ledgers[SUMMIT].machine.holdings.offloaded) == 2, "the release")
+    restores = cluster.network.add_filter(RestoreRequest, destination="summit-relay-0")
+    cut_links(cluster, [])
+    cluster.wait_until(lambda: restores.withheld, "a RestoreRequest", 10.0)
+
+
+def test_scrubber_reads_local_files_after_the_object_store_is_removed():
+    cluster = create_cluster()
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    core, relay = cluster.ledgers[ARCHIVE].machine, cluster.relays["archive-relay-0"]
+    core.bucket.update_records(RecordKind.MANIFEST, core.manifests.sequences, EMPTY_SEQUENCES)
+    cluster.scheduler.advance_clock(1.0)
+    cluster.restart_ledger(ARCHIVE)
+    relay.corrupt_file(files[0])
+    cluster.wait_until(lambda: relay.disk.holds_file(files[0]), "the repair")
