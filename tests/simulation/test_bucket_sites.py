@@ -35,6 +35,14 @@ def create_bucket_cluster(monkeypatch):
         cluster = create_cluster(**settings)
         ledger, requests = cluster.ledgers[f"{site}-ledger"], cluster.network.add_filter(BucketRequest)
 
+        verified_files = set()
+
+        def check_deletion(relay, file):
+            assert cluster.relays[relay].site == site and file in verified_files
+
+        # The simulator's checker knows no bucket.
+        monkeypatch.setattr(cluster.checker, "check_deletion", check_deletion)
+
         def serve_requests():
             contents, now = ledger.machine.bucket, cluster.scheduler.now
             contents.record_contact(now)
@@ -42,6 +50,7 @@ def create_bucket_cluster(monkeypatch):
             contents.uploaded = EMPTY_SEQUENCES
             while requests.withheld:
                 relay, envelope = requests.withheld.pop()
+                verified_files.update(() if envelope.message.is_upload else envelope.message.files)
                 ledger.receive_message(Envelope(relay, BucketReply(envelope.message.request_id), now))
             cluster.scheduler.call_later(0.2, serve_requests)
 
