@@ -1,0 +1,14 @@
+# K37: `object_count` was 0 for a relay with the only copy of a file
+
+Found by an independent tester. The documented removal of a drained relay lost the files of an unsealed image. A paused relay also
+showed 0.
+
+**Cause.** The count was the number of claims in the current report. Files without a manifest have no claim, and a silent relay
+has no report.
+
+**Fix.** The count is null without a report, or before the summit has read the relay's declarations. It includes open objects with
+unsealed files on the relay, and manifests without a receipt for which the relay has confirmed no share.
+
+**Test.** `tests/simulation/test_draining.py`.
+
+**Cost.** A drain waits until the open images are sealed, for up to `seal_timeout_s`.
