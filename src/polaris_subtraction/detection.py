@@ -23,7 +23,7 @@ from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.profile_check import describe_profile_bias
 from polaris_subtraction.registration import register_and_match
-from polaris_subtraction.registration.transforms import measure_scale
+from polaris_subtraction.registration.transforms import measure_pixel_size
 from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.residuals import predict_residuals
 from polaris_subtraction.saturation import Column
@@ -178,16 +178,20 @@ def _relate_to_reference(detections: Detections, match: Match, shape: Shape) -> 
     points = points - complex(*match.offset.round(2))
     if transform := match.resampling_transform:
         # Resampling keeps the value of a pixel, so it divides the counts of a source by the area ratio.
-        points, flux_scales = transform(points), flux_scales / measure_scale(transform, shape) ** 2
+        points, flux_scales = transform(points), flux_scales / measure_pixel_size(transform, shape).area
     return replace(detections, reference_x=points.real, reference_y=points.imag, flux_scale=flux_scales)
+
+
+def _parse_settings(parameters: Parameters) -> _Settings:
+    try:
+        return msgspec.convert(parameters, _Settings)
+    except msgspec.ValidationError as error:
+        raise ConfigError(f"invalid parameters of the built-in pipeline: {error}") from error
 
 
 @accept_any_reference_shape
 def detect_changes(science: Image, reference: Image, parameters: Parameters) -> Detections:
-    try:
-        settings = msgspec.convert(parameters, _Settings)
-    except msgspec.ValidationError as error:
-        raise ConfigError(f"invalid parameters of the built-in pipeline: {error}") from error
+    settings = _parse_settings(parameters)
     threshold = settings.threshold_sigma
     reference, match = register_and_match(science, reference)
     aperture_correction, reference_correction = _measure_aperture_corrections(science, reference, match)
@@ -235,3 +239,6 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     # Zero points refer to total fluxes, whose ratio differs from the Gaussian one if the wings differ.
     match = replace(match, flux_scale=match.flux_scale * aperture_correction / reference_correction)
     return _relate_to_reference(detections, match, science.pixels.shape) if match.is_measured else detections
+
+
+vars(detect_changes)["validate_parameters"] = _parse_settings  # A worker calls it after the import.

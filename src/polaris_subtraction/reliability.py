@@ -1,8 +1,9 @@
 """Rates how much each peak of a difference resembles a point source. See journal/reliability.md.
 
-Two measures of shape enter. *Sharpness* is high if a few pixels hold the signal, as with a cosmic ray or a
+Three measures of shape enter. *Sharpness* is high if a few pixels hold the signal, as with a cosmic ray or a
 hot pixel, which the optics did not blur. *Elongation* is high if the signal continues along a line, as with
-a satellite trail or a bad column.
+a satellite trail or a bad column. *Deficit* is high if the signal is a few pixels that lie below their
+neighbors in the fainter image, as dead pixels do.
 """
 
 import math
@@ -35,6 +36,9 @@ _RAY_POINTS = np.exp(2j * np.pi * np.arange(_RAY_COUNT) / _RAY_COUNT)[:, None] *
 _RAY_SAMPLES = np.dstack([_RAY_POINTS.real, _RAY_POINTS.imag])
 """(x, y) of each sample of each ray, in widths of a filtered point source."""
 _ELONGATION_LIMIT = 0.33
+_DEFICIT_LIMIT = 0.25
+"""A lone dead pixel gives 0.5, because the fit of a point source doubles its counts."""
+_DEFICIT_SIGMA = 3.0
 _STEEPNESS = 6
 """A measure at 0.8 times its limit gives a reliability of 0.8, and at 1.25 times its limit one of 0.2."""
 
@@ -116,6 +120,26 @@ def _measure_elongation(score: Pixels, x: int, y: int, peak: float, offsets: NDA
 
 
 @compile_loop
+def _sum_deficits(pixels: Pixels, x: int, y: int, noise: float) -> float:
+    """Return the counts that the 3 x 3 pixels around (`x`, `y`) lack, each against its 3 x 3 median."""
+    (height, width), total, highest = pixels.shape, 0.0, np.empty(5)
+    for row in range(max(y - 1, 0), min(y + 2, height)):
+        for column in range(max(x - 1, 0), min(x + 2, width)):
+            highest[:] = -math.inf
+            for index in range(9):
+                value = pixels[
+                    min(max(row + index // 3 - 1, 0), height - 1),
+                    min(max(column + index % 3 - 1, 0), width - 1),
+                ]
+                if value > highest[0]:
+                    _replace_lowest(highest, np.float64(value))
+            deficit = highest[0] - pixels[row, column] - _DEFICIT_SIGMA * noise
+            if deficit > 0:
+                total += deficit
+    return total
+
+
+@compile_loop
 def _measure_shapes(
     images: tuple[Pixels, Pixels, Pixels, Pixels],
     origins: tuple[int, int, int, int],
@@ -125,10 +149,10 @@ def _measure_shapes(
     flux_scale: float,
     point_sigma: float,
 ) -> Column:
-    """Return the sharpness and the elongation of each (x, y, score) column of `peaks`, as two rows."""
+    """Return the sharpness, elongation and deficit of each (x, y, score) column of `peaks`, as rows."""
     science, reference, score, template = images
     measures, ray_offsets = (
-        np.empty((2, peaks.shape[1])),
+        np.empty((3, peaks.shape[1])),
         np.rint(point_sigma * _RAY_SAMPLES).astype(np.int64),
     )
     for index in range(peaks.shape[1]):
@@ -148,6 +172,9 @@ def _measure_shapes(
             stamp, static, x - left, y - top, psf_variances[side], noises[side], flux
         )
         measures[1, index] = _measure_elongation(score, round(x), round(y), peak, ray_offsets)
+        fainter, scale = (science, 1.0) if side else (reference, flux_scale)
+        column, row = round(x) + origins[2 - 2 * side], round(y) + origins[3 - 2 * side]
+        measures[2, index] = scale * _sum_deficits(fainter, column, row, noises[1 - side] / scale) / abs(flux)
     return measures
 
 
@@ -174,4 +201,5 @@ def rate_peaks(difference: Difference, match: Match, x: Column, y: Column, score
     excess = np.fmax(
         measures[0] / np.where(scores > 0, limits[0], limits[1]), measures[1] / _ELONGATION_LIMIT
     )
+    excess = np.fmax(excess, measures[2] / _DEFICIT_LIMIT)
     return np.asarray(1 / (1 + excess**_STEEPNESS))

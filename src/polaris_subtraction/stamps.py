@@ -5,9 +5,10 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.plugin import Image, Pixels
 from polaris_subtraction.gaussian_filter import GaussianFilter
-from polaris_subtraction.registration import register_and_match
+from polaris_subtraction.registration import align_by_headers, register_and_match
 from polaris_subtraction.stars import get_points
 
 _MARGIN = 8
@@ -31,7 +32,10 @@ def _subtract_level(stamp: Pixels, level: float) -> Pixels:
 class StampCutter:
     def __init__(self, science: Image, reference: Image) -> None:
         self._science = science
-        self._reference, self._match = register_and_match(science, reference)
+        try:
+            self._reference, self._match = register_and_match(science, reference)
+        except InvalidInputError:  # Another pipeline can have alerts in a pair without common stars.
+            self._reference, self._match = align_by_headers(science, reference)
 
     def compute_sky_positions(self, positions: NDArray[np.float64]) -> NDArray[np.float64]:
         """Apply the reference's WCS to science (x, y) rows. NaN unless stars confirm the registration."""

@@ -122,3 +122,11 @@ def test_invalid_mapping_names_its_key(entries):
 def test_filter_whose_name_is_a_number_is_part_of_the_band(tmp_path, keywords, name):
     path = write_fits(tmp_path / "a.fits", FILTER1=name, FILTER2="GG495")
     assert create_declaration(KEY, [path], keywords=keywords).exposure.band == f"{name}+GG495"
+
+
+@pytest.mark.parametrize(
+    "frame_type", ["flat-fielded", "object, bias and dark subtracted", "FLATTENED", "flat_corrected"]
+)
+def test_calibrated_science_frame_is_not_a_calibration_frame(tmp_path, frame_type):
+    path = write_fits(tmp_path / "a.fits", IMAGETYP=frame_type)
+    assert not create_declaration(KEY, [path]).exposure.is_calibration

@@ -148,14 +148,14 @@ def test_sip_coefficients_that_ctype_does_not_declare_are_named():
 @pytest.mark.parametrize(
     ("science", "reference", "expected", "reasons"),
     [
-        ({"MAGZERO": 25.0}, {}, 15, ["science image, MAGZERO=.*add 5.00 .*zero_point_per_second"]),
-        ({}, {"MAGZERO": 25.0}, 15, ["reference image, MAGZERO="]),
-        ({"MAGZERO": 25.0}, {"MAGZERO": 25.0}, 15, ["science image, MAGZERO="]),
+        ({"MAGZERO": 25.0}, {}, np.nan, ["science image, MAGZERO=.*add 5.00 .*zero_point_per_second"]),
+        ({}, {"MAGZERO": 25.0}, np.nan, ["reference image, MAGZERO="]),
+        ({"MAGZERO": 25.0}, {"MAGZERO": 25.0}, np.nan, ["science image, MAGZERO="]),
         ({"MAGZERO": 25.0}, {"FLUXMAG0": 1e12}, 20, ["use the second"]),
         ({"MAGZERO": 25.0}, {"FLUXMAG0": 1e10}, 15, []),
         ({"MAGZERO": 25.0, "FLUXMAG0": 1e10}, {}, 15, []),
         ({"MAGZERO": 29.8, "MAGZPT": 25.0}, {}, 19.8, []),
-        ({"MAGZERO": 24.8, "MAGZPT": 25.0}, {}, 14.8, ["science image, MAGZERO="]),
+        ({"MAGZERO": 24.8, "MAGZPT": 25.0}, {}, np.nan, ["science image, MAGZERO="]),
         ({"MAGZERO": 25.0, "BUNIT": "adu/s"}, {}, 15, []),
         ({"MAGZERO": 25.0, "EXPTIME": 1}, {}, 15, []),
     ],
@@ -163,5 +163,25 @@ def test_sip_coefficients_that_ctype_does_not_declare_are_named():
 def test_magzero_is_confirmed_or_named(science, reference, expected, reasons):
     cards = TANGENT_WCS | {"EXPTIME": 100}
     calibration = calibrate_pair(cards | science, cards | reference, flux_scales=np.ones(2))
-    assert calibration.magnitude == pytest.approx([expected] * 2)
+    assert calibration.magnitude == pytest.approx([expected] * 2, nan_ok=True)
     assert all(re.search(*pair) for pair in zip(reasons, calibration.problems, strict=True))
+
+
+@pytest.mark.parametrize("cards", [{"CROTA2": 90.0}, {"EQUINOX": 1950.0}], ids=str)
+def test_wcs_are_compared_at_every_detection(cards):
+    positions, images = REFERENCE_PIXEL + np.array([[0], [99]]), (TANGENT_WCS | cards, TANGENT_WCS)
+    calibration = calibrate_sources(
+        *map(open_image, images), positions, FLUXES, np.ones(2), reference_positions=positions
+    )
+    assert any("disagree" in problem for problem in calibration.problems)
+
+
+def test_unconfirmed_magzero_gives_no_magnitude():
+    calibration = calibrate_pair(TANGENT_WCS | {"MAGZERO": 25.0, "EXPTIME": 100}, {})
+    assert np.isnan(calibration.magnitude).all() and "MAGZERO" in calibration.problems[0]
+
+
+@pytest.mark.parametrize("unit", ["CPS", "eps", "count rate", "ADU/secs"])
+def test_zero_point_per_second_applies_to_a_count_rate_unchanged(unit):
+    header = read_header({"MAGZP": 25.0, "EXPTIME": 100, "BUNIT": unit})
+    assert read_zero_point(header, KeywordMap(zero_point_per_second=True)) == 25

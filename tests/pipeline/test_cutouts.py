@@ -9,7 +9,15 @@ from astropy.wcs import WCS
 from polaris_relay.pipeline.cutout_format import encode_cutout, render_png
 from polaris_relay.pipeline.cutout_types import CutoutPosition
 from polaris_relay.pipeline.jobs import FailureKind
-from tests.pipeline.frames import TANGENT_WCS, process_files, render_gaussians, write_pair
+from tests.pipeline.frames import (
+    TANGENT_WCS,
+    TRANSIENT,
+    create_stars,
+    observe_sources,
+    process_files,
+    render_gaussians,
+    write_pair,
+)
 
 STARS = np.array([(20, 20, 5e4), (60, 30, 9e4), (100, 90, 7e4), (30, 100, 6e4)])
 REFERENCE = 100 + render_gaussians(128, STARS)
@@ -60,3 +68,22 @@ def test_cutout_has_the_references_wcs_if_the_science_wcs_is_absent_or_wrong(tmp
         WCS(fits.getheader(io.BytesIO(cutouts.science))).pixel_to_world(37, 37).separation(expected).arcsec
         < 0.05
     )
+
+
+def test_cutout_at_the_reference_point_does_not_keep_a_wrong_rotation(tmp_path):
+    paths = write_pair(tmp_path, SCIENCE, REFERENCE, TANGENT_WCS)
+    fits.setval(paths[0], "CROTA2", value=90.0)
+    (cutouts,) = process_files(*paths, cutout_positions=[CutoutPosition(0, 31, 29)]).cutouts
+    expected = WCS(fits.Header(TANGENT_WCS)).pixel_to_world(31 - 37.7, 29 - 36.6)
+    actual = WCS(fits.getheader(io.BytesIO(cutouts.science))).pixel_to_world(0, 0)
+    assert actual.separation(expected).arcsec < 0.05
+
+
+def test_pair_that_cannot_be_registered_has_cutouts(tmp_path):
+    science, reference = observe_sources([TRANSIENT], 1), observe_sources(create_stars(1), 2)
+    paths = write_pair(tmp_path, science, reference, TANGENT_WCS)
+    assert "cannot register" in process_files(*paths).reason
+    (cutouts,) = process_files(*paths, cutout_positions=[CutoutPosition(0, 100, 140)]).cutouts
+    assert np.array_equal(fits.getdata(io.BytesIO(cutouts.science)), science[103:178, 63:138])
+    assert np.array_equal(fits.getdata(io.BytesIO(cutouts.reference)), reference[103:178, 63:138])
+    assert fits.getdata(io.BytesIO(cutouts.difference))[37, 37] > 100

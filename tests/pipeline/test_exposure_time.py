@@ -1,3 +1,5 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from astropy import units
@@ -5,9 +7,10 @@ from astropy.io import fits
 from astropy.time import Time
 
 from polaris_relay.fits.keywords import DurationUnit, ExposurePhase, KeywordMap, TimeScale
+from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import TimeSource
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
-from tests.pipeline.frames import process_files
+from tests.pipeline.frames import TRANSIENT, observe_sources, process_files
 from tests.pipeline.headers import Verbatim, read_header
 
 pytestmark = pytest.mark.filterwarnings("ignore::erfa.ErfaWarning")
@@ -169,17 +172,22 @@ def test_result_has_the_time_source_date_if_the_header_has_only_a_date(tmp_path)
     assert process_files(path, path).result.time_source is TimeSource.DATE
 
 
-def test_extension_with_another_time_is_named(tmp_path):
-    frames = np.random.default_rng(0).normal(1000, 10, (3, 64, 64))
-    hdus = [
-        fits.ImageHDU(pixels, fits.Header({"MJD-AVG": mjd, "TIMESYS": "TAI"}), name=name)
-        for pixels, name, mjd in zip(frames, "ABC", (60000.25, 60000.25, 60000.75), strict=True)
-    ]
-    fits.HDUList([fits.PrimaryHDU(), *hdus]).writeto(path := tmp_path / "a.fits")
-    result = process_files(path, path).result
-    assert result.midpoint_mjd_tai == 60000.25
-    (problem,) = result.problems
-    assert problem.extension == "C" and "60000.750000" in problem.reason
+def test_alert_has_the_time_of_its_own_extension(tmp_path):
+    paths, times = (tmp_path / "science.fits", tmp_path / "reference.fits"), [60000.25, 60000.25, 60000.75]
+    for path, sources in zip(paths, ([TRANSIENT], []), strict=True):
+        hdus = [
+            fits.ImageHDU(observe_sources(sources, index + 9 * len(sources)), name="SCI", ver=index + 1)
+            for index in range(len(times))
+        ]
+        for hdu, mjd in zip(hdus, times, strict=True):
+            hdu.header.update({"MJD-AVG": mjd, "TIMESYS": "TAI"})
+        fits.HDUList([fits.PrimaryHDU(), *hdus]).writeto(path)
+    result = process_files(*paths).result
+    assert result.midpoint_mjd_tai == times[0]
+    alerts = list_alerts(SimpleNamespace(image_id="image-1", results=[result]))
+    assert [alert.midpoint_mjd_tai for alert in alerts] == times
+    (problem,) = (problem for problem in result.problems if "midpointMjdTai" in problem.reason)
+    assert problem.extension == "SCI,3" and "60000.750000" in problem.reason
 
 
 @pytest.mark.parametrize(

@@ -259,3 +259,15 @@ def test_files_with_several_ccds_are_named_by_their_range_and_pair_with_any_refe
     entries = [FileEntry(FileKey(key, f"{label}.fits", 1, bytes(32)), 0, label) for label in reference_labels]
     assignments = assign_files(declaration, SimpleNamespace(entries=entries))
     assert [assignments[path.name].reference for path in paths] == [entry.file for entry in entries]
+
+
+@pytest.mark.parametrize("columns", [SIDE, SIDE // 2])
+def test_part_of_an_image_that_another_reference_extension_covers_is_named(tmp_path, columns):
+    halves = [
+        fits.ImageHDU(half, fits.Header(TANGENT_WCS | {"CRPIX1": 32.0 - index * SIDE / 2}), f"AMP{index}")
+        for index, half in enumerate(np.hsplit(REFERENCE[0], 2))
+    ]
+    science = [fits.ImageHDU(SCIENCE[0][:, :columns], fits.Header(TANGENT_WCS))]
+    problems = process_files(*write_files(tmp_path, science, halves)).result.problems
+    reasons = [problem.reason for problem in problems if problem.reason.startswith("no sensitivity")]
+    assert len(reasons) == (columns == SIDE) and all("AMP" in reason for reason in reasons)

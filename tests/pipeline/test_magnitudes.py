@@ -113,3 +113,20 @@ def test_three_stars_give_the_profile_among_slightly_wider_galaxies(tmp_path):
     science += render_gaussians(SIDE, [(150.3, 200, 4000)])
     (detection,) = get_detections(process_files(*write_pair(tmp_path, science, reference)))
     assert detection["psfFlux"] == pytest.approx(4000, rel=0.06)
+
+
+@pytest.mark.parametrize(("x_factor", "y_factor"), [(2, 1), (1, 2)])
+def test_magnitude_of_a_frame_that_is_binned_along_one_axis(tmp_path, x_factor, y_factor):
+    paths = (
+        write_field(tmp_path / "science.fits", [SOURCE], 6.0, 50, 1.0, None),
+        write_field(tmp_path / "reference.fits", [], 6.0, 50, 1.0, ZERO_POINT),
+    )
+    for path, factors in zip(paths, [(x_factor, y_factor), (1, 1)], strict=True):
+        pixels, header = fits.getdata(path, header=True)
+        header.update(TANGENT_WCS)
+        for axis, factor in enumerate(factors, 1):
+            header[f"CDELT{axis}"] *= factor
+            header[f"CRPIX{axis}"] = 0.5
+        binned = pixels.reshape(-1, factors[1], SIDE // factors[0], factors[0]).sum(axis=(1, 3))
+        fits.writeto(path, binned, header, overwrite=True)
+    assert get_column(process_files(*paths).result, "magnitude") == pytest.approx([MAGNITUDE], abs=0.1)

@@ -1,14 +1,20 @@
 """Overscan and padding give the same alerts as NaN, and a mask hides only what is under it."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 from astropy.io import fits
 
+from polaris_relay.pipeline.inputs import open_file_pair
+from polaris_relay.pipeline.masks import mask_non_sky_pixels
+from polaris_relay.pipeline.plugin import Header, Image
 from tests.pipeline.frames import (
     SIDE,
     TRANSIENT,
     assert_detections_match,
     create_stars,
+    create_task,
     detect_in_arrays,
     get_detections,
     observe_sources,
@@ -16,6 +22,7 @@ from tests.pipeline.frames import (
     render_gaussians,
     write_pair,
 )
+from tests.pipeline.headers import read_header
 
 STARS = create_stars(1)
 SCIENCE = observe_sources([*STARS * (1, 1, 1.2), TRANSIENT], 1, 900, 1.8)
@@ -191,3 +198,38 @@ def test_profile_that_the_aperture_correction_cannot_follow_is_named(tmp_path, h
     result = process_files(*write_pair(tmp_path, *frames)).result
     assert result.alert_count >= 1
     assert sum("aperture_correction=1.5" in problem.reason for problem in result.problems) == reason_count
+
+
+@pytest.mark.parametrize("region", [np.s_[49:63], np.s_[70:72, 21:37], np.s_[21:37, 70:72]], ids=str)
+def test_padding_is_masked_at_any_position(region):
+    image = Image(REFERENCE - 200.5, np.inf, Header({}), Path(), 0)
+    image.pixels[region] = 0
+    expected = image.pixels == 0
+    mask_non_sky_pixels(image)
+    assert np.array_equal(np.isnan(image.pixels), expected)
+
+
+@pytest.mark.parametrize(("method", "level"), [(1, 4), (1, 16), (-1, 4)])
+@pytest.mark.parametrize("region", [X < 70, (X > 170) & (X < 182), PADDED_REGIONS["rotated corners"]])
+def test_quantized_padding_gives_no_alert(tmp_path, region, method, level):
+    paths = write_pair(tmp_path, SCIENCE, REFERENCE)
+    pixels = np.where(region, np.float32(200.3), REFERENCE)
+    hdu = fits.CompImageHDU(pixels, quantize_level=level, quantize_method=method, dither_seed=5)
+    hdu.writeto(paths[1], overwrite=True)
+    assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
+
+
+@pytest.mark.parametrize("level", [0.25, 0.5, 1, 2, 4])
+def test_coarsely_quantized_sky_is_not_padding(tmp_path, level):
+    pixels = np.random.default_rng(0).normal(0, 10, (1024, 1024)).astype("f4")
+    hdu = fits.CompImageHDU(pixels, quantize_level=level, quantize_method=1, dither_seed=5)
+    hdu.writeto(path := tmp_path / "sky.fits")
+    with open_file_pair(create_task(path, path), path, path) as files:
+        assert np.isfinite(files.read_images(0)[0].pixels).all()
+
+
+@pytest.mark.parametrize("cards", [{"DATASEC": "[1:224,*]"}, {"BIASSEC": "[225:256,-*]"}], ids=str)
+def test_section_with_a_wildcard(cards):
+    image = Image(REFERENCE.copy(), np.inf, read_header(cards), Path(), 0)
+    mask_non_sky_pixels(image)
+    assert np.array_equal(np.isnan(image.pixels), X >= 224)

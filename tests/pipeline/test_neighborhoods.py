@@ -17,5 +17,5 @@ def test_filters_equal_those_of_scipy(shape):
 def test_filled_regions_equal_the_components_of_scipy(shape):
     pixels = (np.random.default_rng(0).random(shape) > 0.65).astype(np.float32)
     labels, starts = ndimage.label(pixels == 0)[0], np.flatnonzero(pixels == 0)[::400].copy()
-    _fill_regions(pixels, starts, np.float32(0))
+    _fill_regions(pixels, np.zeros(len(pixels), np.float32), starts, 0.0, 0.0)
     assert np.array_equal(np.isnan(pixels), np.isin(labels, labels.ravel()[starts]))

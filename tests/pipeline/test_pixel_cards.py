@@ -50,3 +50,32 @@ def test_bzip2_file_is_decoded_or_named_as_truncated():
     for damaged in (data[:-20], data[:100] + bytes(50) + data[150:]):
         with pytest.raises(InvalidInputError, match="truncated or invalid bzip2"):
             decode_last_image(damaged)
+
+
+def test_unsigned_64_bit_pixels_are_exact():
+    pixels = PIXELS.astype("u8")
+    np.testing.assert_array_equal(decode_last_image(encode_hdus(fits.PrimaryHDU(pixels))), PIXELS.astype(int))
+
+
+@pytest.mark.parametrize("hdu_type", [fits.PrimaryHDU, fits.CompImageHDU])
+@pytest.mark.parametrize("text", ["-99.0", "-9.9D1", "'-99'"])
+def test_blank_in_any_spelling_marks_undefined_pixels(hdu_type, text):
+    hdu = hdu_type(PIXELS.astype("i2"))
+    hdu.data[3, 5] = hdu.header["BLANK"] = -99
+    data = replace_card(encode_hdus(hdu), "BLANK", f"BLANK   = {text}")
+    assert np.argwhere(np.isnan(decode_last_image(data))).tolist() == [[3, 5]]
+
+
+@pytest.mark.parametrize("hdu_type", [fits.PrimaryHDU, fits.CompImageHDU])
+def test_blank_does_not_apply_to_floating_point_pixels(hdu_type):
+    data = encode_hdus(hdu_type(PIXELS.astype("f4"), fits.Header({"SPARE": 1})))
+    actual = decode_last_image(replace_card(data, "SPARE", "BLANK   = 'NaN'"))
+    np.testing.assert_array_equal(actual, fits.getdata(io.BytesIO(data)))
+
+
+def test_unsigned_plio_tiles_hold_the_pixel_values_themselves():
+    """CFITSIO writes this layout, because PLIO cannot store negative numbers."""
+    hdu = fits.CompImageHDU(PIXELS.astype("i4"), fits.Header({"SPARE": 1}), compression_type="PLIO_1")
+    hdu.data[3, 5] = 60_000
+    data = replace_card(encode_hdus(hdu), "SPARE", "BZERO   = 32768")
+    np.testing.assert_array_equal(decode_last_image(replace_card(data, "ZBITPIX", "ZBITPIX = 16")), hdu.data)

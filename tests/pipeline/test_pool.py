@@ -295,3 +295,51 @@ async def test_attempts_are_bounded_if_every_extension_crashes(tmp_path):
         result = await run_pair(pool, write_mosaic(tmp_path / "mosaic.fits", [0] * 30), "logging")
     assert result.status is DetectorStatus.FAILED
     assert len(read_calls(tmp_path / "calls")) == MAX_ATTEMPTS + MAX_CRASHED_EXTENSIONS
+
+
+def install_module(directory, monkeypatch, source):
+    """Install the pipeline "custom", whose module has the text `source`."""
+    directory.mkdir()
+    (directory / "custom_plugin.py").write_text(source)
+    environment = register_pipelines(directory, {"custom": "custom_plugin:detect_changes"})
+    monkeypatch.setenv("PYTHONPATH", f"{directory}{os.pathsep}{environment['PYTHONPATH']}")
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "import os; os.kill(os.getpid(), 9)",
+        "raise SystemExit",
+        "def detect_changes(*_): import absent_module",
+    ],
+)
+async def test_import_that_fails_in_any_way_fails_no_detector(tmp_path, monkeypatch, pairs, source):
+    install_module(tmp_path / "custom", monkeypatch, source)
+    async with start_pool() as pool:
+        with pytest.raises(RetryableError, match="import"):
+            await run_pair(pool, pairs[0], "custom")
+
+
+async def test_import_does_not_count_toward_the_timeout_of_a_run(tmp_path, monkeypatch, pairs):
+    source = "import time; time.sleep(2); from polaris_relay.pipeline.builtin import detect_changes"
+    install_module(tmp_path / "custom", monkeypatch, source)
+    async with start_pool(1, {"custom": {"timeout_s": 1.5}}) as pool:
+        assert (await run_pair(pool, pairs[0], "custom")).alert_count > 0
+
+
+async def test_wrong_parameter_and_table_are_named_before_any_job():
+    async with start_pool(
+        0, {"builtin-1": {"treshold_sigma": 9}, "builtin_1": {"threshold_sigma": 9}}
+    ) as pool:
+        errors = await pool.check_pipelines()
+    assert "treshold_sigma" in errors["builtin-1"]
+    assert "[pipelines.builtin_1]" in errors["builtin_1"]
+
+
+async def test_queued_job_that_passes_its_deadline_yields_to_a_fresh_one(tmp_path, pairs):
+    log_path = tmp_path / "calls"
+    async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:
+        task = create_task(*pairs[0], "logging")
+        late = pool.run_task(task, *pairs[0], (0, 1.0), get_order=lambda now: (2, 1.0))
+        await asyncio.gather(late, run_pair(pool, pairs[1], "logging", (0, 2.0)))
+    assert [name[:4] for *_, name in read_calls(log_path)] == ["D001", "D000"]

@@ -8,7 +8,7 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.detection import run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.plugin import Detections
-from tests.pipeline.frames import create_task, detect_in_arrays, write_pair
+from tests.pipeline.frames import create_task, detect_in_arrays, process_files, write_pair
 from tests.pipeline.injections import assert_reliability_separates, render_moffat_field
 
 _rng = np.random.default_rng(7)
@@ -60,3 +60,17 @@ def test_plugin_columns_follow_their_detections_and_default_to_null(tmp_path):
 def test_invalid_plugin_column_fails_the_detector(tmp_path, fields):
     with pytest.raises(InvalidInputError, match="the pipeline returned"):
         run_plugin(tmp_path, **fields)
+
+
+@pytest.mark.parametrize("frame_index", [0, 1])
+@pytest.mark.parametrize("side", [1, 2])
+def test_dead_pixels_have_a_low_reliability(tmp_path, frame_index, side):
+    frames = [observe_field(STARS, 3.5, seed) + 4000 for seed in range(2)]
+    frames[frame_index][140 : 140 + side, 100 : 100 + side] = 0
+    (reliability,) = get_column(process_files(*write_pair(tmp_path, *frames)).result, "reliability")
+    assert reliability < 0.5
+
+
+def test_masked_value_of_a_plugin_column_is_not_published(tmp_path):
+    with pytest.raises(InvalidInputError, match="masked"):
+        run_plugin(tmp_path, reliability=np.ma.array([0.25, 1], mask=[True, False]))

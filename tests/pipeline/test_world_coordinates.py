@@ -167,3 +167,32 @@ def test_extension_does_not_take_the_wcs_of_another_image():
     file = open_hdus([fits.PrimaryHDU(pixels, create_header(TANGENT)), fits.ImageHDU(pixels)])
     with pytest.raises(CardError, match="CTYPE1"):
         file.read_wcs(file.hdus[1])
+
+
+@pytest.mark.parametrize(
+    "cards",
+    [
+        {"EQUINOX": [2027.0, 2000.0]},
+        {"RADESYS": ["FK4", "ICRS"]},
+        {"CUNIT1": ["deg", "arcsec"]},
+        {keyword: [AXES[keyword], SIP_AXES[keyword]] for keyword in AXES},
+    ],
+    ids=str,
+)
+def test_text_card_that_is_repeated_with_another_value_is_refused(cards):
+    file, hdu = open_image(TANGENT | cards)
+    with pytest.raises(CardError, match=f"{min(cards)} is repeated"):
+        file.read_wcs(hdu)
+
+
+@pytest.mark.parametrize(
+    "cards",
+    [
+        {"CDELT1": -1e-4, "CDELT2": 1e-4, "PC01_01": 0.8, "PC01_02": -0.6, "PC02_01": 0.6, "PC02_02": 0.8},
+        {keyword.replace("CD", "CD0").replace("_", "_0"): value for keyword, value in SCALE.items()},
+        SCALE | {"CTYPE1": "RA---ZPN", "CTYPE2": "DEC--ZPN", "PV2_1": 1.0, "PV02_03": 4000.0},
+    ],
+)
+def test_indexes_with_leading_zeros_agree_with_astropy(cards):
+    file, hdu = open_image(AXES | POINT | cards)
+    assert compute_error_arcsec(file, hdu, project_with_astropy(AXES | POINT | cards)) < 1e-4

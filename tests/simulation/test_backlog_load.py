@@ -133,3 +133,14 @@ def test_processing_sites_start_with_different_halves_of_the_late_images():
         orders.append([run.task.image_key for run in sorted(runs, key=lambda run: run.order)])
     assert set(orders[0][:8]).isdisjoint(orders[1][:8])
     assert set(orders[0]) == set(orders[1])
+
+
+def test_fresh_run_overtakes_the_runs_that_were_queued_before_their_deadline():
+    config, runs = plan_cluster(ClusterOptions()).config, []
+    scheduler = TaskScheduler(config, "main-relay-0", UrgencyTracker(config.settings), Outbox(), runs)
+    for index, now in enumerate([0.0] * 500 + [100.0]):
+        file = FileKey(ObjectKey(ObjectKind.IMAGE, f"image-{index}"), "D0.fits", 1, bytes(32))
+        scheduler.start_task(DetectorTask(file, file, "D0", "pipeline", Exposure(0)), now, now)
+    runs[0].callback(None, 100.0)
+    assert runs[-1].task.science == file
+    assert runs[0].order.is_fresh and not runs[0].get_order(100.0).is_fresh

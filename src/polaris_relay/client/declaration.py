@@ -32,6 +32,12 @@ InputPaths = str | Path | Iterable[str | Path]
 
 _FRAME_TYPE_KEYWORDS = ("IMAGETYP", "IMGTYPE", "OBSTYPE")
 _CALIBRATION_PATTERN = re.compile(r"bias|zero|dark|flat|fringe|lamp|\barc\b", re.IGNORECASE)
+_CALIBRATED_PATTERN = re.compile(
+    r"((bias|zero|dark|flat|field|fringe|and)[\W_]*){1,12}(fielded|tened|corrected|subtracted|calibrated|removed)"
+    r"|debiased|defringed",
+    re.IGNORECASE,
+)
+"""A calibration that was applied to the frame, which says nothing about the frame's type."""
 
 
 def list_input_files(paths: InputPaths) -> list[Path]:
@@ -90,7 +96,9 @@ def create_declaration(
 
     if is_calibration is None:
         frame_type = find_label("frame type", _find_frame_type)
-        is_calibration = _CALIBRATION_PATTERN.search(frame_type or "") is not None
+        is_calibration = (
+            _CALIBRATION_PATTERN.search(_CALIBRATED_PATTERN.sub("", frame_type or "")) is not None
+        )
     exposure_fields = {
         "readout_time": readout_time,
         "field": field or find_label("field", find_field),

@@ -20,6 +20,7 @@ from polaris_relay.model.avro import encode_long, encode_optional_bytes, encode_
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, Column, DetectorResult
 
 _NULL_BRANCH, _VALUE_BRANCH = encode_long(0), encode_long(1)
+_NULL_FLOAT = np.float32(np.nan)
 
 
 class TextValues(NamedTuple):
@@ -57,12 +58,12 @@ def pack_column(name: str, values: ArrayLike) -> Column:
     return Column(name, "<f4", np.asarray(values, "<f4").tobytes())
 
 
-def get_column(result: DetectorResult, name: str) -> NDArray[Any]:
-    """Return the values of the column `name`. They are all NaN if `result` has no such column."""
+def get_column(result: DetectorResult, name: str, default: Any = _NULL_FLOAT) -> NDArray[Any]:
+    """Return the values of the column `name`. They are all `default` if `result` has no such column."""
     for column in result.columns:
         if column.name == name:
             return np.frombuffer(column.data, column.dtype)
-    return np.full(result.alert_count, np.nan, "<f4")
+    return np.full(result.alert_count, default)
 
 
 def _collect_extensions(results: list[DetectorResult]) -> TextValues:
@@ -82,13 +83,14 @@ def collect_values(batch: Batch) -> AlertValues:
     id_prefixes = [
         format_alert_id(batch.image_id, result.detector, 0).removesuffix("0") for result in results
     ]
+    times = [get_column(result, "midpointMjdTai", result.midpoint_mjd_tai) for result in results]
     is_located = np.isfinite(detections["ra"] + detections["dec"])
     values: AlertValues = {name: detections[name] for name, _ in DETECTION_FIELDS} | {
         "alertId": TextValues(id_prefixes, counts, is_numbered=True),
         "detector": TextValues([result.detector for result in results], counts),
         "ra": np.where(is_located, detections["ra"], np.nan),
         "dec": np.where(is_located, detections["dec"], np.nan),
-        "midpointMjdTai": np.repeat(np.array([result.midpoint_mjd_tai for result in results], "<f8"), counts),
+        "midpointMjdTai": np.concatenate([np.empty(0), *times], dtype="<f8"),
         "band": TextValues([result.band for result in results], counts),
         "isNegative": detections["psfFlux"] < 0,
         "extension": _collect_extensions(results),

@@ -299,7 +299,11 @@ class RelayDriver:
             return task.science
         copy = self._store.take_memory_copy(task.science)
         run_task = partial(
-            self._pool.run_task, task, order=order, science_copy_path=copy.path if copy else None
+            self._pool.run_task,
+            task,
+            order=order,
+            get_order=instruction.get_order,
+            science_copy_path=copy.path if copy else None,
         )
         try:
             with contextlib.suppress(CorruptInputError):

@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+import erfa
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,6 +18,7 @@ from polaris_relay.pipeline.fits.calibration import (
 from polaris_relay.pipeline.inputs import FilePair
 
 _RADIUS = CUTOUT_SIDE_PIXELS // 2
+_MAX_EDGE_ERROR_PIXELS = 0.5
 
 
 def _create_wcs_cards(world: NDArray[np.float64]) -> dict[str, CardValue]:
@@ -31,6 +33,16 @@ def _create_wcs_cards(world: NDArray[np.float64]) -> dict[str, CardValue]:
         cards[f"CRPIX{axis}"], cards[f"CRVAL{axis}"] = _RADIUS + 1.0, float(world[0, axis - 1])
         cards[f"CD{axis}_1"], cards[f"CD{axis}_2"] = float(steps[1]), float(steps[2])
     return cards
+
+
+def _measure_edge_errors_pixels(
+    worlds: NDArray[np.float64], expected_worlds: NDArray[np.float64]
+) -> NDArray[np.float64]:
+    """Return how far the rotation, parity and scale of each of `worlds` displace the edge of its cutout."""
+    directions = erfa.s2c(*np.moveaxis(np.radians([worlds, expected_worlds]), -1, 0))
+    steps, expected_steps = directions[:, :, 1:] - directions[:, :, :1]
+    errors = np.linalg.norm(steps - expected_steps, axis=-1) / np.linalg.norm(expected_steps, axis=-1)
+    return np.asarray(_RADIUS * errors.max(axis=1))
 
 
 def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.float64]) -> list[Cutouts]:
@@ -48,6 +60,7 @@ def _cut_extension(files: FilePair, extension_index: int, centers: NDArray[np.fl
     # The science WCS is kept unless it is absent or contradicts the alerts, which use the reference's.
     separations = compute_separations_arcseconds(worlds[:, 0], registered_worlds[:, 0])
     is_replaced = np.isnan(worlds[:, 0, 0]) | (separations > MAX_WCS_DISAGREEMENT_ARCSECONDS)
+    is_replaced |= _measure_edge_errors_pixels(worlds, registered_worlds) > _MAX_EDGE_ERROR_PIXELS
     worlds[is_replaced] = registered_worlds[is_replaced]
     cutouts = []
     all_stamps = cutter.cut_stamps(centers, CUTOUT_SIDE_PIXELS)

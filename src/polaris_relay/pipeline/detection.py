@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 from polaris_relay.fits.keywords import find_band
 from polaris_relay.fits.time_cards import ExposureTime
 from polaris_relay.model.alert_values import pack_column
-from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus, Problem
+from polaris_relay.model.batch import DETECTION_FIELDS, Column, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.builtin import register_reference
 from polaris_relay.pipeline.extensions import find_copied_wcs
@@ -47,7 +47,7 @@ def _create_rows(pipeline: Pipeline, row_count: int) -> Rows:
 def _validate_detections(detections: Detections, declaration: Declaration) -> Columns:
     """Return the columns of `detections` and its extra fields, most significant row first."""
     columns = {
-        name: np.asarray(values, np.float64)
+        name: np.asarray(np.where(np.ma.getmask(values), np.nan, np.asarray(values, np.float64)))
         for name, values in vars(detections).items()
         if values is not None and name not in ("warning", "extras")
     }
@@ -57,7 +57,9 @@ def _validate_detections(detections: Detections, declaration: Declaration) -> Co
     x, y, flux, flux_error = (columns[name].astype(np.float32) for name in ("x", "y", "flux", "flux_error"))
     snr = columns["snr"] = np.abs(flux) / flux_error
     if not (np.isfinite(np.array(list(columns.values()), np.float32)).all() and (flux_error > 0).all()):
-        raise InvalidInputError("the pipeline returned a value that is not finite, or flux_error <= 0")
+        raise InvalidInputError(
+            "the pipeline returned a value that is masked or not finite, or flux_error <= 0"
+        )
     if np.any(np.abs(columns.get("reliability", 0) - 0.5) > 0.5) or np.any(columns.get("flux_scale", 1) <= 0):
         raise InvalidInputError("the pipeline returned a reliability outside 0 to 1, or flux_scale <= 0")
     if ("reference_x" in columns) != ("reference_y" in columns):
@@ -120,7 +122,7 @@ def _isolate_exceptions(process: Callable[[], tuple[Rows, tuple[str, ...]]]) -> 
     for attempt in range(1, _MAX_EXTENSION_ATTEMPTS + 1):
         try:
             return process()
-        except (InvalidInputError, RetryableError, ConfigError, MemoryError):
+        except (InvalidInputError, RetryableError, ConfigError, ImportError, MemoryError):
             raise
         except Exception as error:
             reason = f"attempt {attempt} of {_MAX_EXTENSION_ATTEMPTS} failed: {type(error).__name__}: {error}"
@@ -165,22 +167,33 @@ def _process_extensions(
         )
     reason = f"{files.task.science.name} lacks this extension of reference {files.task.reference.name}"
     problems += [Problem(DetectorStatus.MISSING, reason, name) for name in files.list_absent_extensions()]
+    if names := files.list_overlapping_extensions():
+        reason = (
+            f"no sensitivity where extension {', '.join(names):.200} of the reference covers the image: "
+            "one image pairs with one extension, so merge the reference's extensions"
+        )
+        problems.append(Problem(DetectorStatus.OK, reason))
     return rows, total_count, problems
 
 
-def _read_file_time(files: FilePair) -> tuple[ExposureTime, list[Problem]]:
-    """Return the first extension's time, which every alert carries, and name the extensions that differ."""
+def _read_file_time(files: FilePair, rows: Rows) -> tuple[ExposureTime, list[Column], list[Problem]]:
+    """Return the first extension's time, a column of times if others differ, and the problems."""
     file, readout_time = files.science, files.task.exposure.readout_time
     times = [
         read_exposure_time(file.get_header(hdu), readout_time, file.keywords) for hdu in file.science_hdus
     ]
-    problems = [Problem(DetectorStatus.OK, times[0].problem)] if times[0].problem else []
+    first = times[0]
+    times = [time if time.is_from_header else first for time in times]
+    problems = [Problem(DetectorStatus.OK, first.problem)] if first.problem else []
     for name, time in zip(files.extension_names, times, strict=True):
-        difference_days = abs(time.midpoint_mjd_tai - times[0].midpoint_mjd_tai)
-        if time.is_from_header and difference_days > _MAX_TIME_DIFFERENCE_DAYS:
-            reason = f"midpointMjdTai is the first extension's; this one's is {time.midpoint_mjd_tai:.6f}"
+        if time.problem and time.problem != first.problem:
+            problems.append(Problem(DetectorStatus.OK, time.problem, name))
+        if abs(time.midpoint_mjd_tai - first.midpoint_mjd_tai) > _MAX_TIME_DIFFERENCE_DAYS:
+            reason = f"this extension's alerts have their own midpointMjdTai, {time.midpoint_mjd_tai:.6f}"
             problems.append(Problem(DetectorStatus.OK, reason, name))
-    return times[0], problems
+    values = np.array([time.midpoint_mjd_tai for time in times], "<f8")[rows["extension_index"]]
+    is_uniform = (values == first.midpoint_mjd_tai).all()
+    return first, [] if is_uniform else [Column("midpointMjdTai", "<f8", values.tobytes())], problems
 
 
 def _read_file_band(files: FilePair) -> tuple[str | None, list[Problem]]:
@@ -241,7 +254,7 @@ def run_pipeline(
     is_truncated = total_count > len(rows)
     counts, names = _count_by_number(files, rows)
     band, band_problems = _read_file_band(files)
-    time, time_problems = _read_file_time(files)
+    time, time_columns, time_problems = _read_file_time(files, rows)
     problems += time_problems + band_problems + _list_skipped_hdus(files)
     problems += _list_copied_wcs(files, rows) if files.is_mosaic else []
     extra_columns, extra_problems = pack_extras(_get_declaration(pipeline), rows)
@@ -255,7 +268,7 @@ def run_pipeline(
         detections=rows[[name for name, _ in DETECTION_FIELDS]].astype(DETECTION_FIELDS).tobytes(),
         extension_counts=counts,
         extension_names=names,
-        columns=(*columns, *extra_columns),
+        columns=(*columns, *time_columns, *extra_columns),
         problems=(*problems, *extra_problems),
         time_source=time.source,
     )

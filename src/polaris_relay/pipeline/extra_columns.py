@@ -54,6 +54,10 @@ def convert_extras(
     }
 
 
+def _is_null(value: object) -> bool:
+    return value is None or (isinstance(value, float | np.floating) and not np.isfinite(value))
+
+
 def _convert_column(name: str, extra_type: ExtraType, values: Any, row_count: int) -> NDArray[Any]:
     column = np.full(row_count, NULLS[extra_type], DTYPES[extra_type])
     if values is None:
@@ -63,8 +67,10 @@ def _convert_column(name: str, extra_type: ExtraType, values: Any, row_count: in
     if array.shape != (row_count,):
         raise InvalidInputError(f"extra field {name!r} has shape={array.shape}: expected {row_count} values")
     is_present, data = ~np.ma.getmaskarray(array), np.asarray(array)
+    if data.dtype.kind == "f":
+        is_present &= np.isfinite(data)
     if data.dtype == object:
-        is_present &= np.array([value is not None for value in data], bool)
+        is_present &= np.array([not _is_null(value) for value in data], bool)
         data = np.array(data[is_present].tolist())
     else:
         data = data[is_present]

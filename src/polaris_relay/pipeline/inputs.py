@@ -68,7 +68,7 @@ def _open_verified(
 def _read_image(key: FileKey, file: FitsFile, hdu: Hdu) -> Image:
     with _name_file_in_errors(key):
         image = file.read_image(hdu)
-    mask_non_sky_pixels(image)
+    mask_non_sky_pixels(image, file.read_quantization_errors(hdu))
     return dataclasses.replace(image, compute_sky_positions=partial(compute_sky_positions, file, hdu))
 
 
@@ -76,9 +76,11 @@ def _is_constant(image: Image) -> bool:
     return bool(np.ptp(image.pixels[len(image.pixels) // 2]) == 0 and np.ptp(image.pixels) == 0)
 
 
-def _compute_center_direction(file: FitsFile, hdu: Hdu) -> NDArray[np.float64]:
-    """Return the ICRS unit vector of the center of `hdu`; NaN without a WCS."""
-    ra, dec = np.radians(compute_sky_positions(file, hdu, np.array([hdu.axes[:2]]) / 2)[0])
+def _compute_center_direction(
+    file: FitsFile, hdu: Hdu, offset: tuple[int, int] = (0, 0)
+) -> NDArray[np.float64]:
+    """Return the ICRS unit vector at `offset` pixels from the center of `hdu`; NaN without a WCS."""
+    ra, dec = np.radians(compute_sky_positions(file, hdu, np.array([hdu.axes[:2]]) / 2 + offset)[0])
     return np.array([np.cos(dec) * np.cos(ra), np.cos(dec) * np.sin(ra), np.sin(dec)])
 
 
@@ -126,6 +128,25 @@ class FilePair:
         hdus, paired_indexes = self.reference.science_hdus, {hdu.index for hdu in self._reference_hdus if hdu}
         names = zip(list_extension_names(hdus), hdus, strict=True)
         return [name for name, hdu in names if hdu.index not in paired_indexes]
+
+    def list_overlapping_extensions(self) -> list[str]:
+        """Name the reference's unpaired extensions whose centers lie in a lone science image."""
+        hdu, candidates = self.science.science_hdus[0], self.reference.science_hdus
+        if self.extension_count > 1 or len(candidates) == 1:
+            return []
+        center, *neighbors = (
+            _compute_center_direction(self.science, hdu, offset) for offset in ((0, 0), (1, 0), (0, 1))
+        )
+        basis = np.column_stack([*(neighbor - center for neighbor in neighbors), center])
+        if not np.isfinite(basis).all():
+            return []
+        names = []
+        for name, other in zip(list_extension_names(candidates), candidates, strict=True):
+            x, y, depth = np.linalg.pinv(basis) @ _compute_center_direction(self.reference, other)
+            is_inside = 2 * abs(x) < depth * hdu.axes[0] and 2 * abs(y) < depth * hdu.axes[1]
+            if is_inside and other not in self._reference_hdus:
+                names.append(name)
+        return names
 
     def get_file_images(self, extension_index: int) -> tuple[tuple[FitsFile, Hdu], tuple[FitsFile, Hdu]]:
         """Return the science file and HDU, and the reference's. Raises NoReferenceExtensionError."""

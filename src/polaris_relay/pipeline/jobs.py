@@ -1,7 +1,7 @@
 """Messages between a relay and its worker processes: length-prefixed MessagePack on a socket pair.
 
 A worker sends one reply for each job. An integer from the relay is a number of bytes to prefault, and has no
-reply. A string is the ID of a pipeline to import, and has a reply.
+reply. A map has the ID of a pipeline to import and its parameters to validate, and has a reply.
 Before each extension of a mosaic, a worker sends the index of that extension.
 """
 
@@ -18,6 +18,8 @@ from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 
 FRAME_LENGTH = struct.Struct("<I")
+
+ImportRequest = dict[str, dict[str, bool | int | float | str]]
 
 
 class CorruptInputError(CorruptDataError):
@@ -63,7 +65,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     """With a failure, the extension of a mosaic that the worker had started last."""
 
 
-def encode_frame(message: Job | Reply | int | str) -> bytearray:
+def encode_frame(message: Job | Reply | int | ImportRequest) -> bytearray:
     frame = bytearray()
     msgspec.msgpack.Encoder().encode_into(message, frame, FRAME_LENGTH.size)
     FRAME_LENGTH.pack_into(frame, 0, len(frame) - FRAME_LENGTH.size)

@@ -2,7 +2,7 @@
 
 Invariants:
 - A worker is idle or runs exactly one job. No worker is idle while a job is queued.
-- Queued jobs start in ascending `order`, then in order of arrival. A running job is never preempted.
+- Queued jobs start in ascending current order, then in order of arrival. A running job is never preempted.
 - A FAILED result is caused by the files or the pipeline. A fault of this relay (a corrupt copy, a missing
   plug-in, a worker that cannot start) raises an exception instead, so that it never enters a batch.
 """
@@ -11,7 +11,8 @@ import asyncio
 import heapq
 import itertools
 import logging
-from collections.abc import Mapping, Sequence
+import time
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -41,13 +42,14 @@ _BASE_TIMEOUT_S = 15
 """Three attempts end within the 60 s deadline of the other detectors' alerts."""
 _BYTES_PER_EXTRA_SECOND = 10_000_000
 _MAX_START_BACKOFF_S = 60
-_IMPORT_TIMEOUT_S = 120.0
 _MEMORY_PER_FILE_BYTE = 8.5
 """Four float32 images and smaller arrays, for a file of 16 bits a pixel."""
 _MIN_PREFAULT_BYTES = 16 * 1024**2
 _MAX_PREFAULT_BYTES = 320 * 1024**2
 
 Order = tuple[int, float]
+OrderGetter = Callable[[float], Order]
+"""Returns the order of a job at a monotonic time. It never decreases."""
 
 logger = logging.getLogger(__name__)
 
@@ -70,12 +72,16 @@ class WorkerPool:
         self._workers = [WorkerProcess(self._fork_server, index) for index in range(worker_count)]
         self._idle_workers: list[WorkerProcess] = []
         """A stack: under light load, the same few workers stay in the processor's caches."""
-        self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
+        self._queue: list[tuple[Order, int, OrderGetter | None, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
         self._pipeline_ids = list_pipeline_ids()
         self._start_error: str | None = None
-        self._errors: dict[str, str] = {}
+        self._errors = {
+            name: f"the table [pipelines.{name}] names no installed pipeline: installed={self._pipeline_ids}"
+            for name in self._parameters
+            if name not in self._pipeline_ids
+        }
         """By pipeline ID, the cause of its latest import or job if that was UNAVAILABLE."""
         self._is_closed = False
         self.is_ready = False
@@ -97,7 +103,7 @@ class WorkerPool:
         worker = WorkerProcess(self._fork_server, len(self._workers))
         for pipeline_id in self._pipeline_ids:
             try:
-                reply = await worker.run_job(pipeline_id, _IMPORT_TIMEOUT_S, min_cpu_s=0)
+                reply = await worker.import_pipeline(pipeline_id, self._parameters.get(pipeline_id, {}))
             except RetryableError as error:
                 return dict.fromkeys(self._pipeline_ids, str(error))
             finally:
@@ -134,6 +140,7 @@ class WorkerPool:
         reference_path: Path,
         order: Order,
         science_copy_path: Path | None = None,
+        get_order: OrderGetter | None = None,
     ) -> DetectorResult:
         """Return the result of `task`, which is FAILED for an unusable file or after MAX_ATTEMPTS crashes.
 
@@ -150,7 +157,7 @@ class WorkerPool:
             keywords=self._keywords,
             science_copy_path=str(science_copy_path) if science_copy_path else None,
         )
-        reply = await self._submit_job(job, order)
+        reply = await self._submit_job(job, order, get_order)
         return reply.result or DetectorResult(task.detector, DetectorStatus.FAILED, reply.reason)
 
     async def compute_cutouts(
@@ -180,11 +187,11 @@ class WorkerPool:
             raise RetryableError(reply.reason)
         return reply.cutouts
 
-    async def _submit_job(self, job: Job, order: Order) -> Reply:
+    async def _submit_job(self, job: Job, order: Order, get_order: OrderGetter | None = None) -> Reply:
         if self._is_closed:
             raise RetryableError("the worker pool is closed")
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._queue, (order, next(self._arrival_counter), job, future))
+        heapq.heappush(self._queue, (order, next(self._arrival_counter), get_order, job, future))
         if self._idle_workers:
             self._tasks.start_task(self._drain_queue(self._idle_workers.pop()))
         reply = await future
@@ -205,9 +212,10 @@ class WorkerPool:
 
     async def _check_pipelines_until_usable(self) -> None:
         for failure_count in itertools.count():
-            if not (errors := await self.check_pipelines()):
+            if errors := await self.check_pipelines():
+                logger.error("unusable pipelines: %s", errors)
+            if errors.keys().isdisjoint(self._pipeline_ids):
                 return
-            logger.error("unusable pipelines: %s", errors)
             await asyncio.sleep(min(2**failure_count, _MAX_START_BACKOFF_S))
 
     async def _start_worker(self, worker: WorkerProcess) -> None:
@@ -226,8 +234,11 @@ class WorkerPool:
 
     async def _drain_queue(self, worker: WorkerProcess) -> None:
         while self._queue:
-            _, _, job, future = heapq.heappop(self._queue)
+            order, arrival_index, get_order, job, future = heapq.heappop(self._queue)
             if future.cancelled():
+                continue
+            if get_order and (current_order := get_order(time.monotonic())) > order:
+                heapq.heappush(self._queue, (current_order, arrival_index, get_order, job, future))
                 continue
             try:
                 reply = await self._run_with_retries(worker, job)

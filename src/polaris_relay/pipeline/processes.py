@@ -8,11 +8,13 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.pipeline.jobs import FRAME_LENGTH, FailureKind, Job, Reply, encode_frame
+from polaris_relay.pipeline.jobs import FRAME_LENGTH, FailureKind, ImportRequest, Job, Reply, encode_frame
 from polaris_relay.runtime.fork_server import ForkServer
 
 _PREFAULT_INTERVAL_S = 60.0
 """Below the idle time after which a worker releases its memory."""
+_IMPORT_TIMEOUT_S = 120.0
+_MAX_IMPORT_ATTEMPTS = 3
 _READ_BUFFER_BYTES = 4 * 1024**2
 
 _WORKER_ENVIRONMENT = {
@@ -57,6 +59,7 @@ class WorkerProcess:
     def __init__(self, fork_server: ForkServer, index: int) -> None:
         self._fork_server, self._index = fork_server, index
         self._process_id = 0
+        self._imported_ids: set[str] = set()
         self._next_prefault_time = 0.0
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
 
@@ -73,6 +76,7 @@ class WorkerProcess:
         if self._streams is not None:
             self._streams[1].close()
             self._streams = None
+        self._imported_ids.clear()
         self._next_prefault_time = 0.0
 
     def request_prefault(self, size_bytes: int) -> bool:
@@ -84,11 +88,32 @@ class WorkerProcess:
         self._streams[1].write(encode_frame(size_bytes))
         return True
 
-    async def run_job(self, job: Job | str, timeout_s: float, min_cpu_s: float) -> Reply:
+    async def import_pipeline(
+        self, pipeline_id: str, parameters: dict[str, bool | int | float | str]
+    ) -> Reply:
+        """No file causes the failure of an import, so even a crash or a timeout is UNAVAILABLE."""
+        for _ in range(_MAX_IMPORT_ATTEMPTS):
+            reply = await self._send_request({pipeline_id: parameters}, _IMPORT_TIMEOUT_S, min_cpu_s=0)
+            if reply.failure is None:
+                self._imported_ids.add(pipeline_id)
+            if reply.failure is not FailureKind.CRASH:
+                return reply
+        reason = f"cannot import pipeline {pipeline_id!r}: {reply.reason}"
+        return Reply(failure=FailureKind.UNAVAILABLE, reason=reason)
+
+    async def run_job(self, job: Job, timeout_s: float, min_cpu_s: float) -> Reply:
         """A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps.
 
-        Both limits start again with each extension of a mosaic.
+        Both limits start again with each extension of a mosaic, and exclude the import of the pipeline.
         """
+        await self.connect()
+        if job.cutout_positions is None and job.task.pipeline_id not in self._imported_ids:
+            reply = await self.import_pipeline(job.task.pipeline_id, job.parameters)
+            if reply.failure:
+                return reply
+        return await self._send_request(job, timeout_s, min_cpu_s)
+
+    async def _send_request(self, job: Job | ImportRequest, timeout_s: float, min_cpu_s: float) -> Reply:
         reader, writer = await self.connect()
         start_cpu_s = _read_cpu_s(self._process_id)
         failure, extension_index = FailureKind.CRASH, None

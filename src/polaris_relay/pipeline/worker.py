@@ -17,14 +17,22 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError, Retryable
 from polaris_relay.pipeline.cutouts import compute_cutouts
 from polaris_relay.pipeline.detection import MAX_REASON_LENGTH, run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
-from polaris_relay.pipeline.jobs import FRAME_LENGTH, CorruptInputError, FailureKind, Job, Reply, encode_frame
+from polaris_relay.pipeline.jobs import (
+    FRAME_LENGTH,
+    CorruptInputError,
+    FailureKind,
+    ImportRequest,
+    Job,
+    Reply,
+    encode_frame,
+)
 from polaris_relay.pipeline.registry import load_pipeline
 
 _IDLE_TIMEOUT_S = 120.0
 """Above the cadence, so that a worker keeps its buffers only while images are arriving."""
 
 logger = logging.getLogger(__name__)
-_request_decoder = msgspec.msgpack.Decoder(Job | int | str)
+_request_decoder = msgspec.msgpack.Decoder(Job | int | ImportRequest)
 _get_pipeline = functools.cache(load_pipeline)
 
 
@@ -51,16 +59,20 @@ def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> 
         return _describe_failure(FailureKind.INVALID_INPUT, str(error))
     except (RetryableError, ConfigError) as error:
         return _describe_failure(FailureKind.UNAVAILABLE, str(error))
+    except ImportError as error:
+        return _describe_failure(FailureKind.UNAVAILABLE, f"the pipeline cannot import a module: {error!r}")
     except Exception as error:
         image_id = job.task.science.object_key.object_id
         logger.exception("pipeline job failed: file=%s", job.task.science, extra={"image_id": image_id})
         return _describe_failure(FailureKind.CRASH, f"{type(error).__name__}: {error}")
 
 
-def _import_pipeline(pipeline_id: str) -> Reply:
+def _import_pipeline(request: ImportRequest) -> Reply:
     try:
-        _get_pipeline(pipeline_id)
-    except RetryableError as error:
+        for pipeline_id, parameters in request.items():
+            if validate_parameters := getattr(_get_pipeline(pipeline_id), "validate_parameters", None):
+                validate_parameters(parameters)
+    except (RetryableError, ConfigError) as error:
         return _describe_failure(FailureKind.UNAVAILABLE, str(error))
     return Reply()
 
@@ -85,7 +97,7 @@ def serve_jobs(connection: socket.socket) -> None:
         if isinstance(request, Job):
             reply = run_job(request, lambda index: connection.sendall(encode_frame(index)))
             connection.sendall(encode_frame(reply))
-        elif isinstance(request, str):
+        elif isinstance(request, dict):
             connection.sendall(encode_frame(_import_pipeline(request)))
         else:
             _prefault_heap(request)

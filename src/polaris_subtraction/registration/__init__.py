@@ -11,10 +11,14 @@ from polaris_subtraction.matching import STAR_COUNT, Match, match_images, match_
 from polaris_subtraction.registration.binning import bin_image, unbin_match
 from polaris_subtraction.registration.resampling import resample_image
 from polaris_subtraction.registration.search import Registration, find_registration
-from polaris_subtraction.registration.transforms import get_translation, measure_scale
+from polaris_subtraction.registration.transforms import (
+    create_wcs_transform,
+    get_translation,
+    measure_pixel_size,
+)
 from polaris_subtraction.stars import find_star_candidates, get_positions
 
-__all__ = ["register_and_match", "register_reference"]
+__all__ = ["align_by_headers", "register_and_match", "register_reference"]
 
 _ERROR_PER_NYQUIST_AMPLITUDE = 2.0
 _MAX_SUBPIXEL_SHIFT = 0.5
@@ -44,11 +48,11 @@ def _match_by_search(
         return reference, match_known_stars(science, reference, match, points, offset)
     reference = resample_image(reference, match.reference_sky, transform, shape)
     match = match_known_stars(science, reference, match, points, np.zeros(2))
-    scale = measure_scale(transform, shape)
+    size = measure_pixel_size(transform, shape)
     if len(match.star_positions) == 0:
         # Another geometry implies other conditions, so whichever sources there are calibrate the tolerance.
-        match = replace(match, flux_scale=scale**2, star_positions=get_positions(points))
-    error = _bound_resampling_error(match, scale)
+        match = replace(match, flux_scale=size.area, star_positions=get_positions(points))
+    error = _bound_resampling_error(match, min(size.width, size.height))
     return reference, replace(
         match, offset_variation=_MAX_SUBPIXEL_SHIFT, resampling_error=error, resampling_transform=transform
     )
@@ -113,6 +117,21 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
             reference, match.reference_sky, binned.resampling_transform, science.pixels.shape
         )
     return reference, binned
+
+
+def align_by_headers(science: Image, reference: Image) -> tuple[Image, Match]:
+    """Like `register_and_match` without stars: by both WCS, else by equal shapes, else all NaN."""
+    match, shape = match_images(science, reference), science.pixels.shape
+    transform, offset = create_wcs_transform(science, reference), np.zeros(2)
+    if transform is None:
+        if reference.pixels.shape != shape:
+            reference = replace(reference, pixels=np.full(shape, np.nan, np.float32))
+    elif (translation := get_translation(transform, shape)) is None:
+        reference = resample_image(reference, match.reference_sky, transform, shape)
+    else:
+        offset = translation
+    variances = match.psf_variance, match.source_variance, np.zeros(2)
+    return reference, Match(match.science_sky, match.reference_sky, 1.0, offset, *variances, np.empty((0, 2)))
 
 
 def register_reference(science: Image, reference: Image) -> Image:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
 from polaris_subtraction.background import SkyLevel
-from polaris_subtraction.registration.transforms import Transform, measure_scale
+from polaris_subtraction.registration.transforms import PixelSize, Transform, measure_pixel_size
 from polaris_subtraction.stars import get_points, get_positions
 from polaris_subtraction.surfaces import Points, Shape
 
@@ -125,11 +125,12 @@ def _resample_tiles(
                 output[uint64(top + row), uint64(left + column)] = value
 
 
-def _list_sample_offsets(scale: float) -> Points:
+def _list_sample_offsets(size: PixelSize) -> Points:
     """Return the positions within an output pixel at which to sample, so that no input pixel is skipped."""
-    count = int(np.clip(np.ceil(scale / _SAMPLE_SPACING_PIXELS), 1, _MAX_SAMPLES_PER_AXIS))
-    offsets = (np.arange(count) + 0.5) / count - 0.5
-    return np.asarray(offsets + 1j * offsets[:, None]).ravel()
+    lengths = np.array([size.width, size.height])
+    counts = np.clip(np.ceil(lengths / _SAMPLE_SPACING_PIXELS), 1, _MAX_SAMPLES_PER_AXIS)
+    x, y = ((np.arange(count) + 0.5) / count - 0.5 for count in counts)
+    return np.asarray(x + 1j * y[:, None]).ravel()
 
 
 def resample_image(image: Image, sky: SkyLevel, transform: Transform, shape: Shape) -> Image:
@@ -143,7 +144,7 @@ def resample_image(image: Image, sky: SkyLevel, transform: Transform, shape: Sha
         _resample_tiles(image.pixels, corners, limits, output)
         return output
 
-    first_offset, *other_offsets = _list_sample_offsets(measure_scale(transform, shape))
+    first_offset, *other_offsets = _list_sample_offsets(measure_pixel_size(transform, shape))
     pixels = sample_pixels(first_offset)
     # A running mean is exact for equal samples, so a saturated pixel keeps its value.
     for count, offset in enumerate(other_offsets, 2):

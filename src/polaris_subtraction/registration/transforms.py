@@ -1,7 +1,7 @@
 """Maps from science pixels to reference pixels."""
 
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,6 +16,12 @@ Transform = Callable[[Points], Points]
 _GRID_POINTS_PER_AXIS = 12
 _DISTORTION_DEGREE = 5
 _MIN_COSINE = 1e-3
+
+
+class PixelSize(NamedTuple):
+    width: float
+    height: float
+    area: float
 
 
 def create_grid(shape: Shape) -> Points:
@@ -36,9 +42,12 @@ def get_translation(transform: Transform, shape: Shape) -> NDArray[np.float64] |
     return np.array([mean.real, mean.imag]) if is_constant else None
 
 
-def measure_scale(transform: Transform, shape: Shape) -> float:
-    """Return the length of a science pixel in reference pixels."""
-    return float(np.median(np.abs(transform((grid := create_grid(shape)) + 1) - transform(grid))))
+def measure_pixel_size(transform: Transform, shape: Shape) -> PixelSize:
+    """Return the size of a science pixel in reference pixels."""
+    grid = create_grid(shape)
+    along_x, along_y = (transform(grid + step) - transform(grid) for step in (1, 1j))
+    area = (along_x.conjugate() * along_y).imag
+    return PixelSize(*np.median(np.abs([along_x, along_y, area]), axis=1).tolist())
 
 
 def add_transforms(first: Transform, second: Transform) -> Transform:

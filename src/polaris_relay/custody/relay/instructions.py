@@ -74,6 +74,8 @@ class RunTask:
     task: DetectorTask
     order: SchedulingKey
     callback: Callable[[DetectorResult | FileKey | None, float], None]
+    get_order: Callable[[float], SchedulingKey]
+    """Returns what `order` becomes at a later time, such as after the image's deadline."""
 
 
 Instruction = LookUpCustody | VerifyFile | ConfirmShare | LoadManifest | DeleteFiles | RunTask

@@ -54,6 +54,7 @@ class TaskScheduler:
     ) -> None:
         site = config.nodes[node_name].site
         self._node_name = node_name
+        self._settings = config.settings
         self._ledgers = config.list_ledgers(site)
         self._is_primary = config.sites[site].role is SiteRole.PRIMARY
         self._shares_backlog = config.settings.standby_mode == "hot"
@@ -80,9 +81,10 @@ class TaskScheduler:
         if task not in self._unfinished and task not in self._results:
             self._unfinished.add(task)
             callback = partial(self._handle_outcome, task, order.readout_monotonic)
-            run = RunTask(task, self._apply_backlog_share(task.image_key, order), callback)
+            get_order = partial(self._apply_backlog_share, task.image_key, order)
+            run = RunTask(task, get_order(now), callback, get_order)
             heapq.heappush(self._queue, (run.order, next(self._arrival_indexes), run))
-            self._issue_runs()
+            self._issue_runs(now)
 
     def cancel_queued_tasks(self, object_key: ObjectKey) -> None:
         """Drop the tasks of an image that has a batch. A later ProcessRequest would start them again."""
@@ -113,17 +115,22 @@ class TaskScheduler:
     def _rank_image(self, key: ObjectKey, readout_monotonic: float, now: float) -> SchedulingKey:
         return self._urgencies.rank_object(key, SchedulingKey(Urgency.FRESH, readout_monotonic), now)
 
-    def _apply_backlog_share(self, key: ObjectKey, order: SchedulingKey) -> SchedulingKey:
+    def _apply_backlog_share(self, key: ObjectKey, order: SchedulingKey, now: float) -> SchedulingKey:
         """The first result of either site is committed, so equal orders would process each image twice."""
+        order = order.apply_deadline(self._settings, now)
         is_for_primary = zlib.crc32(key.object_id.encode()) % 2 == 0
         if order.is_fresh or not self._shares_backlog or is_for_primary == self._is_primary:
             return order
         return order._replace(readout_monotonic=order.readout_monotonic + _OTHER_SITE_DELAY_S)
 
-    def _issue_runs(self) -> None:
+    def _issue_runs(self, now: float) -> None:
         while self._queue and self._free_run_count:
-            self._free_run_count -= 1
-            self._instructions.append(heapq.heappop(self._queue)[-1])
+            order, arrival_index, run = heapq.heappop(self._queue)
+            if (current_order := run.get_order(now)) > order:
+                heapq.heappush(self._queue, (current_order, arrival_index, run))
+            else:
+                self._free_run_count -= 1
+                self._instructions.append(run)
 
     def _start_held_tasks(
         self,
@@ -145,7 +152,7 @@ class TaskScheduler:
     ) -> None:
         self._unfinished.discard(task)
         self._free_run_count += 1
-        self._issue_runs()
+        self._issue_runs(now)
         if isinstance(outcome, DetectorResult):
             self._results[task] = outcome
             for results in self._unsent.values():

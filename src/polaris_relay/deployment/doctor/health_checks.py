@@ -18,18 +18,21 @@ async def check_pipelines(config: ClusterConfig, local_nodes: list[str]) -> list
     relays = (name for site in config.processing_sites for name in config.list_nodes(site, NodeRole.RELAY))
     if set(local_nodes).isdisjoint(relays):
         return []
-    pool = WorkerPool(0, {})
+    pool = WorkerPool(0, config.pipelines)
     try:
         errors = await pool.check_pipelines()
     finally:
         await pool.close()
     return [
         CheckResult(
-            "pipeline", pipeline_id, Severity.ERROR, f"{errors[pipeline_id]}; repair the installation"
+            "pipeline",
+            pipeline_id,
+            Severity.ERROR,
+            f"{errors[pipeline_id]}; repair the installation or the configuration",
         )
         if pipeline_id in errors
         else CheckResult("pipeline", pipeline_id, Severity.OK, "a worker imports it")
-        for pipeline_id in list_pipeline_ids()
+        for pipeline_id in sorted({*list_pipeline_ids(), *errors})
     ]
 
 

@@ -17,10 +17,6 @@ FileImage = tuple[FitsFile, Hdu]
 
 _MAX_ZERO_POINT_DISAGREEMENT = 0.1
 MAX_WCS_DISAGREEMENT_ARCSECONDS = 5.0
-_MAX_OFFSET_ERROR_PIXELS = 1.0
-_LINEAR_KEYWORDS = [
-    f"{name}{axis}" for name in ("CRVAL", "CDELT", "CROTA", "CD1_", "CD2_", "PC1_", "PC2_") for axis in "12"
-]
 _MAGNITUDE_PER_RELATIVE_FLUX = 2.5 / math.log(10)
 
 
@@ -41,26 +37,14 @@ def compute_separations_arcseconds(first: Coordinates, second: Coordinates) -> C
     return np.asarray(3600 * np.degrees(erfa.seps(*np.radians(first).T, *np.radians(second).T)))
 
 
-def _is_declared_offset(science: FileImage, reference: FileImage, offset: Column) -> bool:
-    """Test whether the two WCS differ only in CRPIX, by about `offset`. That spares reading the second."""
-    first, second = science[1].header, reference[1].header
-    if any(first.cards.get(key) != second.cards.get(key) for key in _LINEAR_KEYWORDS):
-        return False
-    errors = (
-        (first.get_number(key) or math.nan) - (second.get_number(key) or math.nan) - value
-        for key, value in zip(("CRPIX1", "CRPIX2"), offset.tolist(), strict=True)
-    )
-    return math.hypot(*errors) < _MAX_OFFSET_ERROR_PIXELS
-
-
-def _describe_pointing_error(science: FileImage, position: Coordinates, world: Coordinates) -> str | None:
-    """Compare `world`, from the reference's WCS, with the science WCS at `position`. Both have one row."""
+def _describe_pointing_error(science: FileImage, positions: Coordinates, world: Coordinates) -> str | None:
+    """Compare `world`, from the reference's WCS, with the science WCS at each of `positions`."""
     file, hdu = science
     try:
-        declared = file.read_wcs(hdu).compute_icrs_positions(position)
+        declared = file.read_wcs(hdu).compute_icrs_positions(positions)
     except CardError:
         return None
-    arcseconds = compute_separations_arcseconds(declared, world)[0]
+    arcseconds = np.fmax.reduce(compute_separations_arcseconds(declared, world))
     if not arcseconds > MAX_WCS_DISAGREEMENT_ARCSECONDS:
         return None
     return (
@@ -89,9 +73,9 @@ def _locate_sources(
         if np.isfinite(world).all():
             if transform.problem:
                 return world, f"ra and dec may be inexact: in the {role} image, {transform.problem}"
-            if role == "science" or _is_declared_offset(science, reference, positions[0] - pixels[0]):
+            if role == "science":
                 return world, None
-            return world, _describe_pointing_error(science, positions[:1], world[:1])
+            return world, _describe_pointing_error(science, positions, world)
         return world, f"some alerts have no ra and dec: they are outside the {role} image's CTYPE1 projection"
     reason = errors["science"]
     if errors.get("reference", reason) != reason:
@@ -130,22 +114,22 @@ def _find_zero_points(
             if (zero_point := read_zero_point(header := file.get_header(hdu), file.keywords)) is not None:
                 zero_points[role] = zero_point
                 if assumption := describe_assumed_zero_point(header, file.keywords):
-                    assumptions[role] = f"magnitude may be wrong: in the {role} image, {assumption}"
+                    assumptions[role] = f"in the {role} image, {assumption}"
         except CardError as error:
             errors.append(f"in the {role} image, {error}")
-    if not zero_points:
-        return math.nan, [f"no magnitude: {'; '.join(errors)}" if errors else None]
     # One value that is not assumed either confirms the other or replaces it.
-    assumption = next(iter(assumptions.values())) if len(assumptions) == len(zero_points) else None
+    if len(assumptions) == len(zero_points):
+        errors += assumptions.values()
+        return math.nan, [f"no magnitude: {'; '.join(errors)}" if errors else None]
     if flux_scales is None or "reference" not in zero_points:
-        return zero_points["science"], [assumption]
+        return zero_points["science"], []
     measured = zero_points["reference"] + 2.5 * np.log10(flux_scales)
     if "science" not in zero_points:
-        return measured, [assumption]
+        return measured, []
     values, disagreement = _combine_zero_points(
         zero_points["science"], zero_points["reference"], measured, list(assumptions) == ["science"]
     )
-    return values, [disagreement, assumption]
+    return values, [disagreement]
 
 
 def calibrate_sources(

@@ -29,7 +29,7 @@ MAX_IMAGE_PIXELS = 2**27
 """Above the largest single CCD, 10,560 x 10,560 pixels."""
 MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
-_SCALING_KEYWORDS = ("BZERO", "BSCALE", "BLANK")
+_SCALING_KEYWORDS = ("BZERO", "BSCALE")
 _COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
 
 
@@ -54,6 +54,11 @@ class Hdu:
             return self.header.get_axes("ZNAXIS")
         is_image = self.index == 0 or self.header.get_text("XTENSION") == "IMAGE"
         return self.header.get_axes("NAXIS") if is_image else []
+
+    @cached_property
+    def pixel_bits(self) -> float:
+        """Negative for floating-point pixels."""
+        return self.header.get_number("ZBITPIX" if self.is_compressed else "BITPIX") or 0
 
     @cached_property
     def name(self) -> tuple[str, str]:
@@ -118,12 +123,41 @@ def _has_integer_rice_rows(hdu: Hdu) -> bool:
 def _get_saturation(hdu: Hdu, header: Header) -> float:
     """Return SATURATE, or the largest value of an integer pixel type if that is lower."""
     limit = math.inf
-    pixel_bits = hdu.header.get_number("ZBITPIX" if hdu.is_compressed else "BITPIX")
-    if pixel_bits in (8, 16):
+    if hdu.pixel_bits in (8, 16):
         scale, zero = hdu.header.get_number("BSCALE") or 1, hdu.header.get_number("BZERO") or 0
-        limit = (255 if pixel_bits == 8 else 32767) * abs(scale) + zero
+        limit = (255 if hdu.pixel_bits == 8 else 32767) * abs(scale) + zero
     declared = header.get_number("SATURATE") or 0
     return float(min(declared, limit) if declared > 0 else limit)
+
+
+def _read_blank(hdu: Hdu) -> int | None:
+    """Return BLANK, which applies only to integer pixels."""
+    if hdu.pixel_bits < 0 or (number := hdu.header.get_checked_number("BLANK")) is None:
+        return None
+    if not number.is_integer():
+        raise InvalidInputError(f"{hdu.header.describe_card('BLANK')} is not an integer")
+    text = hdu.header.get_text("BLANK") or ""
+    return int(text if text.lstrip("+-").isdigit() else number)  # A float has only 53 bits.
+
+
+def _scale_pixels(stored: Any, header: Header, blank: int | None) -> Pixels:
+    """Apply BSCALE, BZERO and `blank`. astropy would round a 64-bit integer before it adds BZERO."""
+    scale, zero = header.get_number("BSCALE"), header.get_number("BZERO") or 0
+    if header.get_text("ZCMPTYPE") == "PLIO_1" and stored.itemsize == 2 and zero == 2**15:
+        stored = stored ^ np.int16(-(2**15))  # PLIO has no negative numbers, so CFITSIO omits the offset.
+    values = stored
+    if stored.dtype.kind == "i" and stored.itemsize == 8 and zero == 2**63 and scale in (None, 1):
+        values, zero = stored.astype(np.uint64) + np.uint64(2**63), 0
+    if scale in (None, 1) and zero == 0:
+        pixels = np.array(values, np.float32, order="C")
+    else:
+        values = np.array(values, np.result_type(values.dtype, np.float32), order="C")
+        values *= 1 if scale is None else scale
+        values += zero
+        pixels = values.astype(np.float32, copy=False)
+    if blank is not None and stored.dtype.kind != "f":
+        pixels[stored == blank] = np.nan
+    return pixels
 
 
 class FitsFile:
@@ -148,9 +182,13 @@ class FitsFile:
 
     @cached_property
     def astropy_hdus(self) -> Any:
-        """The HDUList, in which a compressed image is still a table."""
+        """The HDUList, in which pixels are unscaled and a compressed image is still a table."""
         return fits.open(
-            self._stream, memmap=False, uint=False, ignore_missing_simple=True, disable_image_compression=True
+            self._stream,
+            memmap=False,
+            do_not_scale_image_data=True,
+            ignore_missing_simple=True,
+            disable_image_compression=True,
         )
 
     def get_header(self, hdu: Hdu) -> Header:
@@ -183,6 +221,18 @@ class FitsFile:
             pixels.reshape(height, width), _get_saturation(hdu, header), header, self._path, hdu.index
         )
 
+    def read_quantization_errors(self, hdu: Hdu) -> Pixels | None:
+        """Return the largest error of lossy compression in each row of `hdu`, after `read_image`."""
+        if not hdu.is_compressed or hdu.pixel_bits > 0:
+            return None
+        table, height = self.astropy_hdus[hdu.index].data, hdu.axes[1]
+        steps = table["ZSCALE"] if "ZSCALE" in table.names else hdu.header.get_number("ZSCALE") or 0
+        # A tile that cannot be quantized is in another column.
+        steps = np.where(np.asarray(table)["COMPRESSED_DATA"][:, 0] > 0, np.abs(steps), 0)
+        tile_rows = min(hdu.header.get_count("ZTILE2", 1), height)
+        row_steps = [part.max(initial=0) for part in np.array_split(steps, -(-height // tile_rows))]
+        return np.repeat(np.array(row_steps, np.float32), tile_rows)[:height] * np.float32(0.5)
+
     def summarize_image(self, hdu: Hdu) -> PixelSummary:
         if hdu.index not in self._summaries:
             self._summaries[hdu.index] = summarize_pixels(self.read_image(hdu).pixels)
@@ -191,15 +241,17 @@ class FitsFile:
     def _decode_with_astropy(self, hdu: Hdu) -> Pixels:
         try:
             astropy_hdu = self.astropy_hdus[hdu.index]
-            for keyword in _SCALING_KEYWORDS:  # astropy does not read a quoted number.
-                if hdu.header.get_text(keyword) and isinstance(astropy_hdu.header[keyword], str):
-                    raise InvalidInputError(f"{hdu.header.describe_card(keyword)} is text, not a number")
+            blank = _read_blank(hdu)
             if hdu.is_compressed:
-                # astropy requires ZTILEn, whose default is one row for each tile.
+                # astropy requires ZTILEn, whose default is one row for each tile, and an integer in BLANK.
                 for axis, length in enumerate(hdu.axes, 1):
                     astropy_hdu.header.setdefault(f"ZTILE{axis}", length if axis == 1 else 1)
-                astropy_hdu = fits.CompImageHDU(bintable=astropy_hdu)
-            pixels = np.array(astropy_hdu.data, np.float32, order="C").reshape(math.prod(hdu.axes))
+                astropy_hdu.header.remove("BLANK", ignore_missing=True, remove_all=True)
+                if blank is not None:
+                    astropy_hdu.header["BLANK"] = blank
+                astropy_hdu = fits.CompImageHDU(bintable=astropy_hdu, do_not_scale_image_data=True)
+                blank = astropy_hdu.header.get("BLANK")  # ZBLANK may supply it.
+            pixels = _scale_pixels(astropy_hdu.data, hdu.header, blank).reshape(math.prod(hdu.axes))
             del astropy_hdu.data
         except MemoryError:
             raise

@@ -29,6 +29,7 @@ _MAX_LONGITUDE_PARAMETER = 4
 _AXIS_PAIRS = {("RA--", "DEC-"): "equatorial", ("GLON", "GLAT"): "galactic", ("ELON", "ELAT"): "ecliptic"}
 _SYSTEMS = {"ICRS": "icrs", "J2000": "icrs", "FK5": "fk5", "FK4": "fk4", "FK4-NO-E": "fk4noeterms"}
 _FIRST_JULIAN_EQUINOX = 1984
+_PADDED_KEYWORD_PATTERN = re.compile(r"(CD|PC|PV)0*([12])[_-]0*([0-9]+)")
 _KEYWORD_PATTERN = re.compile(
     r"(?P<linear>(CRVAL|CRPIX|CDELT|CROTA|(CD|PC)[12]_)[12]|L(ON|AT)POLE)"
     r"|(?P<number>(CD|PC)00[12]00[12]|PV[12]_[0-9]+|PROJP[0-9]"
@@ -83,12 +84,12 @@ def _read_frame(header: Header, kind: str) -> Frame:
     if kind == "galactic":
         return Frame("galactic")
     system_keyword = "RADESYS" if header.get_text("RADESYS") else "RADECSYS"
-    system = (header.get_text(system_keyword) or "").upper()
+    system = (header.get_checked_text(system_keyword) or "").upper()
     if system and system not in _SYSTEMS:
         raise CardError(f"{header.describe_card(system_keyword)} is not one of {', '.join(_SYSTEMS)}")
     equinox_keyword = "EQUINOX" if header.get_text("EQUINOX") else "EPOCH"
-    equinox = (header.get_text(equinox_keyword) or "").upper()
     name = _SYSTEMS.get(system)
+    equinox = "" if name == "icrs" else (header.get_checked_text(equinox_keyword) or "").upper()
     # The label "J2000" is in common use for the ICRS, from which FK5 differs by 0.03 arcseconds.
     if name == "icrs" or (name is None and equinox in ("", "J2000", "J2000.0")):
         frame = Frame("icrs")
@@ -103,7 +104,7 @@ def _read_frame(header: Header, kind: str) -> Frame:
 
 def _read_axis_types(header: Header) -> tuple[list[str], int, str]:
     """Return CTYPE1 and CTYPE2, the index of the longitude among them, and the kind of coordinates."""
-    types = [(header.get_text(f"CTYPE{axis}") or "").upper() for axis in (1, 2)]
+    types = [(header.get_checked_text(f"CTYPE{axis}") or "").upper() for axis in (1, 2)]
     for axis in (0, 1):
         kind = _AXIS_PAIRS.get((types[axis][:4], types[1 - axis][:4]))
         if kind and types[0][4:] == types[1][4:] and types[0][4:].strip("-"):
@@ -118,7 +119,9 @@ def _read_cards(header: Header, has_sip: bool) -> tuple[dict[str, CardValue], li
     verbatim_cards: list[str] = []
     is_linear = True
     for keyword in {**header.parent.cards, **header.cards} if header.parent else header.cards:
-        match = _KEYWORD_PATTERN.fullmatch(keyword)
+        padded = _PADDED_KEYWORD_PATTERN.fullmatch(keyword)
+        standard_keyword = padded.expand(r"\1\2_\3") if padded else keyword
+        match = _KEYWORD_PATTERN.fullmatch(standard_keyword)
         # CTYPE decides whether SIP applies: a resampled image often keeps the coefficients of its source.
         if match is None or (match.lastgroup == "sip" and not has_sip):
             continue
@@ -127,8 +130,10 @@ def _read_cards(header: Header, has_sip: bool) -> tuple[dict[str, CardValue], li
             verbatim_cards += header.list_cards(keyword)
         elif (number := header.get_checked_number(keyword)) is None:
             raise CardError(f"{keyword} has no value")
-        else:
-            numbers[keyword] = number
+        elif numbers.setdefault(standard_keyword, number) != number:
+            raise CardError(
+                f"{standard_keyword} is repeated with different values, with and without leading zeros"
+            )
     for keyword in ("A_ORDER", "B_ORDER") if has_sip else ():
         if numbers.get(keyword) not in range(_MAX_SIP_ORDER + 1):
             raise CardError(
@@ -171,14 +176,14 @@ def _check_polynomial(header: Header, cards: dict[str, CardValue]) -> None:
         raise CardError(f"{', '.join(map(header.describe_card, keywords))} give TPV no pixel scale")
 
 
-def _check_parameters(parameters: Any, header: Header) -> None:
+def _check_parameters(parameters: Any, header: Header, cards: dict[str, CardValue]) -> None:
     """Raises CardError unless the astropy.wcs.Wcsprm `parameters` have one plausible scale."""
     matrix = parameters.get_cdelt()[:, None] * parameters.get_pc()
     (a, b), (c, d) = matrix.tolist()
     if not (max(a * a + b * b, c * c + d * d) < _MAX_PIXEL_DEGREES**2 and a * d != b * c):
         keywords = ("CD1_1", "CD2_2") if parameters.has_cd() else ("CDELT1", "CDELT2")
         raise CardError(f"{' and '.join(map(header.describe_card, keywords))} give no pixel scale")
-    has_both = parameters.has_cd() and any(header.get_text(name) for name in ("PC1_1", "PC1_2", "PC001001"))
+    has_both = parameters.has_cd() and any(name.startswith("PC") for name in cards)
     if has_both and np.abs(parameters.cd - matrix).max() > 1e-4 * np.abs(matrix).max():
         raise CardError("the CDi_j cards contradict the PCi_j and CDELTi cards")
 
@@ -206,7 +211,11 @@ def read_celestial_wcs(header: Header, open_hdus: Callable[[], Any]) -> Celestia
         types = _resolve_tangent_parameters(header, cards, types, longitude_axis)
     if types[0][5:] == "TPV":
         _check_polynomial(header, cards)
-    units = {name: unit for name in ("CUNIT1", "CUNIT2") if (unit := header.get_text(name)) and unit != "deg"}
+    units = {
+        name: unit
+        for name in ("CUNIT1", "CUNIT2")
+        if (unit := header.get_checked_text(name)) and unit != "deg"
+    }
     if not units and abs(float(cards[f"CRVAL{2 - longitude_axis}"])) > 90:
         raise CardError(f"{header.describe_card(f'CRVAL{2 - longitude_axis}')} is not a latitude")
     cards |= {"CTYPE1": types[0], "CTYPE2": types[1], **units}
@@ -219,7 +228,7 @@ def read_celestial_wcs(header: Header, open_hdus: Callable[[], Any]) -> Celestia
         else:
             transform = wcs.WCS(fits.Header.fromstring(text), open_hdus() if verbatim_cards else None)
             parameters, project_pixels = transform.wcs, partial(_project_distorted, transform)
-        _check_parameters(parameters, header)
+        _check_parameters(parameters, header, cards)
     except CardError:
         raise
     except Exception as error:  # An invalid WCS raises anything from KeyError to MemoryError.

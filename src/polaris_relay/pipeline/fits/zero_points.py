@@ -28,15 +28,19 @@ _MAX_DISAGREEMENT = 0.05
 _AB_MAGNITUDE_OF_JANSKY = 8.9
 _AB_MAGNITUDE_OF_FLAM = -2.408
 """Of 1 erg/s/cm2/Angstrom at a pivot wavelength of 1 Angstrom."""
-_RATE_PATTERN = re.compile(r"(/\s*|\bper[\s-]+|\b(1|one)[\s-]*)s(ec|econd)?\b|\bs(ec)?\W{0,3}-1", re.I)
-_DURATION_PATTERN = re.compile(r"\b(exp(osure)?[\s_-]*time|unit (exposure|time)|(count)?rate|[ce]ps)\b", re.I)
+_RATE_PATTERN = re.compile(r"(/\s*|\bper[\s-]+|\b(1|one)[\s-]*)s(ecs?|econds?)?\b|\bs(ec)?\W{0,3}-1", re.I)
+_RATE_WORD_PATTERN = re.compile(r"\b((count)?rate|[ce]ps)\b", re.I)
+_DURATION_PATTERN = re.compile(
+    rf"\b(exp(osure)?[\s_-]*time|unit (exposure|time))\b|{_RATE_WORD_PATTERN.pattern}", re.I
+)
 _COUNT_UNIT_PATTERN = re.compile(r"(adu|dn|count|ct|electron|e-?)s?\b", re.IGNORECASE)
 _UNIT_SYNONYMS = {"nanomaggy": "3.631 uJy", "nanomaggies": "3.631 uJy", "nmgy": "3.631 uJy"}
 
 
 def _compute_rate_offset(header: Header, keywords: KeywordMap) -> float:
     """Return what a zero point for one count per second needs added, to apply to this image's pixels."""
-    if _RATE_PATTERN.search(header.get_text("BUNIT") or ""):
+    unit_name = header.get_text("BUNIT") or ""
+    if _RATE_PATTERN.search(unit_name) or _RATE_WORD_PATTERN.search(unit_name):
         return 0.0
     if (duration_s := read_duration_s(header, keywords)) == 0:
         raise CardError("the zero point is per second, and the exposure's duration is 0")
@@ -153,6 +157,6 @@ def describe_assumed_zero_point(header: Header, keywords: KeywordMap) -> str | N
     if abs(zero_point - offset - (header.get_number(_NOMINAL_KEYWORD) or math.inf)) < abs(offset) / 2:
         return None
     return (
-        f"{header.describe_card(_ASSUMED_KEYWORD)} is read as the magnitude of one count; if it is that of "
-        f"one count per second, add {offset:.2f} to the magnitudes; set keywords.zero_point_per_second"
+        f"{header.describe_card(_ASSUMED_KEYWORD)} may refer to one count, or to one count per second, which "
+        f"would add {offset:.2f} to the magnitudes; set keywords.zero_point_per_second"
     )

@@ -1,0 +1,18 @@
+# K95: Padding and overscan stayed unmasked
+
+**Found by.** An independent tester.
+
+**Symptom.** Stars behind dithered padding or a narrow chip gap were confident alerts. A section with `*` was ignored, and the
+overscan hid a transient.
+
+**Cause.** Runs were sought in every sixteenth row only, at aligned columns, and by exact equality. The pattern of a section
+lacked IRAF's wildcard.
+
+**Fix.** Every row and column is probed at each eighth pixel, which no run of 16 escapes. A pixel stands for a range of values,
+half its tile's quantization step to each side, and a run is pixels whose ranges share a value. Exact pixels are the case of a
+range of zero. A quantized run that the sky could give by chance masks nothing.
+
+**Cost.** The search reads a quarter of each image's pixels. A few sky pixels that touch quantized padding are masked with it.
+
+**Test.** `tests/pipeline/test_masks.py`: `test_padding_is_masked_at_any_position`, `test_quantized_padding_gives_no_alert`,
+`test_section_with_a_wildcard`; `test_coarsely_quantized_sky_is_not_padding` is the control.
