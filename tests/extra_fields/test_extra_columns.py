@@ -165,7 +165,7 @@ def test_invalid_declaration(types):
 
 def test_oversized_extra_fields_cost_no_alert(result, tmp_path, monkeypatch):
     large = replace(result, detector="large", columns=(Column("extras.a", "S1", bytes(47_999_800)),))
-    limited, small = assembly._limit_extra_fields([result, large])
+    limited, small = assembly._limit_extra_fields([result, large], assembly.MAX_BATCH_BYTES)
     assert small == result
     assert [len(message.results) for message in ProcessResults.create_messages([(None, large)] * 2)] == [1, 1]
     monkeypatch.setattr(extra_columns, "MAX_DETECTOR_BYTES", 10)
