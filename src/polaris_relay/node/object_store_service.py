@@ -28,6 +28,7 @@ from polaris_relay.protocol.object_store_messages import (
     BucketReply,
     BucketRequest,
     RestoreRequest,
+    format_bucket_id,
 )
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.bucket import Bucket, ServiceError
@@ -89,6 +90,7 @@ class ObjectStoreService:
         self._node_name = node_name
         self._ledgers = config.list_ledgers(config.nodes[node_name].site)
         self._bucket = Bucket(object_store)
+        self._bucket_id = format_bucket_id(object_store)
         self._store = store
         self._send = send
         self._serve_request = serve_request
@@ -186,7 +188,7 @@ class ObjectStoreService:
             self._send(ledger, message)
 
     async def _answer_request(self, ledger: str, request: BucketRequest) -> None:
-        reply, files = BucketReply(request.request_id), iter(request.files)
+        reply, files = BucketReply(request.request_id, bucket_id=self._bucket_id), iter(request.files)
         errors: list[str] = []
 
         async def process_files() -> None:

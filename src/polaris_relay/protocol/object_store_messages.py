@@ -4,10 +4,16 @@ import enum
 
 from msgspec import field
 
+from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.custody_messages import FileRequest
 from polaris_relay.protocol.network import Message
+
+
+def format_bucket_id(config: ObjectStoreConfig | None) -> str | None:
+    """Return a value that is equal at two nodes only if they use the same service, bucket and prefix."""
+    return f"{config.endpoint_url} {config.url}" if config else None
 
 
 class RecordKind(enum.StrEnum):
@@ -37,6 +43,8 @@ class BucketReply(Message, frozen=True):
     damaged_records: list[RecordKind] = field(default_factory=list)
     error: str | None = None
     """Why the request was not finished. Nothing is known about the files that the lists do not name."""
+    bucket_id: str | None = None
+    """`format_bucket_id` of the relay's configuration. Release 0.5.0 omits it."""
 
     @property
     def is_success(self) -> bool:

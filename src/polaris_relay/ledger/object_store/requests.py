@@ -7,7 +7,12 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
-from polaris_relay.protocol.object_store_messages import BucketReply, BucketRequest, RecordKind
+from polaris_relay.protocol.object_store_messages import (
+    BucketReply,
+    BucketRequest,
+    RecordKind,
+    format_bucket_id,
+)
 
 REQUEST_INTERVAL_S = 2.0
 
@@ -73,6 +78,10 @@ class BucketRequestTracker:
         self._jobs.append(_Job(manifest, requests, callback))
 
     def handle_reply(self, relay: str, reply: BucketReply) -> None:
+        object_store = self._context.config.sites[self._context.site].object_store
+        if reply.bucket_id not in (None, format_bucket_id(object_store)):
+            error = f"{relay}: its object_store table has another bucket, prefix or endpoint_url"
+            reply = BucketReply(reply.request_id, error=error)
         for job in self._jobs:
             if relay in job.pending and job.pending[relay].request_id == reply.request_id:
                 del job.pending[relay]
