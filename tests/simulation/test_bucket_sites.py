@@ -15,7 +15,8 @@ from polaris_relay.protocol.object_store_messages import (
     RestoreRequest,
 )
 from polaris_relay.testbed.simulation import cluster as simulation
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_repair import cut_links, save_images
 from tests.simulation.test_small_disks import count_files, create_cluster
 
@@ -117,3 +118,22 @@ def test_scrubber_reads_local_files_after_the_object_store_is_removed():
     cluster.restart_ledger(ARCHIVE)
     relay.corrupt_file(files[0])
     cluster.wait_until(lambda: relay.disk.holds_file(files[0]), "the repair")
+
+
+def test_replica_with_another_bucket_does_not_adopt_the_listing_of_the_active_ledger(monkeypatch):
+    sites = simulation.STANDARD_SITES
+    old_sites, new_sites = (
+        sites | {"archive": replace(sites["archive"], object_store=ObjectStoreConfig(bucket))}
+        for bucket in ("old", "new")
+    )
+    monkeypatch.setattr(simulation, "STANDARD_SITES", old_sites)
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, 0, {"archive": 3}))
+    active, unchanged, changed = (cluster.ledgers[name] for name in cluster.config.list_ledgers("archive"))
+    changed.installed_config = replace(changed.installed_config, sites=new_sites)
+    cluster.restart_ledger(changed.name)
+    active.machine.bucket.update_records(
+        RecordKind.MANIFEST, active.machine.manifests.sequences, EMPTY_SEQUENCES
+    )
+    active.machine.bucket.record_contact(cluster.scheduler.now)
+    cluster.scheduler.advance_clock(5.0)
+    assert unchanged.machine.bucket.stored and not changed.machine.bucket.stored

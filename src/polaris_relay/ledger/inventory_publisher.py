@@ -12,6 +12,7 @@ from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.custody_messages import Inventory
+from polaris_relay.protocol.object_store_messages import format_bucket_id
 
 
 class InventoryPublisher:
@@ -63,6 +64,7 @@ class InventoryPublisher:
             absent_relays=self._holdings.absent_relays,
             in_object_store=self._bucket.held,
             offloaded=self._holdings.offloaded,
+            bucket_id=format_bucket_id(self._context.config.sites[self._context.site].object_store),
         )
         self._inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)
 

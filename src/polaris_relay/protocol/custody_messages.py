@@ -287,6 +287,8 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     in_object_store: SequenceSet = EMPTY_SEQUENCES
     offloaded: SequenceSet = EMPTY_SEQUENCES
     """Objects with a receipt, of which some file is only in the object store."""
+    bucket_id: str | None = None
+    """The bucket that `in_object_store` describes. Release 0.5.0 omits it."""
 
 
 class ScrubProgress(msgspec.Struct, frozen=True, array_like=True):

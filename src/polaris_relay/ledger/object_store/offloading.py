@@ -24,7 +24,7 @@ from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import ReleaseFiles, Urgency
-from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
+from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind, format_bucket_id
 
 logger = logging.getLogger(__name__)
 
@@ -93,9 +93,8 @@ class Offloader:
         self._contents.handle_tick(now)
         replicas = self._context.replicas
         is_active = replicas.is_active
-        if active := self._inventories.sibling_inventories.get(
-            replicas.get_active_ledger(self._context.site)
-        ):
+        active = self._inventories.sibling_inventories.get(replicas.get_active_ledger(self._context.site))
+        if active and active.bucket_id in (None, format_bucket_id(self._config)):
             # This replica's own listing would find the active one's uploads much later.
             self._contents.update_records(RecordKind.MANIFEST, active.in_object_store, EMPTY_SEQUENCES)
         pinned = EMPTY_SEQUENCES
