@@ -1,13 +1,16 @@
 """The files that a download leaves in its directory."""
 
+import contextlib
 import signal
 import subprocess
 import sys
 
+import pytest
 from aiohttp import web
 
 from polaris_relay.client.download import _download_file, _Source
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.model.errors import ConflictError
 from tests.storage.samples import SampleFile
 
 KILLED_DOWNLOAD = """
@@ -40,3 +43,24 @@ async def test_file_that_moves_to_a_relay_already_asked_is_downloaded(config, se
     async with AsyncOperatorClient(config) as client:
         await _download_file(client, [_Source(relay, False) for relay in relays], sample.key, tmp_path / "a")
     assert (tmp_path / "a").read_bytes() == sample.content
+
+
+@pytest.mark.parametrize("has_unnamed_files", [True, False])
+@pytest.mark.parametrize("is_identical", [True, False])
+async def test_file_that_appears_during_the_download_is_compared_and_kept(
+    config, serve_node, tmp_path, monkeypatch, is_identical, has_unnamed_files
+):
+    sample, path = SampleFile(), tmp_path / "a"
+    concurrent_content = sample.content if is_identical else b"another image"
+
+    async def get_file(request):
+        path.write_bytes(concurrent_content)
+        return web.Response(body=sample.content)
+
+    if not has_unnamed_files:
+        monkeypatch.delattr("os.O_TMPFILE")
+    await serve_node("summit-relay-0", [web.get("/v1/files/{path:.*}", get_file)])
+    async with AsyncOperatorClient(config) as client:
+        with contextlib.nullcontext() if is_identical else pytest.raises(ConflictError):
+            await _download_file(client, [_Source("summit-relay-0", False)], sample.key, path)
+    assert path.read_bytes() == concurrent_content

@@ -403,3 +403,18 @@ async def test_polls_get_longer_while_an_image_waits(client, summit, paths, monk
     submission.cancel()
     await asyncio.gather(submission, return_exceptions=True)
     assert (poll_timeouts_s[0], max(poll_timeouts_s)) == (1.0, 5.0)
+
+
+async def test_failure_timeout_restarts_when_a_file_is_stored(
+    client, summit, serve_relay, paths, monkeypatch
+):
+    async def store_one_file_per_attempt(ticket, content, digest):
+        if len(summit.contents) >= len(summit.declarations):
+            raise RetryableError("the connection was reset")
+        await summit.store_file(ticket, content, digest)
+
+    monkeypatch.setattr("polaris_relay.client.ingest.FAILURE_TIMEOUT_S", 0.0)
+    await serve_relay(RELAYS[0], store_one_file_per_attempt, summit.get_incarnation)
+    summit.rank_relays = lambda name: RELAYS[:1]
+    await client.ingest_image(paths, "image-1")
+    assert summit.contents == read_contents(paths)

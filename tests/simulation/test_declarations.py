@@ -454,12 +454,15 @@ def test_replica_that_knows_one_of_two_manifests_refuses_neither_camera():
             declare_again(cluster, item, ledger)
     cluster.network.filters.clear()
     cluster.scheduler.advance_clock(10.0)
-    plans = [declare_again(cluster, item, REPLICAS[0]) for item in (submission, rival)]
     winner_files = list_files(cluster.ledgers[MAIN].machine.contents.get_contents(rival.key).manifests[0])
-    assert [sorted(upload.stored for upload in plan.uploads) for plan in plans] == [winner_files] * 2
+    loser, winner = sorted((submission, rival), key=lambda item: winner_files[0] in item.files.values())
+    plan = declare_again(cluster, winner, REPLICAS[0])
+    assert sorted(upload.stored for upload in plan.uploads) == winner_files
+    with pytest.raises(ConflictError, match="rival1"):
+        declare_again(cluster, loser, REPLICAS[0])
 
 
-def test_lost_file_of_a_defeated_rival_is_no_gap():
+def test_lost_file_of_a_rival_image_is_a_gap_until_its_camera_uploads_it_again():
     cluster = create_cluster(3)
     cameras = seal_rivals_at_two_replicas(cluster)
     cluster.network.filters.clear()
@@ -479,7 +482,11 @@ def test_lost_file_of_a_defeated_rival_is_no_gap():
         )
         cluster.scheduler.advance_clock(2.0)
         site_status = get_site_status(core, cluster.scheduler.now)
-        assert (reports[0].problems, site_status.lost_files, site_status.backlog_count) == ([], {}, 0)
+        assert [problem.file_names for problem in reports[0].problems] == [NAMES[:1]]
+        assert site_status.backlog_count == 1
+    (loser,) = (camera for camera in cameras if defeated.entries[0].file in camera.files.values())
+    upload_once(cluster, loser)
+    cluster.wait_until(lambda: defeated.sequence in core.holdings.receipts, "the repair")
 
 
 @pytest.mark.parametrize("readout_offset_s", [-5, 5])
@@ -496,5 +503,7 @@ def test_listing_has_the_exposure_of_the_camera_that_has_the_batch(readout_offse
     cluster.wait_for_commit()
     cluster.scheduler.advance_clock(5.0)
     assert len(list_manifests(cluster, first, MAIN)) == 2
-    (summary,) = list_objects(cluster.ledgers[MAIN].machine, ObjectKind.IMAGE, None, None, 10)
+    summaries = list_objects(cluster.ledgers[MAIN].machine, ObjectKind.IMAGE, None, None, 10)
+    summary, rival_summary = sorted(summaries, key=lambda item: item.object_key)
+    assert rival_summary.exposure != summary.exposure
     assert summary.exposure == get_status(cluster, first, MAIN).summary.exposure

@@ -138,9 +138,12 @@ def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_r
     assert status.get_site_status(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now).partial_count == 0
 
 
-def test_half_of_the_files_wait_for_the_seal_timeout_and_are_listed_meanwhile():
+def test_image_that_is_declared_late_waits_for_the_seal_timeout_and_is_listed_meanwhile():
     cluster = create_cluster(seal_timeout_s=100.0)
-    submission = upload_once(cluster, stalled=["D2.fits", "D3.fits"])
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    exposure = Exposure(cluster.ledgers[SUMMIT].get_wall_time() - 3600)
+    submission.declaration = Declaration(submission.key, exposure, list(map(DeclaredFile, FILE_SIZES)))
+    upload_once(cluster, submission, stalled=["D2.fits", "D3.fits"])
     cluster.scheduler.advance_clock(95.0)
     assert not list_manifests(cluster, submission)
     (summary,) = status.list_objects(cluster.ledgers[SUMMIT].machine, ObjectKind.IMAGE, None, None, 10)

@@ -19,6 +19,7 @@ import msgspec
 
 from polaris_relay.client.node_connection import Connection, TicketedFile
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.file import ReloadingConfig
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.errors import AuthenticationError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey
@@ -66,8 +67,11 @@ class Request(msgspec.Struct, frozen=True):
 class ConnectionPool:
     """Requests raise RetryableError if the node is unreachable, else the error that its reply names."""
 
-    def __init__(self, config: ClusterConfig, credential_name: str) -> None:
+    def __init__(self, config: ClusterConfig, credential_name: str, *, reloads_config: bool = False) -> None:
         self._config = config
+        self._config_file = ReloadingConfig(config) if reloads_config else None
+        self.long_poll_slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS // 4)
+        """A long poll can occupy a thread for each of three ledgers, and other requests need some too."""
         self._credentials = ReloadingClientContext(config, credential_name)
         self._generations = GenerationTable(config)
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
@@ -80,6 +84,14 @@ class ConnectionPool:
             health_check.cancel()
         self._executor.shutdown(wait=False, cancel_futures=True)
         self._close_idle_connections()
+
+    def get_config(self) -> ClusterConfig:
+        """Return the configuration, which with `reloads_config` is the file's current one."""
+        if self._config_file is not None and self._config_file.reload_file():
+            self._config = self._config_file.config
+            self._generations = GenerationTable(self._config)
+            self._close_idle_connections()
+        return self._config
 
     def _close_idle_connections(self) -> None:
         for connections in list(self._idle.values()):
@@ -133,8 +145,11 @@ class ConnectionPool:
     async def get_object_status(
         self, ledger_name: str, object_key: ObjectKey, wait: Milestone | None = None, wait_s: float = 0.0
     ) -> ObjectStatus:
-        """Return the ledger's view of `object_key` once it reaches `wait`, or after `wait_s`."""
-        query = {"wait": wait, "timeout_s": wait_s} if wait else {}
+        """Return the ledger's view of `object_key` once it reaches `wait`, or after `wait_s`.
+
+        The caller must check that the manifests list its own files.
+        """
+        query = {"wait": wait, "timeout_s": wait_s, "compares_digests": 1} if wait else {}
         timeout_s = wait_s + self._config.settings.link_timeout_s
         request = Request("GET", f"/v1/objects/{object_key}", query, timeout_s=timeout_s)
         return await self.request_json(ledger_name, request, ObjectStatus)
@@ -195,14 +210,14 @@ class ConnectionPool:
         """Run `call` in a thread. It is repeated if a pooled connection turns out to be closed."""
         if self._credentials.reload_files():
             self._close_idle_connections()
+        if (node := self.get_config().nodes.get(node_name)) is None:
+            raise UnreachableError(f"{node_name} is not in this host's configuration: install the new bundle")
         idle_connections = self._idle[node_name, is_upload]
         while True:
             try:
                 connection = idle_connections.pop()
             except IndexError:
-                connection = Connection(
-                    node_name, self._config.nodes[node_name], self._credentials.context, self._generations
-                )
+                connection = Connection(node_name, node, self._credentials.context, self._generations)
             is_reused = connection.sock is not None
             try:
                 result = await asyncio.get_running_loop().run_in_executor(
@@ -219,7 +234,8 @@ class ConnectionPool:
             return result
 
     def _convert_error(self, node_name: str, error: Exception) -> Exception:
-        subject = f"{node_name} at {self._config.nodes[node_name].url}"
+        node = self._config.nodes.get(node_name)
+        subject = f"{node_name} at {node.url}" if node else node_name
         if isinstance(error, ssl.SSLCertVerificationError):
             return AuthenticationError(f"cannot verify the certificate of {subject}: {error.verify_message}")
         reason = "timeout" if isinstance(error, TimeoutError) else getattr(error, "strerror", None) or error

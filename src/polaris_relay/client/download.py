@@ -63,7 +63,8 @@ async def download_object(
     )
     statuses = select_replies(results)
     chosen = max(statuses.values(), key=_rank_status)
-    files = sorted({entry.file for manifest in chosen.manifests for entry in manifest.batch_entries})
+    sealed_files = {entry.file for manifest in chosen.manifests for entry in manifest.batch_entries}
+    files = sorted(sealed_files.union(chosen.unsealed_files))
     files = [file for file in files if file_names is None or file.name in file_names]
     if not files:
         raise RetryableError(
@@ -87,8 +88,8 @@ async def download_object(
         async with semaphore:
             if not path.exists():
                 await _download_file(client, sources, file, path)
-            elif await asyncio.to_thread(compute_file_key, file.object_key, path) != file:
-                raise ConflictError(f"{path} exists and differs from {file}; choose another output directory")
+            else:
+                await asyncio.to_thread(_check_existing_file, file, path)
 
     await run_with_progress(map(ensure_file, files), len(files), on_progress)
     if missing_names := [name for name in chosen.missing_files if file_names is None or name in file_names]:
@@ -103,10 +104,15 @@ async def download_object(
     return files
 
 
-def _rank_status(status: ObjectStatus) -> tuple[int, int, bool]:
+def _rank_status(status: ObjectStatus) -> tuple[int, int, bool, int]:
     """Prefer the site that knows most. Two sites' lists are never merged: they may name different bytes."""
     file_names = {entry.file.name for manifest in status.manifests for entry in manifest.entries}
-    return len(file_names), len(status.abandoned_files), status.summary.batch is not None
+    return (
+        len(file_names),
+        len(status.abandoned_files),
+        status.summary.batch is not None,
+        len(status.unsealed_files),
+    )
 
 
 async def _download_file(
@@ -140,7 +146,20 @@ async def _download_file(
     raise RetryableError(f"no reachable relay has an intact copy of {file}")
 
 
+def _check_existing_file(file: FileKey, path: Path) -> None:
+    actual = compute_file_key(file.object_key, path)
+    if (actual.size, actual.digest) != (file.size, file.digest):
+        raise ConflictError(f"{path} exists and differs from {file}; choose another output directory")
+
+
 def _save_reply(reply: http.client.HTTPResponse, file: FileKey, path: Path) -> None:
+    try:
+        _write_reply(reply, file, path)
+    except FileExistsError:  # A concurrent download has created `path`, possibly from another image.
+        _check_existing_file(file, path)
+
+
+def _write_reply(reply: http.client.HTTPResponse, file: FileKey, path: Path) -> None:
     hasher = blake3()
     with _create_file(path) as descriptor:
         size = 0
@@ -161,7 +180,7 @@ def _create_file(path: Path) -> Iterator[int]:
     """Yield the descriptor of a file that appears at `path` if the block succeeds.
 
     Until then the file has no name, so a killed process leaves nothing. Where the file system has no
-    O_TMPFILE, it has a temporary name.
+    O_TMPFILE, it has a temporary name. Raises FileExistsError instead of replacing a file.
     """
     temporary_path = None
     with _convert_write_errors(path):
@@ -172,18 +191,27 @@ def _create_file(path: Path) -> Iterator[int]:
             descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
     try:
         yield descriptor
-        # A file that exists by now is the result of a concurrent download.
-        with _convert_write_errors(path), contextlib.suppress(FileExistsError):
+        with _convert_write_errors(path):
             os.fsync(descriptor)
             if temporary_path is None:
                 # `src_dir_fd` is ignored for an absolute path. It selects linkat(), which follows the link.
                 os.link(f"/proc/self/fd/{descriptor}", path, src_dir_fd=descriptor)
             else:
-                temporary_path.replace(path)
+                _rename_without_replacing(temporary_path, path)
     finally:
         os.close(descriptor)
         if temporary_path is not None:
             temporary_path.unlink(missing_ok=True)
+
+
+def _rename_without_replacing(source: Path, path: Path) -> None:
+    try:
+        os.link(source, path)
+    except FileExistsError:
+        raise
+    except OSError:  # The file system has no hard links, so an empty file reserves the name.
+        path.touch(exist_ok=False)
+        source.replace(path)
 
 
 @contextlib.contextmanager
@@ -191,5 +219,7 @@ def _convert_write_errors(path: Path) -> Iterator[None]:
     """Keep a local disk error from being taken for a failure of the relay's connection."""
     try:
         yield
+    except FileExistsError:
+        raise
     except OSError as error:
         raise PolarisError(f"cannot write {path}: {error.strerror}") from error

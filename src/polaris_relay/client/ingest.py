@@ -29,6 +29,7 @@ from polaris_relay.client.declaration import (
 )
 from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.ledgers import LedgerSelector
+from polaris_relay.client.own_files import OwnFiles, list_sealed_files
 from polaris_relay.client.progress import ProgressCallback
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader, UploadClass, UploadScheduler
 from polaris_relay.client.upload_guard import UploadGuard
@@ -67,7 +68,7 @@ Later polls wait until the reply is overdue, because each cancelled request cost
 _SLOW_WAIT_S = 30.0
 """After waiting this long for a milestone, the client logs the summit's reason once."""
 _MAX_CLOCK_ERROR_S = 0.25
-_MAX_REMEMBERED_DECLARATIONS = 256
+_MAX_REMEMBERED_DECLARATIONS = 1024
 _MAX_WAITING_OBJECTS = 4096
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.25
@@ -80,8 +81,13 @@ class _MilestonePendingError(RetryableError):
 
 
 async def _retry_operation(
-    operation: Callable[[], Awaitable[T]], object_key: ObjectKey, timeout_s: float | None
+    operation: Callable[[], Awaitable[T]],
+    object_key: ObjectKey,
+    timeout_s: float | None,
+    uploader: FileUploader | None = None,
 ) -> T:
+    """FAILURE_TIMEOUT_S restarts whenever `uploader` has stored a further file."""
+    stored_count = 0
     last_error: RetryableError | None = None
     first_failure_time = time.monotonic()
     warning_time = first_failure_time + _SLOW_WAIT_S
@@ -99,7 +105,9 @@ async def _retry_operation(
                             "%s is %s", object_key, error, extra={"image_id": object_key.object_id}
                         )
                 except RetryableError as error:
-                    if last_error is None or isinstance(last_error, _MilestonePendingError):
+                    previous_count, stored_count = stored_count, uploader.stored_count if uploader else 0
+                    is_first_failure = last_error is None or isinstance(last_error, _MilestonePendingError)
+                    if is_first_failure or stored_count > previous_count:
                         first_failure_time = time.monotonic()
                         logger.warning("%s; retrying", error, extra={"image_id": object_key.object_id})
                     elif timeout_s is None and time.monotonic() - first_failure_time > FAILURE_TIMEOUT_S:
@@ -131,11 +139,10 @@ class AsyncIngestClient(AsyncClient):
     """
 
     def __init__(self, config: ClusterConfig, journal_directory: Path | None = None) -> None:
-        self._summit = summit = config.get_site(SiteRole.SOURCE)
+        self._summit = config.get_site(SiteRole.SOURCE)
         self._ledgers = LedgerSelector(config)
-        self._ledger_names = config.list_ledgers(summit)
-        self._relay_names = config.list_nodes(summit, NodeRole.RELAY)
-        self._connections = ConnectionPool(config, choose_client_name(config, "ingest", "admin"))
+        credential_name = choose_client_name(config, "ingest", "admin")
+        self._connections = ConnectionPool(config, credential_name, reloads_config=True)
         self.journal = IngestJournal(get_journal_path(config, journal_directory))
         self.config = config
         self._unfinished_file_count = 0
@@ -145,8 +152,8 @@ class AsyncIngestClient(AsyncClient):
         self._guard = UploadGuard(
             self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED), self.get_object_status
         )
-        self._declarations: FIFOCache[ObjectKey, Declaration] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
-        """The results of `declare_object`, which `wait_for_milestone` repeats."""
+        self._own_files: FIFOCache[ObjectKey, OwnFiles] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
+        """What `declare_object` and `upload_files` have sent, which `wait_for_milestone` checks."""
 
     async def finish_background_work(self) -> None:
         await self._guard.close()
@@ -159,9 +166,11 @@ class AsyncIngestClient(AsyncClient):
 
     async def open_connections(self) -> None:
         """Connect to the summit's live nodes now, so that the first image pays for no TLS handshake."""
+        config = self._connections.get_config()
+        relay_names = config.list_nodes(self._summit, NodeRole.RELAY)
         await asyncio.gather(
-            *map(self._connections.check_health, [*self._ledger_names, *self._relay_names]),
-            *map(self._connections.open_upload_stream, self._relay_names * MAX_UPLOADS_PER_RELAY),
+            *map(self._connections.check_health, [*config.list_ledgers(self._summit), *relay_names]),
+            *map(self._connections.open_upload_stream, relay_names * MAX_UPLOADS_PER_RELAY),
             return_exceptions=True,
         )
 
@@ -184,7 +193,7 @@ class AsyncIngestClient(AsyncClient):
 
         `readout_time` (Unix seconds) defaults to now; `field`, `band` and `is_calibration` default to the
         FITS headers. Pass `resubmit` if the image may have been submitted without this client's journal.
-        Raises ConflictError if `image_id` already names other bytes.
+        Raises ConflictError if `image_id` already names other bytes, or is sealed with another given label.
         """
         readout_time = time.time() if readout_time is None else readout_time
         object_key = ObjectKey(ObjectKind.IMAGE, image_id)
@@ -200,9 +209,13 @@ class AsyncIngestClient(AsyncClient):
             is_calibration=is_calibration,
             keywords=self.config.keywords,
         )
-        return await self._submit_files(
+        status = await self._submit_files(
             object_key, describe_files, files, Milestone(wait), resubmit, timeout_s, on_progress
         )
+        for name, value in (("field", field), ("band", band), ("is_calibration", is_calibration)):
+            if value not in (None, "", actual := getattr(status.summary.exposure, name)):
+                raise ConflictError(f"{object_key} has these files, but was sealed with {name}={actual!r}")
+        return status
 
     async def add_reference(
         self,
@@ -227,6 +240,7 @@ class AsyncIngestClient(AsyncClient):
         self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None
     ) -> Declaration:
         """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
+        exposure = declaration.exposure
         declaration = await asyncio.to_thread(self._complete_declaration, declaration)
         if declaration.camera_id is None:
             camera_id = await asyncio.to_thread(self.journal.get_camera_id)
@@ -235,9 +249,10 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_declaration() -> Declaration:
             token, clocks = await self._fetch_token(declaration.object_key, resubmit)
             journaled = msgspec.structs.replace(declaration, token=token, clocks=clocks)
-            await self._request_plan(journaled)
+            plan = await self._request_plan(journaled)
             await self._record_declaration(journaled)
-            self._declarations[journaled.object_key] = journaled
+            stored_files = {upload.stored for upload in plan.uploads if upload.stored}
+            self._own_files[journaled.object_key] = OwnFiles(journaled, exposure, stored_files)
             return journaled
 
         return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
@@ -253,30 +268,47 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_upload() -> None:
             used_plan = await self._upload_declared_files(declaration, uploader)
             # Another camera may have won meanwhile, or the summit may have closed the submission.
-            plan = await self._request_plan(declaration)
-            await uploader.check_plan(plan.uploads)
-            needed_names = uploader.paths_by_name.keys() & {u.name for u in plan.uploads if u.is_needed}
-            if needed_names and plan.submission_id != used_plan.submission_id:
-                raise _MilestonePendingError(f"still without the file {min(needed_names)!r}")
+            end_time, delay_s = time.monotonic() + self._settings.link_timeout_s, _MIN_RETRY_DELAY_S
+            while True:
+                plan = await self._request_plan(declaration)
+                await uploader.check_plan(plan.uploads)
+                needed_names = uploader.paths_by_name.keys() & {u.name for u in plan.uploads if u.is_needed}
+                if not needed_names or not plan.submission_id:  # Release 0.3.0 has no submissions.
+                    return
+                if plan.submission_id != used_plan.submission_id or time.monotonic() > end_time:
+                    raise _MilestonePendingError(f"still without the file {min(needed_names)!r}")
+                await asyncio.sleep(delay_s)  # The relay's report has not reached this ledger yet.
+                delay_s *= 2
 
         with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
-            await _retry_operation(attempt_upload, declaration.object_key, timeout_s)
+            await _retry_operation(attempt_upload, declaration.object_key, timeout_s, uploader)
+        own = self._own_files.get(declaration.object_key)
+        if own is None or own.declaration != declaration:
+            own = self._own_files[declaration.object_key] = OwnFiles(declaration, declaration.exposure)
+        own.uploaded_files |= uploader.list_file_keys()
 
     async def wait_for_milestone(
         self, object_key: ObjectKey, milestone: Milestone, *, timeout_s: float | None = None
     ) -> ObjectStatus:
         """Return the summit's view of `object_key` when it reaches `milestone`. Uploads nothing.
 
-        An image reaches no milestone while a declared file is missing and not abandoned.
+        An image reaches no milestone while a declared file is missing and not abandoned. Raises
+        ConflictError if the ID names another exposure than this client has declared or uploaded.
         """
 
         async def attempt_wait() -> ObjectStatus:
-            declaration = self._declarations.get(object_key)
-            if declaration is not None:
-                await self._request_plan(declaration)  # The summit may have forgotten it.
+            if (own := self._own_files.get(object_key)) is None:
+                return await self._poll_milestone(object_key, milestone)
+            await self._request_plan(own.declaration)  # The summit may have forgotten it.
             status = await self._poll_milestone(object_key, milestone)
-            if declaration is not None:
-                await self._request_plan(declaration)  # Raises ConflictError if another camera has won.
+            plan = await self._request_plan(
+                own.declaration
+            )  # Raises ConflictError if another camera has won.
+            stored_files = {upload.stored for upload in plan.uploads if upload.stored}
+            own.check_digests(stored_files)
+            if unsealed := (own.uploaded_files | stored_files) - list_sealed_files(status):
+                raise _MilestonePendingError(f"no manifest lists the file {min(unsealed).name!r} yet")
+            own.check_exposure(status)
             return status
 
         return await _retry_operation(attempt_wait, object_key, timeout_s)
@@ -355,7 +387,7 @@ class AsyncIngestClient(AsyncClient):
                 msgspec.structs.replace(declaration, token=token, clocks=clocks), uploader
             )
             status = await self._poll_milestone(object_key, milestone)
-            sealed_files = [entry.file for manifest in status.manifests for entry in manifest.entries]
+            sealed_files = sorted(list_sealed_files(status))
             try:
                 await uploader.check_digests(sealed_files)
             except ConflictError as error:
@@ -370,7 +402,7 @@ class AsyncIngestClient(AsyncClient):
         with contextlib.closing(self._create_uploader(declaration, files, on_progress)) as uploader:
             self._unfinished_file_count += len(declaration.files)
             try:
-                return await _retry_operation(attempt_submission, object_key, timeout_s)
+                return await _retry_operation(attempt_submission, object_key, timeout_s, uploader)
             finally:
                 self._unfinished_file_count -= len(declaration.files)
 
@@ -400,18 +432,19 @@ class AsyncIngestClient(AsyncClient):
         self, declaration: Declaration, files: list[Path], on_progress: ProgressCallback | None
     ) -> FileUploader:
         key, exposure = declaration.object_key, declaration.exposure
-        if key.kind is ObjectKind.IMAGE and exposure.is_calibration:
-            upload_class = UploadClass.CALIBRATION
-        elif key.kind is ObjectKind.IMAGE and is_within_deadline(
-            time.time() - exposure.readout_time, self._settings
-        ):
-            upload_class = UploadClass.FRESH
-        else:
-            upload_class = UploadClass.BULK
+
+        def get_upload_class() -> UploadClass:
+            if key.kind is not ObjectKind.IMAGE:
+                return UploadClass.BULK
+            if exposure.is_calibration:
+                return UploadClass.CALIBRATION
+            is_fresh = is_within_deadline(time.time() - exposure.readout_time, self._settings)
+            return UploadClass.FRESH if is_fresh else UploadClass.BULK
+
         return FileUploader(
             self._connections,
             self._scheduler,
-            upload_class,
+            get_upload_class,
             key,
             exposure.readout_time,
             files,
@@ -446,8 +479,12 @@ class AsyncIngestClient(AsyncClient):
         request = Request.with_json("POST", "/v1/declarations", declaration)
         return await self._request_json(request, UploadPlan)
 
+    def _get_ledgers(self) -> LedgerSelector:
+        self._ledgers.set_ledgers(self._summit, self._connections.get_config().list_ledgers(self._summit))
+        return self._ledgers
+
     async def _request_json(self, request: Request, reply_type: type[T]) -> T:
-        return await self._ledgers.call_ledger(
+        return await self._get_ledgers().call_ledger(
             self._summit, lambda ledger: self._connections.request_json(ledger, request, reply_type)
         )
 
@@ -456,12 +493,17 @@ class AsyncIngestClient(AsyncClient):
         interval_s = min(max(_POLL_TIMEOUT_GROWTH * waited_s, _POLL_TIMEOUT_S), _MAX_GROWN_POLL_TIMEOUT_S)
         wait_s = min(scale_retry_interval(interval_s, self._unfinished_file_count), _MAX_POLL_TIMEOUT_S)
         is_first_poll = waited_s < _POLL_HEDGE_SHARE * _POLL_TIMEOUT_S
+        if (slots := self._connections.long_poll_slots).locked():
+            await asyncio.sleep(min(wait_s, max(_POLL_TIMEOUT_GROWTH * waited_s, _POLL_TIMEOUT_S)))
+            wait_s = 0.0
+        hedge_delay_s = _POLL_HEDGE_SHARE * interval_s if is_first_poll else wait_s + _POLL_TIMEOUT_S
         try:
-            status = await self._ledgers.call_ledger(
-                self._summit,
-                lambda ledger: self._connections.get_object_status(ledger, object_key, milestone, wait_s),
-                hedge_delay_s=_POLL_HEDGE_SHARE * interval_s if is_first_poll else wait_s + _POLL_TIMEOUT_S,
-            )
+            async with slots if wait_s else contextlib.nullcontext():
+                status = await self._get_ledgers().call_ledger(
+                    self._summit,
+                    lambda ledger: self._connections.get_object_status(ledger, object_key, milestone, wait_s),
+                    hedge_delay_s=hedge_delay_s,
+                )
         except NotFoundError as error:
             # The ledger has restarted and lost the declaration.
             raise RetryableError(str(error)) from error

@@ -22,6 +22,11 @@ class LedgerSelector:
         self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
         """The replicas of each site, in the order in which they are asked."""
 
+    def set_ledgers(self, site: str, ledger_names: list[str]) -> None:
+        """Replace the replicas of `site`. Their order is kept unless a name has changed."""
+        if set(ledger_names) != set(self._ledgers[site]):
+            self._ledgers[site] = ledger_names
+
     async def call_ledger(
         self,
         site: str,

@@ -148,7 +148,7 @@ class FileUploader:
         self,
         connections: ConnectionPool,
         scheduler: UploadScheduler,
-        upload_class: UploadClass,
+        get_upload_class: Callable[[], UploadClass],
         object_key: ObjectKey,
         readout_time: float,
         paths: Iterable[Path],
@@ -168,7 +168,7 @@ class FileUploader:
         self._hash_executor = ThreadPoolExecutor(_MAX_HASH_THREADS, thread_name_prefix="polaris-hash")
         """For the files that the summit already has, and that no upload therefore reads."""
         self._scheduler = scheduler
-        self._upload_class = upload_class
+        self._get_upload_class = get_upload_class
         self._relay_errors: dict[str, RetryableError] = {}
         """Relays that the current call of `upload_files` skips."""
         self._release_timer: asyncio.TimerHandle | None = None
@@ -193,6 +193,18 @@ class FileUploader:
                     f"{stored.object_key} already has a file {stored.name!r} with other bytes: "
                     f"stored_digest={stored.digest.hex()[:16]} local_digest={local_digest.hex()[:16]}"
                 )
+
+    @property
+    def stored_count(self) -> int:
+        """The number of different files that a relay has taken."""
+        return len(self._holders)
+
+    def list_file_keys(self) -> set[FileKey]:
+        """Return the local files that an upload or a comparison has read."""
+        files = self._files.items()
+        return {
+            FileKey(self._object_key, name, file.size, file.digest) for name, file in files if file.digest
+        }
 
     async def check_plan(self, uploads: list[Upload]) -> None:
         await self.check_digests(upload.stored for upload in uploads if upload.stored is not None)
@@ -251,7 +263,7 @@ class FileUploader:
                 total_count = len(self._files)
                 on_progress(total_count - len(local_uploads) + len(holders), total_count)
 
-        with self._scheduler.track_upload(self._upload_class):
+        with self._scheduler.track_upload(self._get_upload_class()):
             while pending:
                 await self._upload_to_rank(pending, 0, shares, record_outcome)
                 # A relay that has stopped answering may not have forwarded the files that it took.
@@ -262,7 +274,7 @@ class FileUploader:
                     pending and self._relay_errors.keys() >= set(pending[0].relays)
                 ):
                     raise RetryableError("; ".join(map(str, self._relay_errors.values())))
-        if local_uploads and self._upload_class is UploadClass.FRESH:
+        if local_uploads and self._get_upload_class() is UploadClass.FRESH:
             self._on_uploaded(self._object_key, self)
 
     def _list_silent_relays(self) -> list[str]:
@@ -312,11 +324,20 @@ class FileUploader:
         batches = self._create_batches([upload for upload in uploads if rank < len(upload.relays)], rank)
         await run_with_progress(map(upload_batch, batches), len(batches), None)
 
+    @contextlib.asynccontextmanager
+    async def _acquire_slot(self, relay_name: str) -> AsyncIterator[_RelayQueue]:
+        """Yield the queue that has admitted an upload. An image that has become late changes its queue."""
+        while True:
+            queue = self._scheduler.get_queue(upload_class := self._get_upload_class(), relay_name)
+            async with queue.acquire_slot(self._readout_time):
+                if upload_class is self._get_upload_class():
+                    await self._scheduler.wait_for_turn(upload_class)
+                    yield queue
+                    return
+
     async def _try_relay(self, batch: list[Upload], relay_name: str, shares: _ShareProgress) -> set[str]:
         """Return the names of the files that the relay stored."""
-        queue = self._scheduler.get_queue(self._upload_class, relay_name)
-        async with queue.acquire_slot(self._readout_time):
-            await self._scheduler.wait_for_turn(self._upload_class)
+        async with self._acquire_slot(relay_name) as queue:
             if queue.error:
                 self._relay_errors[relay_name] = queue.error
             substitutes = shares.list_substitutes(batch[0], relay_name) - self._relay_errors.keys()

@@ -1,6 +1,7 @@
 """The cluster configuration. config.file reads and validates its TOML form."""
 
 import enum
+from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
@@ -124,7 +125,7 @@ class LinkConfig(_Table, frozen=True):
     """Which nodes the link joins. A gateway link carries only committed batches, and no routed traffic."""
 
 
-class ClusterConfig(_Table, frozen=True):
+class ClusterConfig(_Table, frozen=True, dict=True):
     """After loading, every path is absolute."""
 
     sites: dict[str, SiteConfig]
@@ -135,6 +136,11 @@ class ClusterConfig(_Table, frozen=True):
     """Parameters by pipeline ID."""
     keywords: KeywordMap = COMMON_KEYWORDS
     format_version: Literal[1] = 1
+
+    @property
+    def source_path(self) -> Path | None:
+        """The file that `load_config` has read. It is no field, so a modified copy has none."""
+        return vars(self).get("source_path")
 
     def get_site(self, role: SiteRole) -> str:
         """Return the one site whose role is source, standby or primary."""

@@ -1,5 +1,6 @@
 """Reads, validates and writes the TOML form of the cluster configuration."""
 
+import contextlib
 import ipaddress
 import os
 import re
@@ -36,7 +37,27 @@ def load_config(path: Path | str) -> ClusterConfig:
         validate_config(config)
     except ConfigError as error:
         raise ConfigError(f"{path}: {error}") from error
+    vars(config)["source_path"] = path.absolute()
     return config
+
+
+class ReloadingConfig:
+    """The configuration of a long-lived client, which follows the file that it was loaded from."""
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self.config = config
+        self._file_version: tuple[int, int, int] | None = None
+
+    def reload_file(self) -> bool:
+        """Return whether `config` has changed. It is kept while the file is absent or invalid."""
+        previous, path = self.config, self.config.source_path
+        with contextlib.suppress(OSError, ConfigError):
+            status = path.stat() if path else None
+            version = status and (status.st_ino, status.st_ctime_ns, status.st_size)
+            if path and version != self._file_version:
+                self._file_version = version
+                self.config = load_config(path)
+        return self.config is not previous and self.config != previous
 
 
 def format_config(config: ClusterConfig) -> str:

@@ -364,7 +364,7 @@ class LedgerCore:
         header = self.batches.find_listed_header(key.object_id)
         if header is None or header.sequence in self.batches.decided:
             return
-        age_s = self.context.timeline.get_monotonic_age(key, now)
+        age_s = self.context.timeline.get_monotonic_age(key, header.readout_time, now)
         if header.summary.commit_time and (age_s is not None or self.images.is_open(header.sequence)):
             age_s = header.summary.commit_time - header.readout_time
         if age_s is not None:

@@ -45,7 +45,7 @@ class DurableSets:
     incomplete = _DurableSet("contents/incomplete")
     """The first manifest of each image that has missing files."""
     defeated = _DurableSet("contents/defeated")
-    """The manifests of a rival exposure, whose image has the batch of another exposure."""
+    """The manifests of a rival that was never complete, and whose ID has the batch of another exposure."""
     searched = _DurableSet("searched")
     """Partial images for which no relay has a file that release 0.3.0 left out."""
     examined_for_owed_alerts = _DurableSet("examined-for-owed-alerts")

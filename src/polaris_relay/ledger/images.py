@@ -73,7 +73,11 @@ class ImageTracker:
         if sequence in self.without_local_batch:
             return True
         manifest = self._manifests.get_manifest(sequence)
-        keys = self._manifests.list_supplement_keys(manifest.object_key) if manifest else []
+        if manifest is None:
+            return False
+        keys = self._manifests.list_rival_keys(manifest.object_key)
+        for key in (manifest.object_key, *keys):
+            keys += self._manifests.list_supplement_keys(key)
         return any(
             item in self.without_local_batch for key in keys for item in self._manifests.list_sequences(key)
         )

@@ -1,12 +1,14 @@
 """The manifests that a ledger holds."""
 
 import itertools
+from collections.abc import Callable
 
 from cachetools import LRUCache
 
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Manifest, get_parent_id
+from polaris_relay.model.rival_ids import format_rival_id
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
 from polaris_relay.storage.catalog import Catalog
@@ -83,11 +85,15 @@ class ManifestIndex:
 
     def list_supplement_keys(self, key: ObjectKey) -> list[ObjectKey]:
         """Return the supplementary images of `key`, in order."""
+        return self._list_derived_keys(key, format_supplement_id)
+
+    def list_rival_keys(self, key: ObjectKey) -> list[ObjectKey]:
+        return self._list_derived_keys(key, format_rival_id)
+
+    def _list_derived_keys(self, key: ObjectKey, format_id: Callable[[str, int], str]) -> list[ObjectKey]:
         if key.kind is not ObjectKind.IMAGE:
             return []
-        keys = (
-            ObjectKey(key.kind, format_supplement_id(key.object_id, number)) for number in itertools.count(1)
-        )
+        keys = (ObjectKey(key.kind, format_id(key.object_id, number)) for number in itertools.count(1))
         return list(itertools.takewhile(self.list_sequences, keys))
 
     def list_supplement_ids(self, key: ObjectKey) -> list[str]:

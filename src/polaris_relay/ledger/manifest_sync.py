@@ -64,7 +64,9 @@ class ManifestSync:
         """Store the manifest. The active replica passes one from another site on to its siblings."""
         manifest = delivery.manifest
         if delivery.age_s is not None:
-            self._context.timeline.record_readout(manifest.object_key, envelope.sent_time - delivery.age_s)
+            self._context.timeline.record_readout(
+                manifest.object_key, manifest.exposure, envelope.sent_time - delivery.age_s
+            )
         self._manifests.add_manifest(manifest)
         is_remote = self._context.config.nodes[envelope.source].site != self._context.site
         if is_remote and self._context.replicas.is_active:
@@ -94,7 +96,9 @@ class ManifestSync:
         self._context.outbox.send(source, ManifestRequest(self._requested))
 
     def _send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
-        age_s = self._context.timeline.get_monotonic_age(manifest.object_key, now)
+        age_s = self._context.timeline.get_monotonic_age(
+            manifest.object_key, manifest.exposure.readout_time, now
+        )
         priority = Priority.ALERT if self._context.is_fresh(manifest, now) else Priority.BULK
         self._context.outbox.send(ledger, ManifestDelivery(manifest, age_s), priority)
 

@@ -62,6 +62,9 @@ class Migration:
         self._pass_time = self._notice_time = -math.inf
         self._searches: dict[ObjectKey, tuple[SequenceNumber, set[str]]] = {}
         """For each image of the current pass, its first manifest and the relays that have not answered."""
+        # Release 0.5.0 counted complete rivals as defeated too, and gave them no rival image.
+        context.sets.examined -= context.sets.defeated
+        context.sets.examined_for_owed_alerts -= context.sets.defeated
 
     def handle_tick(self, now: float) -> None:
         manifests = self._manifests

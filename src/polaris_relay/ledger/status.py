@@ -43,14 +43,18 @@ _RECENT_BATCH_COUNT = 10
 
 
 def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[Milestone]:
+    if core.ingest and sequences:
+        if sequences[0] in core.ingest.find_extended_manifests():
+            return []
+        # The camera of a sealed rival waits for the same ID.
+        if rivals := core.contents.find_rival_manifests(sequences[0]):
+            sequences = [*sequences, *(rivals - core.losses.find_lost())]
     conditions: dict[Milestone, Callable[[SequenceNumber], bool]] = {
         Milestone.HELD: lambda sequence: (
             sequence in core.holdings.receipts or core.inventories.was_saved(sequence)
         ),
         Milestone.SAVED: lambda sequence: (
-            core.inventories.is_saved(*sequences)
-            and not _may_have_unknown_manifest(core, sequence)
-            and not (core.ingest and sequence in core.ingest.find_extended_manifests())
+            core.inventories.is_saved(*sequences) and not _may_have_unknown_manifest(core, sequence)
         ),
         Milestone.DISTRIBUTED: lambda sequence: _is_distributed(core, sequence),
     }
@@ -87,6 +91,8 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
     else:
         raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
     missing_names, abandoned_names = list_absent_names(contents, submission)
+    files = submission.files.values() if submission else ()
+    unsealed_files = sorted(file for file in files if file.name not in contents.entries)
     reason: str | None = None
     if missing_names:
         reason = (
@@ -96,7 +102,7 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
             reason += f"; {rival_count} of them were uploaded under another camera_id or declaration"
     elif contents.is_contested:
         reason = "two cameras sent different bytes; the committed batch will decide between them"
-    elif not contents.is_complete:
+    elif not contents.is_complete or unsealed_files:
         reason = "the manifest is not sealed yet"
     waits = (_explain_wait(core, manifest.sequence) for manifest in manifests)
     reason = reason or next(filter(None, waits), None)
@@ -119,6 +125,8 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         if key.kind is ObjectKind.IMAGE
         else None,
         supplement_ids=core.manifests.list_supplement_ids(key),
+        unsealed_files=unsealed_files,
+        rival_ids=[item.object_id for item in core.manifests.list_rival_keys(key)],
         rival_files=sorted(
             {entry.file.name for m in contents.rivals for entry in m.entries if entry.detector}
         ),
@@ -243,6 +251,7 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
     if request.image_id is not None:
         key = ObjectKey(ObjectKind.IMAGE, request.image_id)
         sequences = core.context.catalog.list_sequences(key) + core.manifests.list_parent_sequences(key)
+        sequences += core.contents.get_contents(key).sequences
         if not sequences and not (core.ingest and core.ingest.find_submission(key)):
             raise NotFoundError(f"site {core.context.site} knows no image {request.image_id!r}")
         return SequenceSet.from_numbers(sequences)

@@ -24,7 +24,8 @@ class Timeline:
         self.latest_arrival_time = -math.inf
         """When a relay last reported a file of an object whose manifest had not arrived."""
         self._get_wall_time = get_wall_time
-        self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
+        self._readouts: ReadoutTracker[tuple[ObjectKey, float]] = ReadoutTracker()
+        """By object and the camera's readout time, because several exposures can be declared under one ID."""
         self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._pending: dict[Stage, FIFOCache[SequenceNumber, ObjectKey]] = {
             "receipt": FIFOCache(_MAX_PENDING_OBJECTS),
@@ -32,15 +33,15 @@ class Timeline:
         }
         """The newest manifests that have not reached each stage that follows from reports and inventories."""
 
-    def record_readout(self, key: ObjectKey, readout: float) -> None:
-        self._readouts.record_readout(key, readout)
+    def record_readout(self, key: ObjectKey, exposure: Exposure, readout: float) -> None:
+        self._readouts.record_readout((key, exposure.readout_time), readout)
 
-    def get_monotonic_age(self, key: ObjectKey, now: float) -> float | None:
-        return self._readouts.get_age_s(key, now)
+    def get_monotonic_age(self, key: ObjectKey, readout_time: float, now: float) -> float | None:
+        return self._readouts.get_age_s((key, readout_time), now)
 
     def estimate_age(self, key: ObjectKey, exposure: Exposure, now: float) -> float:
         """Return the monotonic age if it is known, else the age by the camera's clock."""
-        if (age_s := self.get_monotonic_age(key, now)) is not None:
+        if (age_s := self.get_monotonic_age(key, exposure.readout_time, now)) is not None:
             return age_s
         return self.camera_clock.estimate_age(exposure.readout_time, self._get_wall_time(), now)
 

@@ -217,6 +217,10 @@ class ObjectStatus(msgspec.Struct):
     """Science files of another exposure with this ID. They are archived, and get no alerts under this ID."""
     unheld_files: list[str] | None = None
     """Files of `manifests` that this site is known to lack. None from a ledger of release 0.4."""
+    rival_ids: list[str] = []
+    """The images that complete exposures became after they had lost this ID."""
+    unsealed_files: list[FileKey] = []
+    """Files that have reached the summit, and that no manifest lists yet."""
 
     def __post_init__(self) -> None:
         self.manifests = list(map(convert_record, self.manifests))

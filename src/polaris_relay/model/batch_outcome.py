@@ -7,6 +7,7 @@ import msgspec
 from polaris_relay.model.batch import Batch, DetectorStatus, Problem
 from polaris_relay.model.manifest import BatchManifest, SupplementaryManifest
 from polaris_relay.model.supplements import RETRIED_STATUSES
+from polaris_relay.model.unnamed_files import fit_placeholders
 
 LOSS_LABELS = {
     DetectorStatus.FAILED: "failed",
@@ -68,6 +69,14 @@ def list_detector_problems(manifest: BatchManifest, batch: Batch) -> dict[str, l
     return problems
 
 
+def _list_missing_files(manifest: BatchManifest) -> tuple[str, ...]:
+    if isinstance(manifest, SupplementaryManifest):
+        return ()
+    return manifest.missing_files or tuple(
+        sorted(fit_placeholders(set(), len(manifest.absent_detectors or ())))
+    )
+
+
 def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
     problems_by_detector = list_detector_problems(manifest, batch)
     counts = (
@@ -88,7 +97,7 @@ def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
         subtracted_count,
         add_problem_counts(counts),
         retried_files=tuple(retried),
-        missing_files=() if isinstance(manifest, SupplementaryManifest) else manifest.missing_files,
+        missing_files=_list_missing_files(manifest),
         completed_files=tuple(completed),
     )
 

@@ -30,6 +30,11 @@ class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
     band: Label | None = None
     is_calibration: bool = False
 
+    def has_other_labels(self, other: "Exposure") -> bool:
+        """Return whether both exposures state a field, or a band, and disagree."""
+        pairs = (self.field, other.field), (self.band, other.band)
+        return any(label and other_label and label != other_label for label, other_label in pairs)
+
 
 class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
     """The part of a declaration that distinguishes one exposure from another with the same ID."""
@@ -50,13 +55,23 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
         """Return whether the files belong to the exposure of `earlier`, which is None before release 0.5."""
         if earlier is None or self.adds_files:
             return True
-        shared_names = self.fingerprints.keys() & earlier.fingerprints.keys()
-        if any(self.fingerprints[name] != earlier.fingerprints[name] for name in shared_names):
+        if self.has_other_files(earlier):
             return False
-        # An equal science file identifies the exposure. An equal sidecar identifies only itself.
-        if shared_names.difference(self.sidecar_names) or 0 < len(shared_names) == self.declared_count:
-            return True
-        return self.is_resubmission or (self.camera_id is not None and self.camera_id == earlier.camera_id)
+        is_same_camera = self.camera_id is not None and self.camera_id == earlier.camera_id
+        return self.has_equal_files(earlier) or self.is_resubmission or is_same_camera
+
+    def has_other_files(self, other: "Provenance | None") -> bool:
+        """Return whether a file has another fingerprint in `other`."""
+        return other is not None and any(
+            other.fingerprints.get(name, value) != value for name, value in self.fingerprints.items()
+        )
+
+    def has_equal_files(self, other: "Provenance | None") -> bool:
+        """An equal science file identifies the exposure. An equal sidecar identifies only itself."""
+        if other is None or self.has_other_files(other):
+            return False
+        names = self.fingerprints.keys() & other.fingerprints.keys()
+        return bool(names.difference(self.sidecar_names)) or 0 < len(names) == self.declared_count
 
 
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -162,6 +177,8 @@ class ImageManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="image"):
     abandoned_files: tuple[str, ...] = ()
     """Missing files that the camera has given up. The image can be saved without them."""
     provenance: Provenance | None = None
+    absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Set by the proposer of a resubmitted image: the reference's detectors that it has no file for."""
     parent_image_id: ClassVar[None] = None
 
 
@@ -176,9 +193,13 @@ class LateFilesManifest(_BaseManifest, frozen=True, kw_only=True, tag="late_file
 
 
 class SupplementaryManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="supplementary_image"):
-    """An image whose batch holds alerts that the batch of its parent lacks. It has no `entries`."""
+    """An image whose batch holds alerts that the batch of its parent lacks. It has no `entries`.
+
+    A rival image has this form too. See `ledger.supplements.rivals`.
+    """
 
     parent_image_id: str
+    """The ID under which the files are stored. `model.rival_ids.get_supplemented_id` is for users."""
     parent_entries: Entries
     """The parent's files that this image processes."""
     retried_extensions: dict[str, tuple[str, ...]] = {}
@@ -236,6 +257,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     retried_extensions: dict[str, tuple[str, ...]] = {}
     partner: Partner | None = None
     provenance: Provenance | None = None
+    absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 def convert_record(record: ManifestRecord | Manifest) -> Manifest:

@@ -26,11 +26,14 @@ _HASH_BYTES = 12
 
 def format_supplement_id(parent_image_id: str, number: int) -> str:
     """Return the ID of supplementary image `number`, counted from 1. Every ledger derives the same ID."""
-    prefix = parent_image_id
-    if len(prefix) >= _MAX_PREFIX_LENGTH:
-        digest = blake3(prefix.encode()).hexdigest(_HASH_BYTES)
-        prefix = prefix[: _MAX_PREFIX_LENGTH - len(digest)] + digest
-    return f"{prefix}+supp{number}"
+    return f"{shorten_image_id(parent_image_id, _MAX_PREFIX_LENGTH)}+supp{number}"
+
+
+def shorten_image_id(image_id: str, max_length: int) -> str:
+    if len(image_id) < max_length:
+        return image_id
+    digest = blake3(image_id.encode()).hexdigest(_HASH_BYTES)
+    return image_id[: max_length - len(digest)] + digest
 
 
 def is_supplement_id(image_id: str) -> bool:

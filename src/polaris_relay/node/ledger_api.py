@@ -14,6 +14,7 @@ from polaris_relay.model.api import (
     Abandonment,
     Declaration,
     Milestone,
+    ObjectStatus,
     PipelineActivation,
     SiteStatus,
     SummitIdentity,
@@ -104,6 +105,7 @@ class LedgerApi:
 
     async def _get_object(self, request: web.Request) -> web.Response:
         key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
+        start_time = time.monotonic()
         if (wait := request.query.get("wait")) is not None:
             if wait not in list(Milestone):
                 raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
@@ -111,9 +113,15 @@ class LedgerApi:
                 lambda core: ledger_status.has_reached(core, key, Milestone(wait)),
                 MAX_WAIT_S if timeout_s is None else timeout_s,
             )
-        status = await self._driver.call_core(
-            lambda core, now: ledger_status.get_object_status(core, key, now)
-        )
+
+        def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, float]:
+            undisputed_time = core.ingest.get_undisputed_time(key) if core.ingest else start_time
+            return ledger_status.get_object_status(core, key, now), undisputed_time
+
+        status, undisputed_time = await self._driver.call_core(get_status)
+        if wait is not None and start_time < undisputed_time and "compares_digests" not in request.query:
+            await asyncio.sleep(undisputed_time - time.monotonic())  # The next attempt then succeeds.
+            raise RetryableError(f"{key} has had several submissions: repeat the declaration")
         return create_json_response(status)
 
     async def _list_objects(self, request: web.Request) -> web.StreamResponse:

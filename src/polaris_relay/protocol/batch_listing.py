@@ -6,14 +6,15 @@ from polaris_relay.model.api import BatchInputs, BatchSummary
 from polaris_relay.model.batch import CommittedBatch, TimeSource
 from polaris_relay.model.batch_outcome import summarize_outcome
 from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.protocol.publication_messages import BatchHeader
 
 
 def get_batch_inputs(manifest: BatchManifest) -> BatchInputs:
     """The reference and the pipeline are None if nothing was subtracted."""
     if any(entry.reference for entry in manifest.batch_entries):
-        return BatchInputs(manifest.reference_id, manifest.pipeline_id, manifest.parent_image_id)
-    return BatchInputs(parent_image_id=manifest.parent_image_id)
+        return BatchInputs(manifest.reference_id, manifest.pipeline_id, get_supplemented_id(manifest))
+    return BatchInputs(parent_image_id=get_supplemented_id(manifest))
 
 
 def create_listed_header(batch: CommittedBatch, commit_time: float | None) -> BatchHeader:

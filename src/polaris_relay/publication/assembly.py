@@ -12,6 +12,7 @@ from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus, Pro
 from polaris_relay.model.extra_fields import PREFIX
 from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, SupplementaryManifest
 from polaris_relay.model.records import encode_record
+from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
 
 MAX_ALERTS_PER_BATCH = 1_000_000
@@ -30,11 +31,8 @@ def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
         return None
     if manifest.exposure.is_calibration:
         return "calibration frame"
-    if (
-        isinstance(manifest, ImageManifest)
-        and not manifest.missing_files
-        and not any(e.detector for e in manifest.entries)
-    ):
+    has_missing_files = isinstance(manifest, ImageManifest) and manifest.missing_files
+    if not has_missing_files and not any(entry.detector for entry in manifest.batch_entries):
         return "the files are only archived"
     if manifest.reference_id is None:
         return "no matching reference"
@@ -123,6 +121,9 @@ def assemble_batch(
         results = [replace(result, problems=(*result.problems, warning)) for result in results]
     for name in manifest.missing_files if isinstance(manifest, ImageManifest) else ():
         results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
+    for detector in (manifest.absent_detectors or ()) if isinstance(manifest, ImageManifest) else ():
+        reason = f"the image was resubmitted without this detector of reference {manifest.reference_id}"
+        results.append(DetectorResult(detector, DetectorStatus.MISSING, reason))
     for entry in manifest.batch_entries:
         if manifest.reference_id is not None and entry.detector is not None and entry.reference is None:
             reason = f"no file of reference {manifest.reference_id} pairs with {entry.file.name}"
@@ -132,7 +133,7 @@ def assemble_batch(
         image_id=manifest.object_id,
         results=tuple(sorted(results, key=lambda result: result.detector)),
         empty_reason=_get_empty_reason(manifest, bool(tasks)),
-        parent_image_id=manifest.parent_image_id,
+        parent_image_id=get_supplemented_id(manifest),
     )
 
 

@@ -14,7 +14,8 @@ from polaris_relay.security.credentials import choose_client_name
 
 
 def _open_pool(config: ClusterConfig) -> contextlib.closing[ConnectionPool]:
-    return contextlib.closing(ConnectionPool(config, choose_client_name(config, "ingest", "admin")))
+    credential_name = choose_client_name(config, "ingest", "admin")
+    return contextlib.closing(ConnectionPool(config, credential_name, reloads_config=True))
 
 
 def _list_summit_ledgers(config: ClusterConfig) -> list[str]:
@@ -28,13 +29,17 @@ async def send_heartbeats(config: ClusterConfig, directory: Path) -> None:
     request = Request.with_json("PUT", WATCHERS_PATH, identity, interval_s)
 
     async def send_to_ledger(ledger: str) -> None:
-        while True:
-            with contextlib.suppress(PolarisError):
-                await connections.send_request(ledger, request)
-            await asyncio.sleep(interval_s)
+        with contextlib.suppress(PolarisError):
+            await connections.send_request(ledger, request)
 
+    requests: dict[str, asyncio.Task[None]] = {}
     with _open_pool(config) as connections:
-        await asyncio.gather(*map(send_to_ledger, _list_summit_ledgers(config)))
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                for ledger in _list_summit_ledgers(connections.get_config()):
+                    if ledger not in requests or requests[ledger].done():
+                        requests[ledger] = tasks.create_task(send_to_ledger(ledger))
+                await asyncio.sleep(interval_s)
 
 
 async def forget_watcher(config: ClusterConfig, name: str) -> None:

@@ -1,7 +1,7 @@
 """What all the manifests of an object add up to, and which images still lack declared files."""
 
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -14,8 +14,10 @@ from polaris_relay.model.manifest import (
     Manifest,
     Provenance,
     SubmittedManifest,
+    SupplementaryManifest,
 )
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.rival_ids import is_rival_id
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
 
 _CameraManifest = ImageManifest | LateFilesManifest
@@ -61,6 +63,26 @@ class ObjectContents:
     @property
     def sequences(self) -> list[SequenceNumber]:
         return [manifest.sequence for manifest in self.manifests]
+
+    def list_complete_rivals(self) -> list["ObjectContents"]:
+        """Return each other image in `rivals` that has had all its files, and so may have been held."""
+        exposures, rival = [], self
+        while (rival := _merge_manifests(rival.rivals, None)).is_sealed:
+            stages = [item for item in rival.manifests if isinstance(item, _CameraManifest)]
+            was_complete = any(len(item.missing_files) == len(item.abandoned_files) for item in stages)
+            if stages and (was_complete or not rival.missing_names):
+                exposures.append(rival)
+        return exposures
+
+    def is_described_by(self, rival_image: SupplementaryManifest) -> bool:
+        """Whether `rival_image` was sealed from some of these manifests."""
+        files = {entry.file for entry in rival_image.parent_entries}
+        return not find_conflict(self.entries, files) and any(
+            isinstance(item, ImageManifest)
+            and item.exposure == rival_image.exposure
+            and files.issuperset(entry.file for entry in item.entries)
+            for item in self.manifests
+        )
 
 
 def find_conflict(entries: dict[str, FileEntry], files: Iterable[FileKey]) -> FileKey | None:
@@ -111,6 +133,64 @@ def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: di
     )
 
 
+def _find_completion(
+    manifests: list[Manifest], entries: dict[str, FileEntry], rivals: list[Manifest]
+) -> Manifest | None:
+    """Return the rival that has every file of an image which is sealed with only sidecars.
+
+    A summit that knew the image would have let it join. Late files of the first camera take precedence.
+    """
+    first = next(iter(manifests), None)
+    if not rivals or not isinstance(first, ImageManifest) or any(e.detector for e in entries.values()):
+        return None
+    for rival in (item for item in rivals if isinstance(item, ImageManifest) and first.missing_files):
+        files = {entry.file.name: entry.file for entry in rival.entries}
+        if (
+            fit_placeholders({*first.missing_files, *entries, *files}) == files.keys()
+            and not find_conflict(entries, files.values())
+            and not (rival.provenance and rival.provenance.has_other_files(first.provenance))
+            and not rival.exposure.has_other_labels(first.exposure)
+        ):
+            return rival
+    return None
+
+
+def _merge_manifests(known: list[Manifest], committed_sequence: SequenceNumber | None) -> ObjectContents:
+    """Combine manifests of one ID. Of two exposures, choose the one with the batch, or the older.
+
+    A lost disk can leave only late files. They yield no batch, so the object then counts as unsealed.
+    """
+    candidates = sorted(
+        known,
+        key=lambda manifest: (
+            manifest.sequence != committed_sequence,
+            isinstance(manifest, AmendingManifest),
+        ),
+    )
+    if all(isinstance(manifest, AmendingManifest) for manifest in candidates):
+        candidates = []
+    manifests: list[Manifest] = []
+    rivals: list[Manifest] = []
+    entries: dict[str, FileEntry] = {}
+    for manifest in candidates:
+        if _is_same_exposure(manifest, manifests, entries):
+            manifests.append(manifest)
+            entries = {entry.file.name: entry for entry in manifest.entries} | entries
+        else:
+            rivals.append(manifest)
+    if whole := _find_completion(manifests, entries, rivals):
+        rest = _merge_manifests(rivals, whole.sequence)
+        manifests, entries, rivals = manifests + rest.manifests, rest.entries | entries, rest.rivals
+    partial = [manifest for manifest in manifests if isinstance(manifest, _CameraManifest)]
+    declared_names = fit_placeholders({name for m in partial for name in m.missing_files} | entries.keys())
+    absent_names = declared_names.difference(entries)
+    abandoned_names = absent_names & {name for m in partial for name in m.abandoned_files}
+    has_batch = bool(manifests) and manifests[0].sequence == committed_sequence
+    return ObjectContents(
+        manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, has_batch
+    )
+
+
 class ContentsIndex:
     """Remembers which manifests belong to a partial image, so that a listing need not read them all."""
 
@@ -138,38 +218,38 @@ class ContentsIndex:
         return self.merge_manifests(key, self._find_committed(key.object_id))
 
     def merge_manifests(self, key: ObjectKey, committed_sequence: SequenceNumber | None) -> ObjectContents:
-        """Combine the manifests of `key`. Of two exposures, choose the one with the batch, or the older.
+        contents = _merge_manifests(self._manifests.list_manifests(key), committed_sequence)
+        first = next(iter(contents.manifests), None)
+        if not (isinstance(first, SupplementaryManifest) and is_rival_id(key.object_id)):
+            return contents
+        stored = self.get_contents(ObjectKey(key.kind, first.parent_image_id))
+        # A ledger that lacks the batch of the original ID may still take this exposure for the winner.
+        for exposure in (*stored.list_complete_rivals(), stored):
+            if exposure.is_described_by(first):
+                return replace(
+                    contents,
+                    manifests=[first, *exposure.manifests],
+                    entries=exposure.entries,
+                    abandoned_names=exposure.absent_names,
+                )
+        return replace(contents, missing_names=frozenset(entry.file.name for entry in first.parent_entries))
 
-        A lost disk can leave only late files. They yield no batch, so the object then counts as unsealed.
-        """
-        candidates = sorted(
-            self._manifests.list_manifests(key),
-            key=lambda manifest: (
-                manifest.sequence != committed_sequence,
-                isinstance(manifest, AmendingManifest),
-            ),
-        )
-        if all(isinstance(manifest, AmendingManifest) for manifest in candidates):
-            candidates = []
-        manifests: list[Manifest] = []
-        rivals: list[Manifest] = []
-        entries: dict[str, FileEntry] = {}
-        for manifest in candidates:
-            if _is_same_exposure(manifest, manifests, entries):
-                manifests.append(manifest)
-                entries = {entry.file.name: entry for entry in manifest.entries} | entries
-            else:
-                rivals.append(manifest)
-        partial = [manifest for manifest in manifests if isinstance(manifest, _CameraManifest)]
-        declared_names = fit_placeholders(
-            {name for m in partial for name in m.missing_files} | entries.keys()
-        )
-        absent_names = declared_names.difference(entries)
-        abandoned_names = absent_names & {name for m in partial for name in m.abandoned_files}
-        has_batch = bool(manifests) and manifests[0].sequence == committed_sequence
-        return ObjectContents(
-            manifests, entries, absent_names - abandoned_names, abandoned_names, rivals, has_batch
-        )
+    def find_rival_id(self, rival: ObjectContents) -> str | None:
+        """Return the committed rival image of `rival`, which is from `list_complete_rivals`."""
+        for key in self._manifests.list_rival_keys(rival.manifests[0].object_key):
+            contents = self.get_contents(key)
+            if contents.has_batch and rival.sequences[0] in contents.sequences:
+                return key.object_id
+        return None
+
+    def find_rival_manifests(self, sequence: SequenceNumber) -> SequenceSet:
+        """Return the manifests of the complete rivals of the image that `sequence` belongs to."""
+        if self.has_single_complete_manifest(sequence) or not (
+            first := self._manifests.get_manifest(sequence)
+        ):
+            return EMPTY_SEQUENCES
+        rivals = self.get_contents(first.object_key).list_complete_rivals()
+        return SequenceSet.from_numbers(item for rival in rivals for item in rival.sequences)
 
     def has_single_complete_manifest(self, sequence: SequenceNumber) -> bool:
         """Whether `sequence` is known to be its object's only manifest, and to list every declared file."""
@@ -193,6 +273,7 @@ class ContentsIndex:
         contents, sets = self.get_contents(key), self._context.sets
         sequences = self._context.catalog.list_sequences(key)
         needs_manifest_merge = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
+        needs_manifest_merge |= is_rival_id(key.object_id)
         provenance = contents.provenance if key.kind is ObjectKind.IMAGE else None
         if provenance and (provenance.is_resubmission or provenance.adds_files):
             needs_manifest_merge = True  # Another site may have an earlier manifest of the image.
@@ -201,10 +282,13 @@ class ContentsIndex:
             sets.needing_manifest_merge = sets.needing_manifest_merge.with_membership(
                 sequence, needs_manifest_merge
             )
-            is_incomplete = bool(contents.missing_names) and sequence == contents.manifests[0].sequence
+            first = contents.manifests[0] if contents.missing_names else None
+            is_incomplete = isinstance(first, ImageManifest) and sequence == first.sequence
             sets.incomplete = sets.incomplete.with_membership(sequence, is_incomplete)
         if contents.has_batch:
-            sets.defeated |= SequenceSet.from_numbers(rival.sequence for rival in contents.rivals)
+            rivals = SequenceSet.from_numbers(rival.sequence for rival in contents.rivals)
+            sets.defeated -= SequenceSet.from_numbers(sequences)
+            sets.defeated |= rivals and rivals - self.find_rival_manifests(contents.sequences[0])
 
     def list_unexamined(self) -> SequenceSet:
         return self._manifests.sequences - self._context.sets.examined

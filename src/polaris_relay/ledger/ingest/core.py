@@ -2,10 +2,13 @@
 
 Invariants:
 - A later declaration of an object joins an earlier submission, or is a rival with files of its own. Of two
-  rivals, the first that is sealed wins. If two replicas have each sealed one, the batch decides.
+  rivals, the first that is sealed wins. If two replicas have each sealed one, the batch decides, and
+  the other becomes a rival image.
+- A conflict is final only if no other exposure can win the ID. Until then it is a RetryableError.
 - A ledger that may be behind its peers or its relays accepts no new object that they could contradict.
 """
 
+import math
 from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
@@ -16,6 +19,14 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.activation import ActivationExchange
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
+from polaris_relay.ledger.ingest.identity import (
+    can_inherit_files,
+    can_join,
+    choose_declaration_digest,
+    corrects_labels,
+    find_own_exposure,
+    may_own_files,
+)
 from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjects
 from polaris_relay.ledger.ingest.pairing import assign_files
 from polaris_relay.ledger.ingest.pinning import Pinner
@@ -25,7 +36,6 @@ from polaris_relay.ledger.ingest.space_grants import SpaceGrants, SpaceRequest
 from polaris_relay.ledger.ingest.submission import (
     Submission,
     check_repetition,
-    compute_declaration_digest,
     convert_contents,
     derive_submission,
     get_provenance,
@@ -38,8 +48,9 @@ from polaris_relay.ledger.references.selection import ReferenceIndex
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
-from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import ImageManifest, Manifest, ReferenceManifest
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Manifest, ReferenceManifest
+from polaris_relay.model.rival_ids import is_rival_id
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.protocol.ingest_messages import (
@@ -47,6 +58,7 @@ from polaris_relay.protocol.ingest_messages import (
     PipelineUpdate,
     SubmissionUpdate,
     UnloggedFile,
+    UploadConfirmation,
     UploadReport,
 )
 from polaris_relay.protocol.network import Envelope
@@ -54,6 +66,8 @@ from polaris_relay.protocol.network import Envelope
 INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationReport)
 _REFERENCE_FETCH_TIMEOUT_S = 10.0
 """Time after a ledger becomes ready in which a prediction waits for references that it is fetching."""
+DECISION_GRACE_S = 2.0
+"""The longest expected time between a client's last upload or declaration and its next status request."""
 
 
 class IngestCore:
@@ -87,6 +101,8 @@ class IngestCore:
         self._space_grants = SpaceGrants(self._count_missing_files, self._sum_stored_bytes)
         self.activations = ActivationExchange(context, pipelines)
         self._tick_time = self._unready_time = context.start_time
+        self._has_read_declarations = self._has_synchronized = False
+        self._unconfirmed_reports: list[tuple[str, UploadReport]] = []
 
     def is_ready(self, now: float) -> bool:
         """Whether this ledger has its relays' declarations, and its peers' state or a timeout for that."""
@@ -103,12 +119,18 @@ class IngestCore:
         return open_object is not None and open_object.has_pending_additions()
 
     def find_extended_manifests(self) -> SequenceSet:
-        """Return the manifests of the complete images for which a camera has declared further files."""
+        """Return the manifests of the complete images for which a camera may have further files."""
+        if not self._has_read_declarations:
+            return self._context.sets.needing_manifest_merge
         extended = (item for item in self._open_objects.objects.values() if item.has_pending_additions())
         return SequenceSet.from_numbers(sequence for item in extended for sequence in item.contents.sequences)
 
     def list_unsealed_keys(self, relay: str) -> list[ObjectKey] | None:
         return self._open_objects.list_unsealed_keys(relay)
+
+    def get_undisputed_time(self, key: ObjectKey) -> float:
+        """Return the time before which a status request may come from a camera that has just lost `key`."""
+        return self._open_objects.decision_times.get(key, -math.inf) + DECISION_GRACE_S
 
     def count_rival_files(self, key: ObjectKey, names: Iterable[str]) -> int:
         """Count the `names` that the most advanced submission of `key` lacks, and that another one has."""
@@ -141,15 +163,17 @@ class IngestCore:
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
             self._context.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
         contents = self._contents.get_contents(declaration.object_key)
-        if self._is_undecided_rival(declaration, contents):
-            raise RetryableError(
-                f"{declaration.object_key} has the files of another camera, and no batch has decided yet"
-            )
-        if contents.entries.keys() >= set(names) and contents.is_contested:
-            # The batch may choose either camera, so neither learns of other digests before it exists.
-            uploads = self._create_upload_plan(names, convert_contents(contents), contents, now).uploads
-            return UploadPlan([replace(upload, stored=None, is_needed=False) for upload in uploads])
-        submission = self._resolve_submission(declaration, contents, now)
+        own = find_own_exposure(declaration, contents) if contents.rivals else None
+        if own and own.entries.keys() >= set(names) and (own is not contents or contents.is_contested):
+            return self._plan_sealed_rival(names, own, contents, now)
+        try:
+            if not own and self._is_other_camera(declaration, contents) and not self._is_decided(contents):
+                raise ConflictError(f"{declaration.object_key} has the files of another camera")
+            submission = self._resolve_submission(declaration, contents, now)
+        except ConflictError as error:
+            if declaration.object_key.kind is ObjectKind.REFERENCE or self._is_decided(contents):
+                raise
+            raise RetryableError(f"{error}, but no batch has decided yet") from error
         if not contents.entries.keys() >= set(names):
             self._open_submission(submission, declaration, now)
         return self._grant_space(declaration, self._create_upload_plan(names, submission, contents, now), now)
@@ -194,6 +218,8 @@ class IngestCore:
         match envelope.message:
             case UploadReport() as report:
                 self._open_objects.handle_report(envelope.source, report, now)
+                if report.request_id:
+                    self._unconfirmed_reports.append((envelope.source, report))
             case SubmissionUpdate() as update:
                 self._open_objects.handle_update(update, envelope.sent_time, now)
             case PipelineUpdate() as activation:
@@ -210,43 +236,106 @@ class IngestCore:
         self._tick_time = now
         if not self.is_ready(now):
             self._unready_time = now
+        self._has_read_declarations |= self._open_objects.has_recovered(now) or self._has_waited_for_peers(
+            now
+        )
+        if not self._has_synchronized and self._inventories.has_reached_all_voters():
+            self._has_synchronized = not self._offers.find_unknown_manifests()
         self.activations.handle_tick(now)
         self._open_objects.send_queries(now)
         missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
         self._holdings.expected_bytes = int(missing_count * self._space_grants.file_bytes)
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
-        return self._sealer.seal_due_objects(now)
+        manifests = self._sealer.seal_due_objects(now)
+        while self._unconfirmed_reports:
+            relay, report = self._unconfirmed_reports.pop()
+            for submission_id, files in report.files_by_submission.items():
+                if files and (reply := self._confirm_upload(report.request_id, submission_id, files[0])):
+                    self._context.outbox.send(relay, reply)
+        return manifests
+
+    def _confirm_upload(
+        self, request_id: bytes, submission_id: bytes, file: FileKey
+    ) -> UploadConfirmation | None:
+        """Return None while the submission has all its files, and another may still be sealed first."""
+        key = file.object_key
+        open_object = self._open_objects.objects.get(key)
+        submission = open_object.submissions.get(submission_id) if open_object else None
+        contents = self._contents.get_contents(key)
+        if submission and submission.extends(contents) and submission.files.get(file.name) == file:
+            is_due = len(submission.files) == len(submission.assignments) > len(contents.entries)
+            return None if is_due else UploadConfirmation(request_id, True)
+        entries = (
+            entry for manifest in (*contents.manifests, *contents.rivals) for entry in manifest.entries
+        )
+        is_sealed = (key, submission_id) in self._open_objects.sealed_submissions
+        # Two exposures can have equal sidecars.
+        if any(entry.file == file and (is_sealed or entry.detector) for entry in entries):
+            return UploadConfirmation(request_id, True)
+        return UploadConfirmation(
+            request_id, False, self._is_decided(contents) and bool(find_conflict(contents.entries, [file]))
+        )
 
     def _has_waited_for_peers(self, now: float) -> bool:
         return now > self._context.start_time + 2 * self._context.config.settings.link_timeout_s
 
-    def _is_undecided_rival(self, declaration: Declaration, contents: ObjectContents) -> bool:
-        """Whether `declaration` differs from the sealed files, and a sibling may have sealed its own.
+    def _is_other_camera(self, declaration: Declaration, contents: ObjectContents) -> bool:
+        """Whether a plan may list other digests than the client's, which is a final conflict for it."""
+        key, provenance = declaration.object_key, get_provenance(declaration, is_subset=True)
+        if key.kind is not ObjectKind.IMAGE:
+            return False
+        if not contents.is_sealed:
+            earlier = self.find_submission(key)
+            return bool(earlier and earlier.files and provenance.has_other_files(earlier.provenance))
+        if not contents.entries.keys() >= {file.name for file in declaration.files}:
+            return provenance.has_other_files(contents.provenance) and not provenance.adds_files
+        is_repetition = contents.provenance and provenance.camera_id == contents.provenance.camera_id
+        if contents.is_contested or provenance.has_other_files(contents.provenance):
+            return True
+        return not (is_repetition or provenance.fingerprints or provenance.continues(contents.provenance))
 
+    def _is_decided(self, contents: ObjectContents) -> bool:
+        """Whether the ID cannot go to another exposure than that of `contents`.
+
+        A summit that has not heard both processing sites since its start may have forgotten the winner.
         A sibling that lists the manifest seals no rival afterwards, and lists any that it sealed before.
         """
-        first, siblings = next(iter(contents.manifests), None), self._context.replicas.siblings
-        if not isinstance(first, ImageManifest) or first.provenance is None or contents.is_contested:
-            return False
-        sealed = first.provenance.fingerprints
-        if not siblings or all(
-            sealed.get(file.name, file.fingerprint) == file.fingerprint
-            for file in declaration.files
-            if file.fingerprint
-        ):
-            return False
-        inventories = self._inventories.sibling_inventories
-        is_only_manifest = not self._offers.find_unknown_manifests() and all(
-            name in inventories and first.sequence in inventories[name].manifests for name in siblings
+        if contents.has_batch or contents.is_contested or not self._has_synchronized:
+            return contents.has_batch
+        siblings, inventories = self._context.replicas.siblings, self._inventories.sibling_inventories
+        if not siblings or not contents.is_sealed:
+            return True
+        return not self._offers.find_unknown_manifests() and all(
+            name in inventories and contents.sequences[0] in inventories[name].manifests for name in siblings
         )
-        return not is_only_manifest and not contents.has_batch
+
+    def _plan_sealed_rival(
+        self, names: list[str], own: ObjectContents, contents: ObjectContents, now: float
+    ) -> UploadPlan:
+        """Keep the camera of `own` supplying lost files. A loser's conflict waits until they are saved."""
+        if (
+            contents.has_batch
+            and self._inventories.is_saved(*own.sequences)
+            and (rival_id := self._contents.find_rival_id(own))
+        ):
+            raise ConflictError(
+                f"{own.manifests[0].object_key} names another exposure: these files are saved and "
+                f"published as image {rival_id}, so do not submit them again"
+            )
+        uploads = self._create_upload_plan(names, convert_contents(own), own, now).uploads
+        # The batch may choose either camera, so neither learns of other digests before it exists.
+        return UploadPlan([replace(item, stored=None) if contents.is_contested else item for item in uploads])
 
     def _list_validated_names(self, declaration: Declaration) -> list[str]:
         """Return the file names of `declaration`. Raises InvalidInputError if it is invalid."""
         names = [file.name for file in declaration.files]
         if len(set(names)) != len(names):
             raise InvalidInputError(f"{declaration.object_key} declares the same file name more than once")
+        if (key := declaration.object_key).kind is ObjectKind.IMAGE and is_rival_id(key.object_id):
+            raise InvalidInputError(
+                f"invalid image ID {key.object_id!r}: the suffix +rivalN is reserved for rival images"
+            )
         self._pinner.validate_declaration(declaration)
         return names
 
@@ -254,9 +343,10 @@ class IngestCore:
         self, declaration: Declaration, contents: ObjectContents, now: float
     ) -> Submission:
         """Return the submission that `declaration` repeats, joins or creates. Raises ConflictError."""
-        key, digest = declaration.object_key, compute_declaration_digest(declaration)
+        key = declaration.object_key
         open_object = self._open_objects.objects.get(key)
         submissions = open_object.submissions.values() if open_object else ()
+        digest = choose_declaration_digest(declaration, submissions)
         own_files = (
             file for item in submissions if item.declaration_digest == digest for file in item.files.values()
         )
@@ -274,17 +364,27 @@ class IngestCore:
         earlier, names = candidates[0], {file.name for file in declaration.files}
         declared_names = earlier.list_declared_names(contents)
         check_repetition(declaration, earlier, contents)
-        if contents.entries.keys() >= names:
-            return earlier
         is_subset = len(fit_placeholders(declared_names | names)) > len(names)
+        if contents.entries.keys() >= names:
+            if not any(may_own_files(declaration, item, is_subset=is_subset) for item in candidates):
+                raise ConflictError(f"{key} already has the files of another camera or exposure")
+            return earlier
         provenance = get_provenance(declaration, is_subset=is_subset)
-        joined = next((item for item in candidates if provenance.continues(item.provenance)), None)
-        if declaration.is_single_host and not is_subset:
-            if earlier.files or joined is earlier:
-                return derive_submission(replace(earlier, provenance=provenance), digest)
-        elif joined is not None:
+        joined = next((item for item in candidates if can_join(declaration, item, is_subset=is_subset)), None)
+        has_every_file = declaration.is_single_host and not is_subset
+        is_corrected = not contents.is_sealed and corrects_labels(declaration.exposure, earlier.exposure)
+        if (
+            has_every_file
+            and not is_corrected
+            and (joined is earlier or can_inherit_files(declaration, earlier))
+        ):
+            if earlier.provenance and len(provenance.fingerprints) == len(names):
+                # Fingerprints identify this client. The earlier one may have only its `camera_id`.
+                provenance = replace(provenance, camera_id=earlier.provenance.camera_id)
+            return derive_submission(replace(earlier, provenance=provenance), digest)
+        if joined is not None and not has_every_file:
             return joined
-        elif is_subset or contents.is_sealed or declaration.camera_id is None:
+        if is_subset or contents.is_sealed or (declaration.camera_id is None and not has_every_file):
             raise ConflictError(
                 f"{key} is already declared with the files of another camera or exposure: to complete it, "
                 "submit all of its files, or use the declaration or the journal of its camera"
@@ -319,7 +419,9 @@ class IngestCore:
         open_object.record_progress(now)
         self._open_objects.send_query(open_object, now)
         timeline = self._context.timeline
-        timeline.record_readout(key, now - timeline.estimate_age(key, submission.exposure, now))
+        timeline.record_readout(
+            key, submission.exposure, now - timeline.estimate_age(key, submission.exposure, now)
+        )
         timeline.record_stage(key, "declared", now)
 
     def _plan_object(self, declaration: Declaration, now: float) -> Submission:

@@ -46,6 +46,8 @@ class OpenObject:
     """By submission ID, oldest first."""
     files_by_relay: dict[str, set[FileKey]] = field(default_factory=dict)
     """The current report of each answering relay."""
+    has_report: bool = False
+    """Whether a relay has answered a query of this process."""
     query_time: float = -math.inf
     """When the relays were last queried."""
     declaration_time: float = -math.inf
@@ -92,10 +94,13 @@ class OpenObject:
         return not self.contents.is_sealed or bool(self.contents.absent_names) or has_additions
 
     def has_pending_additions(self) -> bool:
-        """Whether the manifests lack no file, but a submission declares one that is not abandoned."""
+        """Whether the manifests lack no file, but a submission has another, or waits for one."""
         contents = self.contents
         if not contents.is_sealed or contents.missing_names or not (item := self.find_leading_submission()):
             return False
+        # An abandoned file may have arrived. After a restart, only the relays know.
+        if len(item.files) > len(contents.entries) or not self.has_report:
+            return True
         known_names = contents.entries.keys() | contents.abandoned_names | item.abandoned_names
         return not item.assignments.keys() <= known_names
 
@@ -128,6 +133,11 @@ class OpenObjects:
         self.objects: dict[ObjectKey, OpenObject] = {}
         self.conflicts: FIFOCache[tuple[ObjectKey, bytes], FileKey] = FIFOCache(MAX_OPEN_OBJECTS)
         """By object and declaration digest, a file of each recent submission that lost to other bytes."""
+        self.sealed_submissions: FIFOCache[tuple[ObjectKey, bytes], None] = FIFOCache(MAX_OPEN_OBJECTS)
+        """The object and the ID of each recently closed submission whose files are all sealed."""
+        self.decision_times: FIFOCache[ObjectKey, float] = FIFOCache(MAX_OPEN_OBJECTS)
+        """When a manifest last chose one of several submissions of each recent object."""
+        self._tick_time = context.start_time
         self._unanswered_since: dict[str, float] = {}
         """For each relay that has not sent its DeclarationReport, when it was first asked."""
         self._recovered_relays: set[str] = set()
@@ -159,6 +169,8 @@ class OpenObjects:
             self._context.catalog.delete_state(_get_state_key(submission))
             if file := find_conflict(open_object.contents.entries, submission.files.values()):
                 self.conflicts[open_object.key, submission.declaration_digest] = file
+            elif submission.files and submission.files.keys() == open_object.contents.entries.keys():
+                self.sealed_submissions[open_object.key, submission.submission_id] = None
 
     def close_idle_object(self) -> bool:
         """Close the least recently active object whose manifests hold all of its progress, if there is one.
@@ -180,6 +192,8 @@ class OpenObjects:
             return False
         open_object.contents, open_object.check_time, open_object.due_time = contents, -math.inf, None
         open_object.inherit_sealed_files()
+        if len(open_object.submissions) > 1 or not open_object.find_leading_submission():
+            self.decision_times[key] = self._tick_time
         if not open_object.has_unsealed_files():
             self.close_object(open_object)
         return True
@@ -190,7 +204,7 @@ class OpenObjects:
         if report.has_write_errors:
             open_object.progress_time = now
         if report.is_complete:
-            open_object.files_by_relay[relay] = set()
+            open_object.files_by_relay[relay], open_object.has_report = set(), True
         for submission_id, files in report.files_by_submission.items():
             open_object.files_by_relay.setdefault(relay, set()).update(files)
             if submission := open_object.submissions.get(submission_id):
@@ -250,6 +264,7 @@ class OpenObjects:
 
     def send_queries(self, now: float) -> None:
         """Query the relays and update the siblings about each object whose query is due."""
+        self._tick_time = now
         self._query_declarations(now)
         live_peers = self._context.view.live_peers
         has_new_peer, self._live_peers = bool(live_peers - self._live_peers), live_peers
@@ -267,9 +282,8 @@ class OpenObjects:
         records = {key: msgspec.msgpack.encode(item) for key, item in open_object.submissions.items()}
         for relay in self._relays:
             if relay in self._context.view.live_peers:
-                self._context.outbox.send(
-                    relay, UploadQuery(open_object.key, declarations=tuple(records.items()))
-                )
+                query = UploadQuery(open_object.key, (), tuple(records.items()), confirms_uploads=True)
+                self._context.outbox.send(relay, query)
             else:
                 open_object.files_by_relay.pop(relay, None)
         for submission in open_object.submissions.values():

@@ -3,8 +3,9 @@
 Invariants:
 - A manifest lists the files of one submission, which also has every file that was sealed before.
 - Any replica may seal. They take turns only to avoid duplicate manifests, which are harmless.
-- An image is sealed without a declared file only if that is abandoned, if most files are present and the
-  deadline is near, or after `seal_timeout_s`. The timeout runs only while the summit can take files.
+- An image is sealed without a declared file only if that is abandoned, if the deadline is near, or after
+  `seal_timeout_s`. The timeout runs only while the summit can take files.
+- A sealed image is closed only after a manifest has recorded each of its declared files.
 """
 
 import logging
@@ -106,13 +107,21 @@ class Sealer:
         if not is_stalled or open_object.key.kind is ObjectKind.REFERENCE:
             return False
         if contents.is_sealed:
-            return has_new_files or not submission.abandoned_names.isdisjoint(contents.missing_names)
+            new_names = submission.assignments.keys() - contents.entries.keys() - contents.absent_names
+            return (
+                has_new_files
+                or not submission.abandoned_names.isdisjoint(contents.missing_names)
+                or (bool(new_names) and idle_s >= min(settings.deadline_s, settings.seal_timeout_s))
+            )
         age_s = self._context.timeline.estimate_age(open_object.key, submission.exposure, now)
-        is_deadline_near = age_s >= settings.deadline_s * (1 - DEADLINE_RESERVE_SHARE)
+        # After an outage that outlasted the deadline, a camera gets that long again to send most files.
+        is_resuming = age_s >= settings.deadline_s and 2 * file_count <= declared_count
+        waited_s = idle_s if is_resuming else age_s
+        is_deadline_near = waited_s >= settings.deadline_s * (1 - DEADLINE_RESERVE_SHARE)
         return has_new_files and (
             idle_s >= settings.seal_timeout_s
             or submission.assignments.keys() - submission.files.keys() <= submission.abandoned_names
-            or (is_deadline_near and 2 * file_count > declared_count and not submission.was_declared_late)
+            or (is_deadline_near and not submission.was_declared_late)
         )
 
     def _compute_turn_time(self, open_object: OpenObject, submission: Submission, due_time: float) -> float:

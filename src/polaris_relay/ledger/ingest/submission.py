@@ -72,13 +72,16 @@ def get_provenance(declaration: Declaration, *, is_subset: bool) -> Provenance:
     )
 
 
-def compute_declaration_digest(declaration: Declaration) -> bytes:
+def compute_declaration_digest(declaration: Declaration, *, has_readout_time: bool = False) -> bytes:
     """Cover the fields that are the same in each repetition of `declaration`, and at each readout host.
 
-    The readout time counts only if nothing else distinguishes two cameras, because hosts' clocks differ.
+    Hosts' clocks differ, so the readout time counts only with `has_readout_time`, or if nothing else
+    distinguishes two cameras.
     """
     is_identified = declaration.camera_id or all(file.fingerprint for file in declaration.files)
-    exposure = replace(declaration.exposure, readout_time=0) if is_identified else declaration.exposure
+    exposure = declaration.exposure
+    if is_identified and not has_readout_time:
+        exposure = replace(exposure, readout_time=0)
     fields = (declaration.camera_id, exposure, declaration.files, declaration.reference_id)
     return blake3(msgspec.msgpack.encode(fields)).digest(_ID_BYTES)
 

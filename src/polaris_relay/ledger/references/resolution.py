@@ -26,6 +26,7 @@ from polaris_relay.model.api import BatchInputs
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import (
     BatchManifest,
+    ImageManifest,
     ReferenceManifest,
     ReferenceSelection,
     SupplementaryManifest,
@@ -54,6 +55,17 @@ def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) ->
         "so a source's color may be reported as a change"
     )
     return _add_warning(manifest, problem)
+
+
+def _name_absent_detectors(manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
+    """The camera's declaration of a resubmitted image is lost, so only `reference` shows what it lacks."""
+    if not isinstance(manifest, ImageManifest) or reference is None or manifest.missing_files:
+        return manifest
+    paired_files = {entry.reference for entry in manifest.entries}
+    absent = {entry.detector for entry in reference.entries if entry.file not in paired_files}
+    detectors = sorted(filter(None, absent - {entry.detector for entry in manifest.entries}))
+    is_resubmission = manifest.provenance is not None and manifest.provenance.is_resubmission
+    return replace(manifest, absent_detectors=tuple(detectors)) if detectors and is_resubmission else manifest
 
 
 class PinResolver:
@@ -199,7 +211,8 @@ class PinResolver:
             site = self._context.site
             problem = f"{site} had lost its disks, so only the summit's disks show which reference is newest"
             manifest = _add_warning(manifest, problem)
-        return _check_band(self._apply_reference(manifest, reference), reference)
+        manifest = _check_band(self._apply_reference(manifest, reference), reference)
+        return _name_absent_detectors(manifest, reference)
 
     def _find_inputs(self, manifest: BatchManifest) -> SequenceSet:
         keys = {entry.reference.object_key for entry in manifest.batch_entries if entry.reference}

@@ -32,6 +32,11 @@ from polaris_relay.ledger.references.selection import (
 )
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.supplements.coverage import Coverage
+from polaris_relay.ledger.supplements.rivals import (
+    convert_to_image,
+    create_rival_manifest,
+    find_resubmitted_digests,
+)
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, validate_identifier
@@ -43,6 +48,7 @@ from polaris_relay.model.manifest import (
     SupplementaryManifest,
     get_parent_id,
 )
+from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import (
     ReprocessReply,
@@ -73,9 +79,7 @@ class SupplementChain(NamedTuple):
 
     @property
     def parent(self) -> ImageManifest:
-        manifest = self.batches[0].manifest
-        assert isinstance(manifest, ImageManifest)
-        return manifest
+        return convert_to_image(self.batches[0].manifest)
 
 
 def _pair_with_parent(
@@ -148,7 +152,7 @@ class SupplementSealer:
         """Seal a supplementary image for every detector of the image that has no alerts yet."""
         if not (manifests := self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
             raise NotFoundError(f"site {self._context.site} knows no image {image_id!r}")
-        parent_id = get_parent_id(manifests[0]) or image_id
+        parent_id = get_supplemented_id(manifests[0]) or image_id
         chain = self._load_chain(parent_id)
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
@@ -181,7 +185,11 @@ class SupplementSealer:
         self, manifest: SupplementaryManifest, reference: ReferenceManifest
     ) -> tuple[FileEntry, ...]:
         """Pair the files of `manifest` with `reference`. Raises RetryableError without earlier batches."""
-        chain = self._load_chain(manifest.parent_image_id, manifest.object_id)
+        if (parent_id := get_supplemented_id(manifest)) is None:
+            return _pair_with_parent(
+                convert_to_image(manifest), Coverage([]), manifest.parent_entries, reference
+            )
+        chain = self._load_chain(parent_id, manifest.object_id)
         if chain.next_key != manifest.object_key:
             raise RetryableError(f"this ledger lacks the batch of {chain.next_key}")
         return _pair_with_parent(chain.parent, Coverage(chain.batches), manifest.parent_entries, reference)
@@ -218,24 +226,54 @@ class SupplementSealer:
         """Mark the manifest as examined only when the committed batches cover all of its science files."""
         if (manifest := self._manifests.get_manifest(sequence)) is not None:
             with contextlib.suppress(RetryableError):
-                self._publish_owed_files(sequence, get_parent_id(manifest) or manifest.object_id)
+                self._publish_owed_files(sequence, get_supplemented_id(manifest) or manifest.object_id)
 
     def _publish_owed_files(self, sequence: SequenceNumber, image_id: str) -> None:
         """Seal a supplementary image if one is needed, or else record what `sequence` still waits for."""
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return
-        parent, coverage = chain.parent, Coverage(chain.batches)
         self._check_preconditions()
+        coverage = Coverage(chain.batches)
+        if self._seal_owed_files(chain, coverage) or self._seal_rival_images(chain):
+            return
+        if coverage.lost_files:
+            self._lost_files[sequence] = list(coverage.lost_files.values())
+        else:
+            self._mark_examined(sequence)
+
+    def _seal_rival_images(self, chain: SupplementChain) -> bool:
+        """Seal the next image that a rival of the chain's parent is owed. Return whether any is owed."""
+        parent = chain.parent
+        winner = self._contents.merge_manifests(parent.object_key, parent.sequence)
+        if not (rivals := winner.list_complete_rivals()):
+            return False
+        batches, numbers = list(chain.batches), itertools.count(1)
+        while self._batches.find_sequence(rival_id := format_rival_id(parent.object_id, next(numbers))):
+            other = self._load_chain(rival_id)
+            if other.is_pending or self._seal_owed_files(other, Coverage(other.batches)):
+                return True
+            batches += other.batches
+            if isinstance(image := other.batches[0].manifest, SupplementaryManifest):
+                rivals = [rival for rival in rivals if not rival.is_described_by(image)]
+        key = ObjectKey(ObjectKind.IMAGE, rival_id)
+        if rivals and not self._manifests.list_manifests(key):
+            entries = (entry for batch in batches for entry in batch.manifest.batch_entries)
+            digests = {entry.file.digest for entry in entries if entry.detector}
+            digests |= find_resubmitted_digests(rivals[0], self._context.catalog, self._manifests)
+            sequence = self._sequences.create_sequence(needs_batch=True)
+            self._manifests.add_manifest(create_rival_manifest(sequence, key, rivals[0], winner, digests))
+            logger.warning("sealed %s", key, extra={"image_id": parent.object_id})
+        return bool(rivals)
+
+    def _seal_owed_files(self, chain: SupplementChain, coverage: Coverage) -> bool:
+        """Seal a supplementary image for the late and the recovered files. Return whether there are any."""
+        parent = chain.parent
         entries = [] if parent.exposure.is_calibration else self._list_late_entries(parent, coverage, {})
         stored_files = self._find_stored_files(coverage.lost_files.values())
         recovered_names = sorted(name for name, file in coverage.lost_files.items() if file in stored_files)
         entries += [coverage.attempted[name] for name in recovered_names]
         if not entries:
-            if coverage.lost_files:
-                self._lost_files[sequence] = list(coverage.lost_files.values())
-            else:
-                self._mark_examined(sequence)
-            return
+            return False
         pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         # Without any reference, the batch names the files and the reason.
         reference = pinned or self._select_reference(parent, None)
@@ -244,6 +282,7 @@ class SupplementSealer:
         if pipeline_id is None or (installed_ids and pipeline_id not in installed_ids):
             pipeline_id = self._pipelines.get_active_pipeline()
         self._seal_supplement(chain, coverage, entries, reference, pipeline_id)
+        return True
 
     def _load_chain(self, parent_id: str, stop_id: str | None = None) -> SupplementChain:
         """The chain ends before `stop_id`, even if that image has a batch."""
@@ -255,6 +294,9 @@ class SupplementSealer:
             # A camera of release 0.3.0 may have used the ID for an image with files of its own.
             if image_id == parent_id or isinstance(batch.manifest, SupplementaryManifest):
                 batches.append(batch)
+            if image_id == parent_id:
+                # A ledger can hold the batch before the manifest, without which a rival's files would mix in.
+                self._manifests.add_manifest(batch.manifest)
             image_id = format_supplement_id(parent_id, next(numbers))
         key = ObjectKey(ObjectKind.IMAGE, image_id)
         return SupplementChain(batches, key, not batches or bool(self._manifests.list_manifests(key)))
@@ -264,10 +306,13 @@ class SupplementSealer:
     ) -> list[FileEntry]:
         if parent.reference_id and (reference := self._references.find_named_reference(parent.reference_id)):
             detectors = infer_detectors(parent, reference) | detectors
-        # A ledger can hold the batch before the manifest, and other bytes under the same ID must not mix in.
-        self._manifests.add_manifest(parent)
         contents = self._contents.merge_manifests(parent.object_key, parent.sequence)
-        entries = (entry for name, entry in contents.entries.items() if name not in coverage.attempted)
+        attempted_files = {entry.file for entry in coverage.attempted.values()}
+        # A manifest that arrives later can join a rival to the image.
+        for key in self._manifests.list_rival_keys(parent.object_key):
+            manifests = self._manifests.list_manifests(key)
+            attempted_files.update(e.file for item in manifests for e in item.batch_entries if e.detector)
+        entries = (entry for entry in contents.entries.values() if entry.file not in attempted_files)
         named = (
             replace(entry, detector=entry.detector or detectors.get(entry.file.name)) for entry in entries
         )
@@ -319,7 +364,7 @@ class SupplementSealer:
             reference_id=reference.object_id if reference else None,
             pipeline_id=pipeline_id,
             reference_selection=ReferenceSelection.NAMED if is_named else ReferenceSelection.NEWEST,
-            parent_image_id=parent.object_id,
+            parent_image_id=get_parent_id(chain.batches[0].manifest) or parent.object_id,
             parent_entries=paired,
             retried_extensions={detector: names for detector, names in extensions.items() if names},
             partner=parent.partner,  # That of the committed manifest, which is the same at every ledger.

@@ -12,6 +12,7 @@ loss. The fault injector damages one site at a time, so at least one counted cop
 
 from collections.abc import Iterable
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
@@ -19,6 +20,7 @@ from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.supplements import LOST_REFERENCE_REASON
 from polaris_relay.protocol.custody_messages import CustodySignal
@@ -40,7 +42,7 @@ def _remove_pin(manifest: Manifest) -> Manifest:
     entries = tuple(replace(entry, reference=None) for entry in manifest.batch_entries)
     manifest = replace(manifest, reference_id=None, reference_problem=None, pipeline_id=None)
     if isinstance(manifest, ImageManifest):
-        return replace(manifest, entries=entries)
+        return replace(manifest, entries=entries, absent_detectors=UNSET)
     return replace(manifest, parent_entries=entries)
 
 
@@ -50,7 +52,8 @@ class SafetyChecker:
         self.ledger_disks: dict[str, LedgerDisk] = {}
         self.published: dict[str, BatchHeader] = {}
         self.alert_images: dict[tuple[str, str], str] = {}
-        """By the camera's image ID and the file name, the image whose batch holds the alerts."""
+        """By the exposure's image ID and the file name, the image whose batch holds the alerts."""
+        self._file_images: dict[FileKey, str] = {}
         self.header_detectors: dict[FileKey, str] = {}
         """The detector of each science or reference file whose header names one."""
         self.failing_files: set[FileKey] = set()
@@ -166,8 +169,9 @@ class SafetyChecker:
         for task in batch.manifest.list_tasks():
             if statuses.get(task.detector) is DetectorStatus.OK:
                 self._check_pairing(task)
-                key = task.science.object_key.object_id, task.science.name
-                if (first_id := self.alert_images.setdefault(key, header.image_id)) != header.image_id:
+                key = get_supplemented_id(batch.manifest) or header.image_id, task.science.name
+                first_id = self._file_images.setdefault(task.science, header.image_id)
+                if (first_id := self.alert_images.setdefault(key, first_id)) != header.image_id:
                     raise PromiseViolationError(
                         f"P3: the alerts of {task.science} are in both {first_id} and {header.image_id}"
                     )

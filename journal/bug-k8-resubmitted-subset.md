@@ -1,0 +1,30 @@
+# K8: the batch of a resubmitted subset named no absent detector
+
+Found by a review.
+
+## Symptom
+
+After the summit's loss, some files that another host sent with `--resubmit` were saved as the whole image, with a batch that
+looked complete.
+
+## Cause
+
+Every copy of the declaration but the camera's was gone, and a batch named only declared files as missing.
+
+## Fix
+
+The proposer of a resubmitted image names each detector of its reference that it has no file for as `missing`. Late files repair
+that loss like any other.
+
+## Rejected options
+
+Withholding `saved` was rejected. Two sites do hold every file of the caller, and no node can tell a subset from the whole readout
+of a camera with a dead detector, whose `--wait saved` would never return.
+
+## Test
+
+`tests/simulation/test_own_files.py::test_batch_of_a_resubmitted_subset_names_the_other_detectors_of_its_reference`
+
+## Cost
+
+The committed manifest of such an image has a further field, which release 0.5.0 ignores.

@@ -1,0 +1,126 @@
+"""An ingest client that stays open while the summit changes, or while a backlog builds up."""
+
+import asyncio
+import time
+
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
+from polaris_relay.client.watch.heartbeat import send_heartbeats
+from polaris_relay.config.file import load_config, write_config
+from polaris_relay.model.api import Milestone
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.watchers import WATCHERS_PATH
+from tests.client.fits_files import write_fits
+from tests.client.test_ingest import KEY, RELAYS, ScriptedSummit, read_contents
+from tests.polling import wait_until
+
+
+def write_files(directory, prefix, file_count=2):
+    return [write_fits(directory / f"{prefix}{index}.fits") for index in range(file_count)]
+
+
+async def cancel_tasks(*tasks):
+    for task in tasks:
+        task.cancel()
+    await asyncio.wait(tasks)
+
+
+async def test_files_skip_a_relay_that_the_configuration_lacks(config, serve_node, serve_relay, tmp_path):
+    summit, paths = ScriptedSummit(), write_files(tmp_path, "file")
+    summit.rank_relays = lambda name: ["summit-relay-2", RELAYS[0]]
+    await serve_node("summit-ledger", summit.routes)
+    await serve_relay(RELAYS[0], summit.store_file, summit.get_incarnation)
+    async with AsyncIngestClient(config, tmp_path / "journal") as client:
+        await client.ingest_image(paths, "image-1")
+    assert summit.contents == read_contents(paths)
+
+
+@pytest.mark.parametrize("old_name", ["summit-ledger", "summit-ledger-1"], ids=["moved", "added"])
+async def test_client_and_heartbeat_follow_a_new_configuration(
+    config, serve_node, serve_relay, tmp_path, monkeypatch, old_name
+):
+    async def record_heartbeat(request):
+        heartbeats.append(request)
+        return web.Response(status=204)
+
+    monkeypatch.setattr("polaris_relay.config.file.validate_config", lambda config: None)
+    summit, paths, heartbeats = ScriptedSummit(), write_files(tmp_path, "file"), []
+    await serve_node("summit-ledger", [*summit.routes, web.put(WATCHERS_PATH, record_heartbeat)])
+    await serve_relay(RELAYS[0], summit.store_file, summit.get_incarnation)
+    old_nodes, config_path = dict(config.nodes), tmp_path / "polaris.toml"
+    refusing_port = config.nodes["base-gateway-0"].http_port
+    old_nodes[old_name] = replace(old_nodes.pop("summit-ledger"), http_port=refusing_port)
+    write_config(replace(config, nodes=old_nodes), config_path)
+    async with AsyncIngestClient(load_config(config_path), tmp_path / "journal") as client:
+        heartbeat = asyncio.create_task(send_heartbeats(client.config, tmp_path))
+        config_path.write_text("[partly written")
+        await client.open_connections()
+        write_config(config, config_path)
+        await client.ingest_image(paths, "image-1")
+        await wait_until(lambda: heartbeats)
+        await cancel_tasks(heartbeat)
+    assert summit.contents == read_contents(paths)
+
+
+async def test_fresh_image_overtakes_one_that_has_become_late(
+    config, serve_node, serve_relay, tmp_path, monkeypatch
+):
+    async def store_file(ticket, content, digest):
+        started_names.append(ticket)
+        if ticket.startswith("late"):
+            await (has_passed_deadline if len(started_names) <= MAX_UPLOADS_PER_RELAY else is_released).wait()
+        await summit.store_file(ticket, content, digest)
+
+    def start_upload(paths, age_s):
+        declaration = create_declaration(KEY, paths, readout_time=time.time() - age_s)
+        return asyncio.create_task(client.upload_files(declaration, paths))
+
+    monkeypatch.setattr("polaris_relay.client.upload.MAX_BATCH_FILES", 1)
+    monkeypatch.setattr(
+        "polaris_relay.client.ingest.is_within_deadline",
+        lambda age_s, settings: age_s < 1000 or not has_passed_deadline.is_set(),
+    )
+    summit, started_names = ScriptedSummit(), []
+    has_passed_deadline, is_released = asyncio.Event(), asyncio.Event()
+    await serve_node("summit-ledger", summit.routes)
+    await serve_relay(RELAYS[0], store_file, summit.get_incarnation)
+    async with AsyncIngestClient(config, tmp_path / "journal") as client:
+        late = start_upload(write_files(tmp_path, "late", 3 * MAX_UPLOADS_PER_RELAY), 1000)
+        await wait_until(lambda: len(started_names) == MAX_UPLOADS_PER_RELAY)
+        has_passed_deadline.set()
+        await asyncio.wait_for(start_upload(write_files(tmp_path, "fresh"), 0), 30)
+        assert len(summit.contents) == MAX_UPLOADS_PER_RELAY + 2
+        assert len(started_names) <= 2 * MAX_UPLOADS_PER_RELAY + 2
+        is_released.set()
+        await late
+
+
+async def test_waiting_images_leave_request_threads_for_a_fresh_one(
+    config, serve_node, serve_relay, tmp_path, monkeypatch
+):
+    async def poll_status(request):
+        if float(request.query["timeout_s"]):
+            long_polls.add(request.path)
+        await asyncio.sleep(float(request.query["timeout_s"]))
+        return web.Response(status=503)
+
+    monkeypatch.setattr("polaris_relay.client.connections._MAX_CONCURRENT_REQUESTS", 16)
+    monkeypatch.setattr("polaris_relay.client.ingest.scale_retry_interval", lambda *arguments: 600.0)
+    monkeypatch.setattr("polaris_relay.client.ingest._MAX_POLL_TIMEOUT_S", 600.0)
+    summit, long_polls = ScriptedSummit(), set()
+    await serve_node("summit-ledger", [*summit.routes, web.get("/v1/objects/image/old-{n}", poll_status)])
+    await serve_relay(RELAYS[0], summit.store_file, summit.get_incarnation)
+    async with AsyncIngestClient(config, tmp_path / "journal") as client:
+        keys = [ObjectKey(ObjectKind.IMAGE, f"old-{index}") for index in range(32)]
+        waits = [asyncio.create_task(client.wait_for_milestone(key, Milestone.SAVED)) for key in keys]
+        await wait_until(lambda: long_polls)
+        try:
+            status = await client.ingest_image(write_files(tmp_path, "file"), "image-1", timeout_s=30)
+        finally:
+            await cancel_tasks(*waits)
+    assert status.milestones == [Milestone.HELD]

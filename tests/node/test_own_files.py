@@ -1,0 +1,122 @@
+"""On real node processes, a milestone describes the files of the client that waits for it."""
+
+import asyncio
+import contextlib
+import time
+
+import pytest
+from blake3 import blake3
+
+from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.model.api import (
+    DIGEST_HEADER,
+    TICKET_HEADER,
+    Declaration,
+    DeclaredFile,
+    Milestone,
+    ObjectStatus,
+    SummitIdentity,
+    UploadPlan,
+)
+from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
+from polaris_relay.model.manifest import Exposure
+from tests.node.test_sealing import SKY, TIMEOUT_S, create_key, fetch_contents, open_camera, read_contents
+
+pytestmark = pytest.mark.slow
+
+NAMES = ["a.fits", "b.fits", "camera.json"]
+
+
+class HttpCamera:
+    """Follows "Submitting an image" of docs/http-api.md. All cameras have an equal sidecar."""
+
+    def __init__(self, pool, image_id, camera_id):
+        self.pool, self.key, self.camera_id = pool, create_key(image_id), camera_id
+
+    async def declare_image(self):
+        summit = await self.request_json(Request("GET", "/v1/incarnation"), SummitIdentity)
+        files = [DeclaredFile(name, name.endswith(".fits")) for name in NAMES]
+        declaration = Declaration(
+            self.key, Exposure(time.time()), files, token=summit.incarnation, camera_id=self.camera_id
+        )
+        plan = await self.request_json(Request.with_json("POST", "/v1/declarations", declaration), UploadPlan)
+        self.uploads = {upload.name: upload for upload in plan.uploads}
+
+    async def upload_files(self, names):
+        for name in names:
+            content = (name + self.camera_id * name.endswith(".fits")).encode()
+            headers = {TICKET_HEADER: self.uploads[name].ticket, DIGEST_HEADER: blake3(content).hexdigest()}
+            request = Request("PUT", "/v1/files", headers=headers, body=content)
+            await self.pool.send_request(self.uploads[name].relays[0], request)
+
+    async def wait_until_saved(self):
+        request = Request("GET", f"/v1/objects/{self.key}", {"wait": "saved"}, timeout_s=TIMEOUT_S)
+        assert Milestone.SAVED in (await self.request_json(request, ObjectStatus)).milestones
+
+    async def request_json(self, request, reply_type):
+        return await self.pool.request_json("summit-ledger", request, reply_type)
+
+
+async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(tiny_cluster, tmp_path):
+    async def start_race(image_id, loser_names):
+        winner, loser = (HttpCamera(pool, image_id, camera_id) for camera_id in ("winner", "loser"))
+        await winner.declare_image()
+        await loser.declare_image()
+        await loser.upload_files(loser_names)
+        return winner, loser
+
+    async with open_camera(tiny_cluster, tmp_path):
+        with contextlib.closing(ConnectionPool(tiny_cluster.config, "ingest")) as pool:
+            for last_name in NAMES[1:]:
+                winner, loser = await start_race(last_name, set(NAMES) - {last_name})
+                await winner.upload_files(NAMES)
+                with pytest.raises((ConflictError, RetryableError)):
+                    await loser.upload_files([last_name])
+
+            winner, loser = await start_race("waiting-host", NAMES[:1])
+            waiting = asyncio.create_task(loser.wait_until_saved())
+            await winner.upload_files(NAMES)
+            with pytest.raises(RetryableError, match="repeat the declaration"):
+                await waiting
+            await winner.wait_until_saved()
+
+
+async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        key, files = create_key("image"), [DeclaredFile(path.name) for path in paths]
+        first, second = (Declaration(key, Exposure(time.time() + offset_s), files) for offset_s in (-1, 0))
+        await camera.upload_files(await camera.declare_object(first), paths)
+        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        await camera.declare_object(second)
+        with pytest.raises(ConflictError, match="readout_time"):
+            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        await camera.declare_object(first)
+        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        with pytest.raises(ConflictError, match="is_calibration=False"):
+            await camera.ingest_image(paths, "image", is_calibration=True)
+
+
+async def test_readout_host_of_the_losing_camera_is_not_told_saved(tiny_cluster, tmp_path):
+    async with (
+        open_camera(tiny_cluster, tmp_path) as (camera, paths),
+        AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as coordinator,
+        AsyncIngestClient(tiny_cluster.config, tmp_path / "host") as host,
+    ):
+        key, other_paths = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths
+        winner = await camera.declare_object(create_declaration(key, paths))
+        loser = await coordinator.declare_object(create_declaration(key, other_paths))
+        await host.upload_files(loser, other_paths[:1])
+        await camera.upload_files(winner, paths)
+        with pytest.raises(ConflictError):
+            await host.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+
+
+async def test_fetch_writes_the_files_of_an_unsealed_partial_image(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        declaration = create_declaration(create_key("image"), paths, readout_time=time.time() - 3600)
+        await camera.upload_files(await camera.declare_object(declaration), paths[:2])
+    with pytest.raises(PolarisError, match="is partial: wrote 2 files"):
+        await fetch_contents(tiny_cluster, "image")
+    assert read_contents((tiny_cluster.directory / "fetched" / "image").iterdir()) == read_contents(paths[:2])

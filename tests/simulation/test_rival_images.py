@@ -1,0 +1,160 @@
+"""A sealed exposure that loses its ID becomes an image of its own. All times are virtual."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.ledger.status import get_object_status
+from polaris_relay.ledger.supplements.sealing import SupplementSealer
+from polaris_relay.model.api import Milestone
+from polaris_relay.model.batch import DetectorResult, DetectorStatus
+from polaris_relay.model.errors import ConflictError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.supplements import ReprocessRequest
+from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.testbed.simulation import relay_process
+from polaris_relay.testbed.simulation.camera import Submission
+from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
+from polaris_relay.testbed.simulation.network import MessageFilter
+from tests.simulation.test_declarations import declare_again, seal_rivals_at_two_replicas
+from tests.simulation.test_rival_sidecar import (
+    NAMES,
+    SIDECAR_NAME,
+    create_exposures,
+    empty_isolated_summit,
+    submit_files,
+    wait_for_batch,
+)
+from tests.simulation.test_sealing import (
+    create_cluster,
+    create_rival,
+    get_status,
+    list_files,
+    list_manifests,
+    wait_until_saved,
+)
+
+
+def wait_for_image(cluster, image_id):
+    """Return the status and the batch of `image_id` at `main`."""
+
+    def find_status():
+        core = cluster.ledgers[MAIN].machine
+        if core.batches.find_sequence(image_id) and core.manifests.list_manifests(key):
+            return get_object_status(core, key, cluster.scheduler.now)
+        return None
+
+    key = ObjectKey(ObjectKind.IMAGE, image_id)
+    cluster.wait_until(lambda: (status := find_status()) and status.summary.saved, image_id, 60)
+    status = find_status()
+    return status, cluster.ledgers[MAIN].machine.batches.get_batch(status.committed_sequence)
+
+
+def list_subtracted_files(batch):
+    return sorted(task.science for task in batch.manifest.list_tasks())
+
+
+def seal_rival_at_emptied_summit():
+    cluster, winner, rival = create_exposures()
+    submit_files(cluster, winner, winner.files, "first")
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    submit_files(cluster, rival, rival.files, "second")
+    assert Milestone.HELD in get_status(cluster, rival).milestones
+    return cluster, winner, rival, f"{rival.key.object_id}+rival1"
+
+
+def test_exposure_that_an_emptied_summit_held_gets_its_own_image_and_alerts():
+    cluster, winner, rival, rival_id = seal_rival_at_emptied_summit()
+    with pytest.raises(RetryableError, match="no batch has decided"):
+        declare_again(cluster, winner, SUMMIT)
+    cluster.cut_links()
+    status, batch = wait_for_image(cluster, rival_id)
+    assert list_files(*status.manifests) == sorted(rival.files.values())
+    assert status.summary.exposure == rival.declaration.exposure
+    assert list_subtracted_files(batch) == [rival.files[name] for name in NAMES]
+    assert batch.decode_batch().parent_image_id is None
+    cluster.scheduler.advance_clock(10.0)
+    assert sorted(cluster.checker.published) == [winner.key.object_id, rival_id]
+    assert get_status(cluster, winner).rival_ids == [rival_id]
+    with pytest.raises(ConflictError, match="rival1"):
+        declare_again(cluster, rival, SUMMIT)
+    stored_files = {upload.stored for upload in declare_again(cluster, winner, SUMMIT).uploads}
+    assert stored_files == set(winner.files.values())
+
+
+def test_cameras_at_two_isolated_replicas_both_get_alerts():
+    cluster = create_cluster(3)
+    cluster.network.add_filter(ProcessResults)
+    cameras = seal_rivals_at_two_replicas(cluster)
+    cluster.network.filters = [MessageFilter((ProcessResults,))]
+    cluster.wait_until(lambda: len(list_manifests(cluster, cameras[0])) == 2, "both manifests")
+    third = create_rival(cameras[0])
+    third.has_fingerprints = False
+    with pytest.raises(RetryableError, match="no batch has decided"):
+        declare_again(cluster, third, SUMMIT)
+    cluster.network.filters.clear()
+    batches = [wait_for_image(cluster, cameras[0].key.object_id + suffix)[1] for suffix in ("", "+rival1")]
+    first_files = {list_subtracted_files(batch)[0] for batch in batches}
+    assert first_files == {camera.files[NAMES[0]] for camera in cameras}
+
+
+def test_failed_detectors_of_a_rival_image_are_reprocessed():
+    cluster, _, rival, rival_id = seal_rival_at_emptied_summit()
+    cluster.checker.failing_files.update(rival.files.values())
+    with mock.patch.object(
+        relay_process,
+        "create_result",
+        lambda task, rng: DetectorResult(task.detector, DetectorStatus.FAILED, "injected"),
+    ):
+        cluster.cut_links()
+        status, _ = wait_for_image(cluster, rival_id)
+    assert sorted(status.detector_problems) == NAMES
+    cluster.scheduler.advance_clock(5.0)
+    reply = cluster.ledgers[MAIN].machine.supplements.reprocess_image(rival_id, ReprocessRequest())
+    assert reply.detectors == NAMES
+    _, batch = wait_for_image(cluster, f"{rival_id}+supp1")
+    assert list_subtracted_files(batch) == [rival.files[name] for name in NAMES]
+    assert batch.decode_batch().parent_image_id == rival_id
+
+
+@pytest.mark.parametrize("was_ingested_again", [False, True])
+def test_rival_that_release_0_5_dismissed_becomes_an_image_without_repeated_alerts(was_ingested_again):
+    cluster, _, rival, rival_id = seal_rival_at_emptied_summit()
+    with mock.patch.object(SupplementSealer, "handle_tick"):
+        cluster.cut_links()
+        cluster.scheduler.advance_clock(10.0)
+        if was_ingested_again:
+            key = ObjectKey(ObjectKind.IMAGE, "ingested-again")
+            copy = Submission(
+                key, {name: replace(file, object_key=key) for name, file in rival.files.items()}
+            )
+            submit_files(cluster, copy, copy.files, "second")
+        for ledger in cluster.ledgers.values():
+            (manifest,) = ledger.machine.contents.get_contents(rival.key).rivals
+            sets = ledger.machine.context.sets
+            sets.defeated = SequenceSet.from_numbers([manifest.sequence])
+            sets.examined_for_owed_alerts |= sets.defeated
+        cluster.scheduler.advance_clock(1.0)
+    for ledger in cluster.ledgers.values():
+        ledger.crash_process()
+        ledger.start_process()
+    status, batch = wait_for_image(cluster, rival_id)
+    assert list_files(*status.manifests) == sorted(rival.files.values())
+    assert len(list_subtracted_files(batch)) == (0 if was_ingested_again else len(NAMES))
+    assert not cluster.ledgers[MAIN].machine.context.sets.defeated
+
+
+def test_science_files_join_an_image_that_was_sealed_with_only_its_sidecar():
+    cluster, image, _ = create_exposures()
+    submit_files(cluster, image, [SIDECAR_NAME], "first", absent=NAMES)
+    wait_for_batch(cluster, image)
+    empty_isolated_summit(cluster)
+    submit_files(cluster, image, image.files, "second")
+    cluster.cut_links()
+    _, batch = wait_for_image(cluster, f"{image.key.object_id}+supp1")
+    assert list_subtracted_files(batch) == [image.files[name] for name in NAMES]
+    wait_until_saved(cluster, image)
+    assert get_status(cluster, image).rival_files == []
