@@ -136,7 +136,8 @@ class FaultInjector:
     def _inject_host_death(self) -> list[Repair] | None:
         """Destroy one of a site's three ledgers, and the relay on its host unless that is the only one.
 
-        No repair brings them back.
+        No repair brings them back, except that an empty host replaces the second dead relay of a site,
+        because a path needs a majority of each site's hosts.
         """
         cluster = self._cluster
         ledger = self._rng.choice(list(cluster.ledgers.values()))
@@ -152,7 +153,7 @@ class FaultInjector:
         relays = [relay for relay in cluster.relays.values() if relay.site == ledger.site]
         processes: list[SimulatedProcess[Any]] = [ledger]
         has_dead_relay = any(relay.is_destroyed for relay in relays)  # Its ledger may have been replaced.
-        if len(relays) > max(1, index := replicas.index(ledger)) and not has_dead_relay:
+        if len(relays) > max(1, index := replicas.index(ledger)) and not relays[index].is_destroyed:
             processes.append(relays[index])
         is_tolerated = self._may_lose_disks(processes) or (
             cluster.checker.losses.permits_loss([ledger.name])
@@ -164,7 +165,10 @@ class FaultInjector:
             process.destroy_host()
             cluster.checker.dead_nodes.add(process.name)
         self.counts["relay_death"] += len(processes) - 1
-        return []
+        if not has_dead_relay:
+            return []
+        self.counts["second_relay_death"] += len(processes) - 1
+        return [relay.replace_host for relay in processes[1:]]
 
     def _inject_host_replacement(self) -> list[Repair] | None:
         """Replace one or more ledgers of a site, with its dead one. Without relays, the old ones run on."""
