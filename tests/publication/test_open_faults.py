@@ -1,0 +1,58 @@
+"""States in which the commit still breaks a promise. See journal/bug-k48-two-batches.md."""
+
+import copy
+
+import pytest
+
+from polaris_relay.model.partner import Partner
+from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.testbed.simulation.checker import PromiseViolationError
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
+from polaris_relay.testbed.simulation.counterexamples import commit_in_group
+from tests.publication.recording import OCEAN_LINKS, RecordingCluster
+
+
+def expect_violation(reason):
+    return pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason=reason)
+
+
+@expect_violation("K48: a vote log that was rolled back equals a current one")
+def test_one_batch_after_a_rollback_of_the_whole_summit_host():
+    cluster = RecordingCluster()
+    summit = cluster.ledgers[SUMMIT]
+    disk, records = summit.copy_disk(), copy.deepcopy(summit.membership_records)
+    commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
+    summit.membership_records = records
+    cluster.lose_disk(SUMMIT, disk)
+    cluster.deliver_rival(BASE, Partner.STANDBY)
+    cluster.run_group(SUMMIT, BASE)
+    assert not cluster.ledgers[BASE].batches.sequences
+
+
+@expect_violation("K63: a new summit cannot know whether its predecessor committed the ID with main")
+def test_replaced_summit_commits_in_an_ocean_outage():
+    cluster = RecordingCluster()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.replace_dead_hosts(SUMMIT)
+    cluster.submit_object()
+    cluster.wait_for_commit()
+
+
+@expect_violation("K63: a restarted summit cannot know whether it has forgotten a commit with the partner")
+def test_image_commits_if_its_partner_dies_during_the_ballot_and_the_summit_restarts():
+    cluster = RecordingCluster()
+    results = cluster.network.add_filter(ProcessResults)
+    cluster.submit_object()
+    cluster.advance_past_failover()
+    cluster.ledgers[BASE].crash_process()
+    cluster.restart_ledger(SUMMIT)
+    cluster.network.filters.remove(results)
+    cluster.wait_for_commit()
+
+
+@expect_violation("K63: an ID without a partner may have votes from release 0.4, and needs all three sites")
+def test_resubmitted_image_commits_in_an_ocean_outage():
+    cluster = RecordingCluster()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.camera.resubmit_object(cluster.camera.create_submission())
+    cluster.wait_for_commit()
