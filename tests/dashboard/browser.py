@@ -1,35 +1,42 @@
-"""Opens pages in Chromium on a host whose network interfaces change."""
+"""Opens pages in Chromium, isolated from the network interfaces that other tests add and remove."""
 
-import asyncio
+import contextlib
+import ctypes
+import shutil
+import subprocess
+import sys
+from pathlib import Path
 
-import playwright.async_api
+import pytest
 
-NETWORK_CHANGE_ERROR = "ERR_NETWORK_CHANGED"
-"""Chromium aborts every open request when another test's cluster adds or removes an interface."""
-_MAX_ATTEMPTS = 5
-_RETRY_DELAY_S = 0.3
+_CLONE_NEWNET = 0x4000_0000
 
 
-async def retry_on_network_change(page, action):
-    """Await `action()`, and repeat it only if a network change aborted one of its requests."""
-    failures = []
-    page.on("requestfailed", lambda request: failures.append(request.failure))
-    for attempt in range(_MAX_ATTEMPTS):
-        failures.clear()
+@pytest.fixture(scope="module", autouse=True)
+def isolate_network():
+    """Run the importing module in its own network namespace.
+
+    Chromium aborts every open request when an interface changes. A process that may not create a namespace
+    cannot change an interface either.
+    """
+    if sys.platform != "linux" or not shutil.which("ip"):
+        yield
+        return
+    libc = ctypes.CDLL(None)
+    with open("/proc/thread-self/ns/net") as original:
+        if libc.unshare(_CLONE_NEWNET):
+            yield
+            return
         try:
-            await action()
-        except playwright.async_api.Error as error:
-            # Chromium may still be opening or reloading the error page of the previous attempt.
-            is_interrupted = attempt > 0 and "interrupted by another navigation" in error.message
-            is_aborted = any(NETWORK_CHANGE_ERROR in failure for failure in [error.message, *failures])
-            if not (is_aborted or is_interrupted) or attempt == _MAX_ATTEMPTS - 1:
-                raise
-            await asyncio.sleep(_RETRY_DELAY_S)
-            continue
-        if not any(NETWORK_CHANGE_ERROR in failure for failure in failures):
-            break
+            subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+            # A new interface would otherwise get a link-local address a second or two after its creation.
+            with contextlib.suppress(FileNotFoundError):
+                Path("/proc/sys/net/ipv6/conf/default/disable_ipv6").write_text("1")
+            yield
+        finally:
+            assert libc.setns(original.fileno(), _CLONE_NEWNET) == 0
 
 
 async def open_dashboard(page, url):
-    await retry_on_network_change(page, lambda: page.goto(url))
+    await page.goto(url)
     await page.wait_for_selector("#health .badge", timeout=60_000)

@@ -10,7 +10,7 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.testbed.fault_controller import ClusterFaultController
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from tests.dashboard.browser import NETWORK_CHANGE_ERROR, open_dashboard
+from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
 
 pytestmark = pytest.mark.slow
 
@@ -99,7 +99,7 @@ async def test_page_follows_images_through_faults_that_its_buttons_inject(page, 
         await click_button("Restore base-main-primary")
         await expect(page.locator(".copy.held")).to_have_count(8)
         await expect(page.locator("#health")).to_contain_text("All sites and links up")
-        assert [error for error in errors if NETWORK_CHANGE_ERROR not in str(error)] == []
+        assert errors == []
     await expect(page.locator("#error")).to_contain_text(
         "not updating. The dashboard server does not answer."
     )

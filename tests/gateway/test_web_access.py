@@ -15,7 +15,7 @@ from playwright.async_api import async_playwright
 
 from polaris_relay.gateway import browser_access
 from polaris_relay.security.tokens import TOKEN_AUDIENCE, issue_token, read_public_keys, verify_claims
-from tests.dashboard.browser import retry_on_network_change
+from tests.dashboard.browser import isolate_network  # noqa: F401
 from tests.gateway.session import TIMEOUT_S, EventReader
 from tests.polling import wait_until
 
@@ -89,8 +89,9 @@ async def test_documented_script_subscribes_from_another_origin(gateway):
         {read_example("js")}
         subscribe(gateway, token, (batch) => batch.image_id === "browser" && resolve(batch)).catch(reject);
     }})"""
-
-    async def check_requests():
+    async with async_playwright() as playwright, asyncio.timeout(TIMEOUT_S):
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = await browser.new_page(ignore_https_errors=True)
         await page.goto(gateway.url.replace("127.0.0.1", "localhost") + "/healthz")
         assert await page.evaluate("location.origin") != gateway.url
         batch = await page.evaluate(script, [gateway.url, gateway.token])
@@ -99,11 +100,6 @@ async def test_documented_script_subscribes_from_another_origin(gateway):
         )
         retry_after = await page.evaluate(READ_RETRY_AFTER, [f"{gateway.url}/v1/status", limited_token])
         assert (len(batch["alerts"]), header, retry_after) == (20, "Bearer", "1")
-
-    async with async_playwright() as playwright, asyncio.timeout(TIMEOUT_S):
-        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"))
-        page = await browser.new_page(ignore_https_errors=True)
-        await retry_on_network_change(page, check_requests)
 
 
 @pytest.mark.skipif(shutil.which("nginx") is None, reason="nginx is not on PATH")

@@ -5,6 +5,8 @@ import json
 import re
 import time
 
+import pytest
+
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.security.credentials import create_client_context
 from tests.deployment.servers import fetch_text
@@ -35,6 +37,8 @@ class Displays:
         command = [*POLARIS, *map(str, arguments), "--config", self.cluster.config_path]
         process = await asyncio.create_subprocess_exec(*command, stdout=-1, stderr=-1)
         output, errors = await process.communicate()
+        if b"Traceback" in errors:
+            pytest.fail(errors.decode())
         return process.returncode, (output if output or not process.returncode else errors).decode()
 
     async def read_output(self, *arguments):

@@ -14,7 +14,7 @@ from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.site_pipeline import register_pipelines
-from tests.dashboard.browser import open_dashboard
+from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
 from tests.end_to_end.cli_cluster import POLARIS
 from tests.health.displays import retry_assertions
 from tests.health.observatory import MARKS, run_observatory

@@ -20,7 +20,7 @@ from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import LinkChange
-from tests.dashboard.browser import open_dashboard
+from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
 from tests.health.displays import retry_assertions
 from tests.health.observatory import MARKS, run_observatory
 

@@ -62,8 +62,11 @@ def read_objects(minio, site, image_id):
     return {key.removeprefix(prefix): minio.read_object("survey", key) for key in keys}
 
 
-async def test_lost_and_altered_objects_are_repaired_and_the_bucket_alone_rebuilds_a_site(start_sites, minio):
-    survey = await start_sites(["archive"], ledgers_per_site=3, scrub_mb_per_s=1e-6)
+@pytest.mark.parametrize("settings", [{}, {"scrub_mb_per_s": 1e-6}], ids=["scrubber", "no scrubber"])
+async def test_lost_and_altered_objects_are_repaired_and_the_bucket_alone_rebuilds_a_site(
+    start_sites, minio, settings
+):
+    survey = await start_sites(["archive"], ledgers_per_site=3, **settings)
     digests = [(await survey.publish_image(image_id)).batch_digest for image_id in ("first", "second")]
     await wait_for_offload(survey, "archive", 2)
     assert read_objects(minio, "archive", "first") == read_files(survey)
@@ -77,11 +80,16 @@ async def test_lost_and_altered_objects_are_repaired_and_the_bucket_alone_rebuil
     batch_content = minio.read_object("survey", batch_key)
     minio.alter_object("survey", batch_key)
     problems = (await survey.operator.verify_site("archive")).problems
-    assert sorted((problem.subject, problem.problem, problem.file_names) for problem in problems) == [
+    found = sorted((problem.subject, problem.problem, problem.file_names) for problem in problems)
+    expected = [
         ("batch/second", "corrupt", []),
         ("image/first", "corrupt", [names[0]]),
         ("image/first", "missing", [names[1]]),
     ]
+    if settings:
+        assert found == expected
+    else:  # The scrubber may have found a fault first.
+        assert {subject for subject, *_ in found} <= {subject for subject, *_ in expected}
     await wait_for_site(
         survey, "archive", lambda _: read_objects(minio, "archive", "first") == read_files(survey)
     )

@@ -56,7 +56,7 @@ def restore_links(cluster):
 
 def assert_unmixed(cluster, winner):
     status = get_status(cluster, winner, MAIN)
-    assert set(list_files(*status.manifests)) == {winner.files[name] for name in (*NAMES[:2], SIDECAR_NAME)}
+    assert list_files(*status.manifests) == sorted(winner.files[name] for name in (*NAMES[:2], SIDECAR_NAME))
     assert status.supplement_ids == []
 
 

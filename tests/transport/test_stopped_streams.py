@@ -76,8 +76,16 @@ def test_slow_link_keeps_its_streams_and_carries_few_hedges(rate_bytes_per_s, de
     assert run_link(node, channel, 600, rate_bytes_per_s, delay_s=delay_s)
     assert streams == {*channel.data_streams, *channel.retirement.streams} and not node.handler.lost
     hedge_bytes = channel.sent_bytes["duplicate"] + channel.sent_bytes["probe"]
-    doubling_count = 6  # From the longest timeout to the end of the run.
+    doubling_count = 6 if (rate_bytes_per_s, block_count) == (30_000, 16) else 5
     assert hedge_bytes <= 0.05 * channel.sent_bytes["BULK"] + doubling_count * chunks[0].size
+
+
+@pytest.mark.xfail(strict=True, reason="T3: hedges come in pairs if a chunk takes longer than MAX_TIMEOUT_S")
+def test_slowest_link_carries_at_most_five_hedges():
+    node, channel, chunks = start_backlog(chunk_count=2000, data_stream_count=8, block_count=16)
+    run_link(node, channel, 600, 30_000)
+    hedge_bytes = channel.sent_bytes["duplicate"] + channel.sent_bytes["probe"]
+    assert hedge_bytes <= 0.05 * channel.sent_bytes["BULK"] + 5 * chunks[0].size
 
 
 def test_batch_leaves_a_stopped_stream_while_chunks_are_throttled():
@@ -127,14 +135,12 @@ async def test_session_outlives_a_data_stream_that_stopped(cluster, monkeypatch)
     (peer_channel,) = receiver.mesh._table.by_peer["summit-relay-0"]
     stream, message = next(iter(channel.data_streams)), create_message(400_000)
     monkeypatch.setattr(stream, "write_frame", lambda frame: None)
-    failed_channels = []
-    monkeypatch.setattr(sender.mesh, "_fail_channel", lambda channel, error: failed_channels.append(error))
-    monkeypatch.setattr(receiver.mesh, "_fail_channel", lambda channel, error: failed_channels.append(error))
+    control_streams = [item.control_streams[0] for item in (channel, peer_channel)]
     sender.mesh.send("base-relay-0", message, Priority.BULK)
     await wait_until(lambda: message in receiver.messages)
     assert stream not in channel.data_streams
     await wait_until(lambda: len(peer_channel.data_streams) >= 4 <= len(channel.data_streams))
-    assert all(isinstance(error, TimeoutError) for error in failed_channels)  # A loaded host may be silent.
+    assert [item.control_streams[0] for item in (channel, peer_channel)] == control_streams
 
 
 async def test_message_arrives_although_every_data_stream_has_stopped(cluster, monkeypatch):
