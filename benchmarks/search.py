@@ -33,6 +33,7 @@ from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.gateway_api.alert_search import MAX_LIMIT
 from polaris_relay.model.alert_values import concatenate_detections
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.search.index import DIRECTORY_NAME, MIN_BATCHES_PER_FILE, AlertIndex
 from polaris_relay.security.tokens import issue_token
@@ -144,7 +145,10 @@ async def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
         (url,), _, ca_path = harness.access
         token = issue_token(harness.config, "search")
         async with AsyncSubscriber(url, token, ca_path) as subscriber:
-            while (await subscriber.list_images(limit=1))[0].image_id != batch.manifest.object_id:
+            while True:
+                with contextlib.suppress(NotFoundError, RetryableError):
+                    await subscriber.fetch_batch(batch.manifest.object_id)
+                    break
                 await asyncio.sleep(0.1)
 
         async def search_http(options: dict) -> int:

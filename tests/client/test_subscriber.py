@@ -324,3 +324,21 @@ async def test_running_subscriber_trusts_the_authority_that_its_file_names_now(c
         for transport in first.transports:
             transport.close()
         assert (await anext(batches)).image_id == "image-1"
+
+
+async def test_complete_listing_is_preferred_to_that_of_the_first_gateway(config, serve_node, caplog):
+    images = [stream.ImageListing("image-0", TIME, stream.BatchState.PUBLISHED)]
+
+    async def list_no_image(request):
+        return create_json_response([], headers={"Polaris-Complete": "false", "Polaris-Warning": "cut off"})
+
+    async def list_all_images(request):
+        return create_json_response(images)
+
+    handlers = {"main-gateway-0": list_no_image, "base-gateway-0": list_all_images}
+    for name, handler in handlers.items():
+        await serve_node(name, [web.get(stream.IMAGES_PATH, handler)])
+    urls = [config.nodes[name].url for name in handlers]
+    async with AsyncSubscriber(urls, "token", get_ca_path(config)) as subscriber:
+        assert await subscriber.list_images() == images
+    assert "cut off" not in caplog.text

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import json
+import math
 import re
 import time
 from unittest.mock import Mock
@@ -80,7 +81,7 @@ class Worker:
             self.worker_state.state.fresh + (sequence,) * is_fresh,
         )
         await self.worker_state.apply_update(
-            GatewayState(held, held, fresh, is_current=True), [served] * is_fresh
+            GatewayState(held, held, fresh, evidence_expiry_time=math.inf), [served] * is_fresh
         )
 
     async def open_stream(self, packet_format=None):
@@ -232,3 +233,28 @@ async def test_late_flag_is_set_if_the_deadline_passes_during_encoding(worker, a
     await worker.open_stream()
     await wait_until(worker.list_image_ids)
     assert b'"late":true' in worker.output
+
+
+async def test_state_of_before_a_pause_is_not_current(worker, advance_clock):
+    await worker.worker_state.apply_update(GatewayState(evidence_expiry_time=time.monotonic() + 100), [])
+    assert worker.worker_state.create_status().is_current
+    advance_clock(100)
+    await worker.open_stream()
+    assert b'"is_current":false' in worker.output
+    assert not worker.worker_state.create_status().is_current
+
+
+async def test_stream_is_not_current_while_the_gateway_fails_to_fetch_its_batch(worker, advance_clock):
+    async def read_is_current(*counters):
+        known = SequenceSet.from_numbers(SequenceNumber(1, counter) for counter in counters)
+        await worker.worker_state.apply_update(GatewayState(known=known, evidence_expiry_time=math.inf), [])
+        advance_clock(100)
+        worker.output.clear()
+        worker.worker_state._tick_listeners()
+        return json.loads(re.search(rb"heartbeat (.*)", worker.output)[1])["is_current"]
+
+    await worker.open_stream()
+    assert await read_is_current()
+    assert await read_is_current(0, 1)
+    assert not await read_is_current(0, 1, 2)
+    assert await read_is_current(1, 2)

@@ -1,7 +1,12 @@
+import contextlib
+
+import msgspec
 import pytest
 
-from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
+from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.samples import create_batch
@@ -120,3 +125,96 @@ def test_advertisements_list_only_unacknowledged_batches():
         cluster.advance_past_failover()
     listed = [outgoing.message.sequences for _, outgoing in cluster.list_messages(BatchAdvertisement)]
     assert {len(sequences) for sequences in listed if sequences} == {1}
+
+
+def list_false_claims(cluster, gateway_name, duration_s):
+    """Return the times at which the gateway is current although it does not know every published batch."""
+    published, times = {header.sequence for header in cluster.checker.published.values()}, []
+    for _ in range(round(duration_s / 0.01)):
+        cluster.scheduler.advance_clock(0.01)
+        replicator = cluster.gateways[gateway_name].machine
+        if replicator.is_current and not published <= set(replicator.committed_sequences):
+            times.append(cluster.scheduler.now)
+    assert replicator.is_current
+    return times
+
+
+def publish_in_outage(cluster, image_count):
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    for _ in range(image_count):
+        cluster.publish_image([BASE_GATEWAY])
+
+
+def restore_ocean_links(cluster):
+    cluster.network.cuts = [cut for cut in cluster.network.cuts if cut[0] not in OCEAN_LINKS]
+    cluster.update_topology()
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_gateway_is_current_after_an_outage_only_when_it_knows_the_missed_batches(ledger_count):
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    publish_in_outage(cluster, 5)
+    restore_ocean_links(cluster)
+    assert not list_false_claims(cluster, MAIN_GATEWAY, 4.0)
+
+
+def test_gateway_knows_of_batches_that_its_only_ledger_has_yet_to_fetch():
+    cluster = RecordingCluster()
+    publish_in_outage(cluster, 3)
+    for ledger in cluster.ledgers.keys() - {MAIN}:
+        cluster.network.add_filter(BatchAdvertisement, source=ledger, destination=MAIN_GATEWAY)
+    cluster.network.add_filter(BatchTransfer, destination=MAIN)
+    restore_ocean_links(cluster)
+    assert not list_false_claims(cluster, MAIN_GATEWAY, 4.0)
+    assert not cluster.gateways[MAIN_GATEWAY].batches.sequences
+
+
+def get_last_advertisement(cluster):
+    sent = reversed(cluster.list_messages(BatchAdvertisement))
+    return next(item.message for source, item in sent if (source, item.destination) == (MAIN, MAIN_GATEWAY))
+
+
+def test_emptied_gateway_is_not_current_by_an_advertisement_for_its_previous_process(tmp_path):
+    cluster = RecordingCluster()
+    cluster.publish_image()
+    cluster.advance_past_failover()
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        replicator, now = (
+            BatchReplicator(cluster.config, MAIN_GATEWAY, store, Outbox()),
+            cluster.scheduler.now,
+        )
+        replicator.handle_message(Envelope(MAIN, get_last_advertisement(cluster), now), now)
+        replicator.handle_view(cluster.gateways[MAIN_GATEWAY].machine.monitor.view, now)
+        assert not replicator.is_current
+
+
+def test_advertisement_that_waited_during_a_pause_is_no_evidence():
+    cluster = RecordingCluster()
+    cluster.advance_past_failover()
+    replicator, now = cluster.gateways[MAIN_GATEWAY].machine, cluster.scheduler.now + 30
+    replicator.handle_message(Envelope(MAIN, get_last_advertisement(cluster), now), now)
+    replicator.handle_tick(now)
+    assert not replicator.is_current
+
+
+def test_gateway_is_current_with_a_ledger_of_release_0_5():
+    cluster = RecordingCluster()
+    cluster.advance_past_failover()
+    fields = msgspec.to_builtins(get_last_advertisement(cluster))
+    names = ("type", "fingerprint", "sequences", "acknowledged", "is_current", "is_following", "clock_sample")
+    advertisement = msgspec.convert({name: fields[name] for name in names}, BatchAdvertisement)
+    replicator, now = cluster.gateways[MAIN_GATEWAY].machine, cluster.scheduler.now + 30
+    replicator.handle_message(Envelope(MAIN, advertisement, now), now)
+    replicator.handle_tick(now)
+    assert replicator.is_current
+
+
+def test_gateway_fetches_the_backlog_that_its_full_ledger_cannot_store():
+    cluster = RecordingCluster()
+    cluster.ledgers[MAIN].set_disk_full(True)
+    cluster.publish_image()
+    publish_in_outage(cluster, 12)
+    cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
+    restore_ocean_links(cluster)
+    cluster.scheduler.advance_clock(10.0)
+    assert len(cluster.gateways[MAIN_GATEWAY].batches.sequences) == 13

@@ -1,5 +1,6 @@
 """`polaris fetch`."""
 
+import contextlib
 import re
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -15,7 +16,7 @@ from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.client.download import download_object
 from polaris_relay.config.file import load_config
-from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError
+from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 from polaris_relay.runtime.durable import write_atomically
@@ -51,17 +52,20 @@ def _fetch_images(
     config_path: Path, image_ids: list[str], output_directory: Path, site: str | None, as_json: bool
 ) -> None:
     """Fetch each image into a subdirectory. One that fails does not stop the others."""
-    failure_count = 0
+    errors: list[PolarisError] = []
     for image_id in image_ids:
         try:
             _fetch_files(
                 config_path, ObjectKey(ObjectKind.IMAGE, image_id), output_directory / image_id, site, as_json
             )
         except PolarisError as error:
-            failure_count += 1
+            errors.append(error)
             typer.echo(f"Error: {error}", err=True)
-    if failure_count:
-        raise PolarisError(f"{failure_count} of {len(image_ids)} images were not fetched completely")
+    if errors:
+        error_type = (
+            RetryableError if all(isinstance(error, RetryableError) for error in errors) else PolarisError
+        )
+        raise error_type(f"{len(errors)} of {len(image_ids)} images were not fetched completely")
 
 
 def _fetch_batch(
@@ -141,38 +145,41 @@ def fetch_data(
     if (identifier is None) != image_options.has_condition:
         raise InvalidInputError("expected either an ID, or options that select images, such as --night")
     identifiers = [identifier] if identifier is not None else []
-    if identifier is None:
-        if is_reference:
-            raise InvalidInputError("--reference needs an ID")
-        images = image_options.list_images(gateway.resolve_access())
-        if is_batch:
-            identifiers = [image.image_id for image in images if image.batch_digest]
-        else:
-            identifiers = list_exposure_ids(images)
-        if not identifiers:
-            raise NotFoundError("no image matches the selection")
-    if is_batch or ":" in identifiers[0]:
-        from polaris_relay.client.subscriber import Subscriber
+    with contextlib.ExitStack() as stack:
+        if identifier is None:
+            if is_reference:
+                raise InvalidInputError("--reference needs an ID")
+            images = stack.enter_context(image_options.list_images(gateway.resolve_access()))
+            if is_batch:
+                identifiers = [image.image_id for image in images if image.batch_digest]
+            else:
+                identifiers = list_exposure_ids(images)
+            if not identifiers:
+                raise NotFoundError("no image matches the selection")
+        if is_batch or ":" in identifiers[0]:
+            from polaris_relay.client.subscriber import Subscriber
 
-        if is_reference or site is not None:
-            raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
-        access = gateway.resolve_access()
-        with Subscriber(*access, **selections) as subscriber:
-            for item in identifiers:
-                if is_batch:
-                    _fetch_batch(
-                        subscriber, item, "jsonl" if as_json else format_name or "table", output_directory
-                    )
-                else:
-                    _fetch_cutouts(
-                        subscriber, item, format_name or "fits", output_directory or Path(), as_json
-                    )
-    elif (config_path := gateway.config_path) is None or format_name is not None:
-        raise InvalidInputError(
-            "an image's files need --config and take no --format; for its alerts, add --batch"
-        )
-    elif identifier is None:
-        _fetch_images(config_path, identifiers, output_directory or Path(), site, as_json)
-    else:
-        object_key = ObjectKey(ObjectKind.REFERENCE if is_reference else ObjectKind.IMAGE, identifier)
-        _fetch_files(config_path, object_key, output_directory or Path(identifier), site, as_json)
+            if is_reference or site is not None:
+                raise InvalidInputError(
+                    "--reference and --site apply only to files, not to batches or cutouts"
+                )
+            access = gateway.resolve_access()
+            with Subscriber(*access, **selections) as subscriber:
+                for item in identifiers:
+                    if is_batch:
+                        _fetch_batch(
+                            subscriber, item, "jsonl" if as_json else format_name or "table", output_directory
+                        )
+                    else:
+                        _fetch_cutouts(
+                            subscriber, item, format_name or "fits", output_directory or Path(), as_json
+                        )
+        elif (config_path := gateway.config_path) is None or format_name is not None:
+            raise InvalidInputError(
+                "an image's files need --config and take no --format; for its alerts, add --batch"
+            )
+        elif identifier is None:
+            _fetch_images(config_path, identifiers, output_directory or Path(), site, as_json)
+        else:
+            object_key = ObjectKey(ObjectKind.REFERENCE if is_reference else ObjectKind.IMAGE, identifier)
+            _fetch_files(config_path, object_key, output_directory or Path(identifier), site, as_json)

@@ -1,5 +1,7 @@
 """The options with which a command selects images."""
 
+import contextlib
+from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Annotated
 
@@ -41,20 +43,31 @@ class ImageOptions:
     def has_condition(self) -> bool:
         return self.selection != ImageSelection() or any((self.night, self.since, self.until))
 
-    def list_images(self, access: "GatewayAccess", limit: int = MAX_LISTED_IMAGES) -> list[ImageListing]:
-        """Return the selected images, oldest first."""
-        from polaris_relay.client.subscriber import Subscriber
+    @contextlib.contextmanager
+    def list_images(
+        self, access: "GatewayAccess", limit: int = MAX_LISTED_IMAGES
+    ) -> Iterator[list[ImageListing]]:
+        """Yield the selected images, oldest first.
+
+        If some may be missing, IncompleteListingError is raised after the caller has handled the others.
+        """
+        from polaris_relay.client.subscriber import IncompleteListingError, Subscriber
 
         since, until = self.since, self.until
         if (self.min_mjd, self.max_mjd) != (None, None) and self.night is None:
             # The time in an image's headers is independent of the readout time that its ingest reported.
             since, until = since or format_time(0), until or LATEST_TIME
         start_time, end_time = map(format_time, parse_time_range(self.night, since, until))
-        with Subscriber(*access) as subscriber:
-            images = subscriber.list_images(start_time, end_time, limit, self.selection)[::-1]
+        try:
+            with Subscriber(*access) as subscriber:
+                images = subscriber.list_images(start_time, end_time, limit, self.selection)[::-1]
+        except IncompleteListingError as error:
+            if error.images:
+                yield error.images[::-1]
+            raise
         if len(images) == limit:
             typer.echo(f"Warning: {limit=} reached; for more, use --until {images[0].readout_time}", err=True)
-        return images
+        yield images
 
 
 def list_exposure_ids(images: list[ImageListing]) -> list[str]:

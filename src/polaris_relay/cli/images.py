@@ -42,22 +42,7 @@ def _format_note(image: ImageListing) -> str | None:
     return note or None
 
 
-@app.command()
-@expand_option_groups
-def list_images(
-    *,
-    limit: Annotated[
-        int, typer.Option(min=1, max=MAX_LISTED_IMAGES, help="List only the newest images.")
-    ] = MAX_LISTED_IMAGES,
-    as_json: JsonOption = False,
-    gateway: GatewayOptions,
-    image_options: ImageOptions,
-) -> None:
-    """List a night's images, oldest first, with the state of each alert batch."""
-    images = image_options.list_images(gateway.resolve_access(), limit)
-    if as_json:
-        print_json(images)
-        return
+def _print_images(images: list[ImageListing]) -> None:
     rows = (
         (
             image.image_id,
@@ -79,3 +64,19 @@ def list_images(
     exposure_columns = ["IMAGE", "READOUT", "FIELD", "BAND", "TYPE", "MJD"]
     batch_columns = ["BATCH", "ALERTS", "REFERENCE", "PIPELINE", "PROCESSED AT", "COMMITTED AFTER"]
     print_table([*exposure_columns, *batch_columns, "NOTES"], rows)
+
+
+@app.command()
+@expand_option_groups
+def list_images(
+    *,
+    limit: Annotated[
+        int, typer.Option(min=1, max=MAX_LISTED_IMAGES, help="List only the newest images.")
+    ] = MAX_LISTED_IMAGES,
+    as_json: JsonOption = False,
+    gateway: GatewayOptions,
+    image_options: ImageOptions,
+) -> None:
+    """List a night's images, oldest first, with the state of each alert batch."""
+    with image_options.list_images(gateway.resolve_access(), limit) as images:
+        (print_json if as_json else _print_images)(images)

@@ -1,5 +1,6 @@
 """`polaris reprocess`."""
 
+import contextlib
 from typing import Annotated
 
 import typer
@@ -58,14 +59,6 @@ def reprocess_images(
     if has_selection == (image_id is not None):
         raise typer.BadParameter("expected either IMAGE_ID or a selection, such as --problems any")
     config = load_config(config_path)
-    if image_id is None:
-        images = image_options.list_images(get_gateway_access(config))
-        image_ids = list_exposure_ids(
-            [image for image in images if image.frame_type is not FrameType.CALIBRATION]
-        )
-        typer.echo(f"Reprocessing {format_count(len(image_ids), 'image')}", err=True)
-    else:
-        image_ids = [image_id]
     results: list[reprocessing.Reprocessing] = []
     failed_ids: list[str] = []
 
@@ -86,8 +79,17 @@ def reprocess_images(
                 typer.echo(f"Still without alerts: {format_problem_counts(failures)}", err=True)
                 failed_ids.append(selected_id)
 
-    run_operator_query(config, reprocess_in_order)
-    if as_json and (has_selection or results):
-        print_json(results if has_selection else results[0])
+    with contextlib.ExitStack() as stack:
+        if image_id is None:
+            images = stack.enter_context(image_options.list_images(get_gateway_access(config)))
+            image_ids = list_exposure_ids(
+                [image for image in images if image.frame_type is not FrameType.CALIBRATION]
+            )
+            typer.echo(f"Reprocessing {format_count(len(image_ids), 'image')}", err=True)
+        else:
+            image_ids = [image_id]
+        run_operator_query(config, reprocess_in_order)
+        if as_json and (has_selection or results):
+            print_json(results if has_selection else results[0])
     if failed_ids:
         raise typer.Exit(1)

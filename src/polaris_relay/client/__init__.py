@@ -14,6 +14,7 @@ if TYPE_CHECKING:
     from polaris_relay.client.sky_selections import read_region as read_region
     from polaris_relay.client.sky_selections import read_watchlist as read_watchlist
     from polaris_relay.client.subscriber import AsyncSubscriber as AsyncSubscriber
+    from polaris_relay.client.subscriber import IncompleteListingError as IncompleteListingError
     from polaris_relay.client.subscriber import Subscriber as Subscriber
     from polaris_relay.config.file import load_config as load_config
     from polaris_relay.gateway_api.image_selection import ImageSelection as ImageSelection
@@ -38,7 +39,7 @@ _NAMES_BY_MODULE = {
     "client.ingest": ("AsyncIngestClient", "IngestClient"),
     "client.operator": ("AsyncOperatorClient",),
     "client.sky_selections": ("read_region", "read_watchlist"),
-    "client.subscriber": ("AsyncSubscriber", "Subscriber"),
+    "client.subscriber": ("AsyncSubscriber", "IncompleteListingError", "Subscriber"),
     "model.alerts": ("ALERT_SCHEMA", "Alert", "Packet"),
     "model.api": ("Declaration", "DeclaredFile", "Milestone"),
     "config.file": ("load_config",),

@@ -23,9 +23,10 @@ from polaris_relay.client.racing import race_requests
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
-from polaris_relay.gateway_api.alert_search import WARNING_HEADER
+from polaris_relay.gateway_api.alert_search import COMPLETE_HEADER, WARNING_HEADER
 from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.gateway_api.stream import (
+    IMAGES_PATH,
     SCHEMA_VERSION_HEADER,
     STANDBY_PATHS,
     STATUS_PATH,
@@ -47,6 +48,7 @@ _REQUEST_STAGGER_S = 1.0
 _RECONNECTION_STAGGER_RANGE_S = (1.0, 3.0)
 """After a failure, a slow gateway is probably busy, and handshakes with its siblings would add load."""
 _QUERY_STAGGER_S = 5.0
+"""A search is too costly to repeat elsewhere as soon as it is slow."""
 _DEMOTION_INTERVAL_S = 60.0
 """Requests try a gateway last for this long after another one has overtaken it."""
 _CONNECTION_TIMEOUT_S = 10.0
@@ -95,6 +97,11 @@ class StreamRequest(NamedTuple):
     path: str
     query: Mapping[str, str]
     headers: Mapping[str, str]
+
+
+class QueryResult(NamedTuple):
+    body: bytes
+    is_complete: bool
 
 
 class FileToken(str):
@@ -159,21 +166,36 @@ class GatewayPool:
         _, body = await self._race_gateways(lambda url: self._read_body(url, path, query))
         return body
 
-    async def fetch_query_result(self, path: str, query: Mapping[str, str]) -> bytes:
-        """Like `fetch_body`, for a request that is too costly to repeat elsewhere as soon as it is slow."""
+    async def fetch_query_result(self, path: str, query: Mapping[str, str]) -> QueryResult:
+        """Return a search or a listing, and log its warnings. It is incomplete only if every reply is."""
+        incomplete_replies: list[tuple[str, aiohttp.ClientResponse, bytes]] = []
+
+        async def read_response(url: str, response: aiohttp.ClientResponse) -> bytes:
+            with self.convert_errors(url):
+                async with response:
+                    return await response.read()
 
         async def open_response(url: str) -> aiohttp.ClientResponse:
             with self.convert_errors(url):
-                return await self._open_response(url, path, query, {}, _TIMEOUT)
+                response = await self._open_response(url, path, query, {}, _TIMEOUT)
+            if response.headers.get(COMPLETE_HEADER) == "false":
+                incomplete_replies.append((url, response, await read_response(url, response)))
+                raise RetryableError(f"{url}: the reply is incomplete")
+            return response
 
-        url, response = await self._race_gateways(
-            open_response, aiohttp.ClientResponse.close, _QUERY_STAGGER_S
-        )
+        stagger_s = _REQUEST_STAGGER_S if path == IMAGES_PATH else _QUERY_STAGGER_S
+        try:
+            url, response = await self._race_gateways(open_response, aiohttp.ClientResponse.close, stagger_s)
+        except RetryableError:
+            if not incomplete_replies:
+                raise
+            url, response, body = incomplete_replies[0]
+            result = QueryResult(body, is_complete=False)
+        else:
+            result = QueryResult(await read_response(url, response), is_complete=True)
         for warning in response.headers.getall(WARNING_HEADER, ()):
             logger.warning("%s: %s", url, warning)
-        with self.convert_errors(url):
-            async with response:
-                return await response.read()
+        return result
 
     async def fetch_status(self, url: str) -> Heartbeat:
         try:

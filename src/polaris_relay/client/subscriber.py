@@ -31,7 +31,7 @@ from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.gateway_api.stream import BatchDelivery, ImageListing
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alerts import Packet, parse_alert_id
-from polaris_relay.model.errors import InvalidInputError, ProtocolError
+from polaris_relay.model.errors import InvalidInputError, ProtocolError, RetryableError
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.identifiers import NodeRole, validate_identifier
 from polaris_relay.model.times import format_time, parse_time
@@ -55,6 +55,14 @@ class GatewayAccess(NamedTuple):
     urls: list[str]
     token: str
     ca_certificate: Path | None
+
+
+class IncompleteListingError(RetryableError):
+    """Every gateway that has answered may lack images. `images` has those that one of them listed."""
+
+    def __init__(self, images: list[ImageListing]) -> None:
+        super().__init__("images may be missing, because no reachable gateway has a complete listing")
+        self.images = images
 
 
 class StreamOptions(TypedDict, total=False):
@@ -242,14 +250,20 @@ class AsyncSubscriber(AsyncClient):
         limit: int = 10_000,
         selection: ImageSelection | None = None,
     ) -> list[ImageListing]:
-        """Return the newest `limit` selected images read out between `since` and `until`, newest first."""
+        """Return the newest `limit` selected images read out between `since` and `until`, newest first.
+
+        Raises IncompleteListingError, which has the known images, if no gateway can list them all.
+        """
         query = _format_time_range(since, until)
         query |= {name: str(value) for name, value in msgspec.to_builtins(selection or {}).items()}
-        body = await self._gateways.fetch_body(stream.IMAGES_PATH, query | {"limit": str(limit)})
+        result = await self._gateways.fetch_query_result(stream.IMAGES_PATH, query | {"limit": str(limit)})
         try:
-            return msgspec.json.decode(body, type=list[ImageListing])
+            images = msgspec.json.decode(result.body, type=list[ImageListing])
         except msgspec.DecodeError as error:
             raise ProtocolError(f"invalid reply to {stream.IMAGES_PATH}: {error}") from error
+        if not result.is_complete:
+            raise IncompleteListingError(images)
+        return images
 
     def _create_stream(self, path: str) -> EventStream:
         return EventStream(self._gateways, path, self._query | {"start": self._start}, self.cursor)
@@ -291,14 +305,13 @@ class AsyncSubscriber(AsyncClient):
             for name, value in {"limit": limit, "filter": filter}.items()
             if value is not None
         }
-        if alert_id is None:
-            return await self._gateways.fetch_query_result(ALERTS_PATH, query)
-        parse_alert_id(alert_id)
-        if names := query.keys() - {"format", "extras"}:
-            raise InvalidInputError(f"the lookup of an alert ID takes no {min(names)}")
-        return await self._gateways.fetch_query_result(
-            ALERT_PATH.format(alert_id=quote(alert_id, safe="")), query
-        )
+        path = ALERTS_PATH
+        if alert_id is not None:
+            parse_alert_id(alert_id)
+            if names := query.keys() - {"format", "extras"}:
+                raise InvalidInputError(f"the lookup of an alert ID takes no {min(names)}")
+            path = ALERT_PATH.format(alert_id=quote(alert_id, safe=""))
+        return (await self._gateways.fetch_query_result(path, query)).body
 
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
         event_stream = self._create_stream(path)

@@ -14,7 +14,7 @@ from polaris_relay.gateway.limits import TokenLimiter
 from polaris_relay.gateway.peer_gateways import PeerGateways
 from polaris_relay.gateway.process_metrics import ProcessTotals
 from polaris_relay.gateway.replica import BatchReplica
-from polaris_relay.gateway.state import Advertisement, GatewayState, ServedBatch, StoreSnapshot
+from polaris_relay.gateway.state import Advertisement, ServedBatch, StoreSnapshot
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.manifest import DetectorTask
@@ -114,9 +114,10 @@ class GatewayBackend:
         async with self._limiter.acquire_query_slot(claims):
             return await self.replica.find_sequences_before(readout_time)
 
-    async def prepare_query(self, state: GatewayState) -> tuple[QueryAddress, StoreSnapshot]:
+    async def prepare_query(self, known: SequenceSet, is_current: bool) -> tuple[QueryAddress, StoreSnapshot]:
         """The snapshot follows the commit of every batch that a worker has been given."""
-        return self.queries.get_address(), await self.replica.query_store(partial(_take_snapshot, state))
+        take_snapshot = partial(_take_snapshot, known, is_current)
+        return self.queries.get_address(), await self.replica.query_store(take_snapshot)
 
     async def verify_unreadable_batches(self) -> None:
         """Start the query process if need be, and quarantine the corrupt batches that it has found."""
@@ -146,9 +147,8 @@ class GatewayBackend:
         return batch
 
 
-def _take_snapshot(state: GatewayState, store: FileBatchStore) -> StoreSnapshot:
+def _take_snapshot(known: SequenceSet, is_current: bool, store: FileBatchStore) -> StoreSnapshot:
     unstored = filter(None, map(store.get_header, store.sequences - store.durable))
     headers = [store.find_listed_header(header.image_id) or header for header in unstored]
-    return StoreSnapshot(
-        store.durable, headers, len((state.known | state.held) - store.durable), state.is_current
-    )
+    counts = len(known - store.durable), len(known - store.sequences)
+    return StoreSnapshot(store.durable, headers, *counts, is_current)

@@ -20,6 +20,7 @@ class Backlog(msgspec.Struct, frozen=True):
     is_replay: bool = False
     """Whether a held one is past its deadline."""
     fresh: tuple[SequenceNumber, ...] = ()
+    oldest_unfetched: SequenceNumber | None = None
 
 
 class InternedCursor(msgspec.Struct, eq=False, weakref=True):
@@ -64,9 +65,13 @@ class CursorTable:
         if cursor.backlog_version != self._version:
             pending = self._state.held - cursor.value.received
             fresh = [sequence for sequence in self._state.fresh if sequence in pending]
-            batch_count = len(self._state.known - cursor.value.received)
+            unsent = self._state.known - cursor.value.received
             cursor.backlog = Backlog(
-                next(iter(fresh or pending), None), batch_count, len(pending) > len(fresh), tuple(fresh)
+                next(iter(fresh or pending), None),
+                len(unsent),
+                len(pending) > len(fresh),
+                tuple(fresh),
+                next(iter(unsent - pending), None),
             )
             cursor.backlog_version = self._version
         return cursor.backlog

@@ -151,7 +151,8 @@ _PATHS = {
     ),
     stream.IMAGES_PATH: _describe_get(
         "listImages",
-        f"Images, newest first. Only published ones if the {PENDING_HEADER} header is false.",
+        f"Images, newest first. Only published ones if the {PENDING_HEADER} header is false. "
+        f"Any image may be absent if the {alert_search.COMPLETE_HEADER} header is false.",
         _describe_json({"type": "array", "items": _refer_to_type(stream.ImageListing)}),
         *_TIME_PARAMETERS,
         _describe_parameter("query", "field", "Sky field."),

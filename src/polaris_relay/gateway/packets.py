@@ -42,8 +42,8 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
 
 async def fetch_alert_cutouts(worker: WorkerState, alert_id: str, account: Account) -> list[bytes]:
     image_id, detector, index = parse_alert_id(alert_id)
+    sequence = await worker.find_sequence(image_id)
     async with account.acquire_bulk_slot():
-        sequence = await worker.backend.call_method(GatewayBackend.find_sequence, image_id)
         results = (await worker.get_batch(sequence)).batch.results
         task = (await worker.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
     result = next((result for result in results if result.detector == detector), None)

@@ -19,6 +19,7 @@ from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.database import open_when_writable
 
 _TICK_INTERVAL_S = 0.05
+_EXPIRY_RESOLUTION_S = 0.125
 
 T = TypeVar("T")
 
@@ -112,7 +113,11 @@ class BatchReplica:
         fresh_batches = self._take_fresh_batches(now)
         self._needs_commit = self._store.has_uncommitted_changes
         held, fresh = self._store.sequences, tuple(sorted(self._deadlines))
-        state = GatewayState(held, replicator.known_sequences, fresh, is_current=replicator.is_current)
+        expiry_time = -math.inf
+        if replicator.is_current and replicator.evidence_expiry_time > now:
+            # Without the rounding, each advertisement would send the state to every worker.
+            expiry_time = replicator.evidence_expiry_time // _EXPIRY_RESOLUTION_S * _EXPIRY_RESOLUTION_S
+        state = GatewayState(held, replicator.committed_sequences, fresh, evidence_expiry_time=expiry_time)
         return state, fresh_batches
 
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:

@@ -1,6 +1,5 @@
 """The subscriber HTTP API of a stream worker."""
 
-import asyncio
 import contextlib
 import os
 import time
@@ -49,9 +48,6 @@ from polaris_relay.runtime.query_process import forward_reply, send_query
 from polaris_relay.security.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 
 _MAX_BODY_BYTES = 4096
-_CATCH_UP_TIMEOUT_S = 2.0
-"""A search waits this long for batches that the gateway is fetching."""
-_CATCH_UP_INTERVAL_S = 0.05
 _MAX_REQUESTED_VERSION = 999
 _DEFAULT_ERROR_STATUS = 503
 """A corrupt record is a fault of this gateway, so the subscriber tries another."""
@@ -254,10 +250,8 @@ async def _handle_batch(request: web.Request) -> web.Response:
         raise InvalidInputError(
             "format=record is the whole committed batch and takes no filter, selection or extras"
         )
+    sequence = await worker.find_sequence(request.match_info["image_id"])
     async with account.acquire_bulk_slot():
-        sequence = await worker.backend.call_method(
-            GatewayBackend.find_sequence, request.match_info["image_id"]
-        )
         batch = await worker.get_batch(sequence)
         if query["format"] == "record":
             return web.Response(body=batch.served.data)
@@ -276,10 +270,8 @@ async def _handle_batch(request: web.Request) -> web.Response:
 async def _forward_query(request: web.Request, admission: _Admission, method_name: str) -> web.StreamResponse:
     """Answer with a method of the query process. Its reply is bulk work, which yields to fresh batches."""
     worker, claims, query = admission
-    state, deadline = worker.state, time.monotonic() + _CATCH_UP_TIMEOUT_S
-    while method_name != "list_images" and state.known - worker.state.held and time.monotonic() < deadline:
-        await asyncio.sleep(_CATCH_UP_INTERVAL_S)
-    address, snapshot = await worker.backend.call_method(GatewayBackend.prepare_query, state)
+    known, is_current = await worker.wait_for_catch_up()
+    address, snapshot = await worker.backend.call_method(GatewayBackend.prepare_query, known, is_current)
     account = admission.get_account(is_bulk=True)
     async with send_query(address, method_name, claims, query, snapshot) as reply:
         return await forward_reply(reply, request, partial(account.run_call, lambda: None))

@@ -1,5 +1,6 @@
 """The values that the gateway's main process hands to its stream workers."""
 
+import math
 import time
 from typing import Protocol, Self
 
@@ -62,9 +63,15 @@ class GatewayState(msgspec.Struct, frozen=True):
     fresh: tuple[SequenceNumber, ...] = ()
     """Held batches that are within their deadline, oldest first."""
     revoked_token_ids: frozenset[str] = frozenset()
-    is_current: bool = False
+    evidence_expiry_time: float = -math.inf
+    """On this host's monotonic clock. The state of a paused or blocked process thus expires by itself."""
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
+
+    @property
+    def is_current(self) -> bool:
+        """Whether `known` has every committed batch, except for those of the last few seconds."""
+        return time.monotonic() < self.evidence_expiry_time
 
 
 class StoreSnapshot(msgspec.Struct, frozen=True):
@@ -75,7 +82,16 @@ class StoreSnapshot(msgspec.Struct, frozen=True):
     """Of the batches that a failing disk has left in memory."""
     missing_count: int
     """Batches that were known when the query arrived, and are not durable here."""
+    unfetched_count: int
+    """Those of `missing_count` that are not in memory either."""
     is_current: bool
+
+
+def explain_incompleteness(is_current: bool, missing_count: int) -> str | None:
+    """Return why an answer of the gateway may lack a committed batch, or None if it cannot."""
+    if missing_count:
+        return f"this gateway has yet to fetch or store {missing_count:,} batches"
+    return None if is_current else "this gateway is cut off from the others, and may lack the newest batches"
 
 
 class UpdateReceiver(Protocol):

@@ -9,10 +9,12 @@ Invariants:
 - A packet stream leaves a batch between two packets, and resumes it later, if the batch is a replay or its
   cutouts are unavailable and a fresh batch is pending.
 - A heartbeat never interrupts a batch.
+- A stream that waits for a batch which the gateway fails to fetch is not current, so its client moves.
 """
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -39,6 +41,8 @@ _SLICE_BYTES = 32_760
 """With its 8 bytes of chunk framing, a slice fills two TLS records."""
 _STALL_TIMEOUT_S = 2.0
 """Time without progress after which a stream releases its payload."""
+_FETCH_TIMEOUT_S = 5.0
+"""Time for which a stream stays current while the oldest batch that it waits for does not arrive."""
 _CUTOUT_RETRY_INTERVAL_S = 1.0
 _MAX_WRITE_INTERVAL_S = 0.005
 """Time in writes after which a stream yields to the scheduler. A fast reader never blocks a write."""
@@ -97,6 +101,9 @@ class Subscription:
         """Set while the stream waits for bulk work. It expires when a fresh batch arrives."""
         self._reported_cursor: InternedCursor | None = None
         self._reported_is_current: bool | None = None
+        self._oldest_unfetched: SequenceNumber | None = None
+        self._fetch_deadline = math.inf
+        """For `_oldest_unfetched`."""
 
     async def send_batches(self) -> None:
         """Run until cancelled. Raises AuthenticationError when the token expires or is revoked."""
@@ -126,22 +133,29 @@ class Subscription:
 
     def handle_tick(self, now: float) -> None:
         is_due = now - self._write_time > HEARTBEAT_INTERVAL_S - UPDATE_INTERVAL_S / 2
-        if not is_due and self._reported_is_current == self._worker.is_current:
+        if not is_due and self._reported_is_current == self._check_is_current(now):
             return
         if not self._is_inside_batch and not self._transport.get_write_buffer_size():
             self._write_chunk(self._encode_heartbeat(now))
         if time.time() >= self._claims.expiry_time:
             self._has_change.set()
 
+    def _check_is_current(self, now: float) -> bool:
+        sequence = self._worker.cursors.get_backlog(self._cursor).oldest_unfetched
+        if sequence != self._oldest_unfetched:
+            self._oldest_unfetched = sequence
+            self._fetch_deadline = math.inf if sequence is None else now + _FETCH_TIMEOUT_S
+        return self._worker.state.is_current and now < self._fetch_deadline
+
     def _encode_heartbeat(self, now: float, delay_s: float | None = None) -> bytes:
         worker, cursor = self._worker, self._cursor
         text = None if cursor is self._reported_cursor else cursor.text
-        self._reported_cursor, self._reported_is_current = cursor, worker.is_current
+        self._reported_cursor, self._reported_is_current = cursor, self._check_is_current(now)
         return worker.encode_heartbeat(
             self._format,
             text,
             worker.cursors.get_backlog(cursor).batch_count,
-            worker.is_current,
+            self._reported_is_current,
             now,
             delay_s,
         )

@@ -1,6 +1,7 @@
 """One stream worker's view of the gateway: its state, caches of encoded batches, and the open streams."""
 
 import asyncio
+import contextlib
 import time
 from collections import Counter, deque
 from functools import lru_cache, partial
@@ -22,18 +23,19 @@ from polaris_relay.gateway.scheduler import Account, Computation, Steps, WorkSch
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.sky_selections.store import SelectionStore
-from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
+from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, explain_incompleteness
 from polaris_relay.gateway_api.stream import Heartbeat
-from polaris_relay.model.errors import AuthenticationError
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.errors import AuthenticationError, NotFoundError, RetryableError
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.times import format_time
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.security.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_keys, verify_claims
 
 BATCH_CACHE_BYTES = 80 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
-_MAX_MISSED_UPDATES = 8
-"""Ticks without an update after which the gateway is not current. A busy worker delays both alike."""
+_CATCH_UP_TIMEOUT_S = 2.0
+"""A query waits this long for the gateway to become current, and for the batches that it is fetching."""
+_CATCH_UP_INTERVAL_S = 0.05
 
 
 class PayloadKey(NamedTuple):
@@ -60,7 +62,6 @@ class WorkerState:
         self.cutout_ring = cutout_ring
         self.backend = backend
         self.state = GatewayState()
-        self.is_current = False
         self.cursors = CursorTable()
         self.scheduler = WorkScheduler()
         data_directory = Path(config.nodes[node_name].data_directory)
@@ -76,7 +77,7 @@ class WorkerState:
         self._verify_token = lru_cache(maxsize=16_384)(
             partial(verify_claims, public_keys=self.public_keys, audience=TOKEN_AUDIENCE)
         )
-        self._missed_update_count = 0
+        self._reported_is_current = False
         self._delivery_delays_s = deque([0.0], maxlen=2)
         """The longest delay since each of the last two fresh batches arrived."""
         self._batches = LoadingCache[SequenceNumber, EncodedBatch](
@@ -90,7 +91,6 @@ class WorkerState:
     async def apply_update(
         self, state: GatewayState | None, fresh_batches: list[ServedBatch]
     ) -> dict[str, int]:
-        self._missed_update_count = 0
         for batch in fresh_batches:
             encoded = self._batches.values[batch.sequence] = EncodedBatch(batch)
             self.announcer.add_batch(encoded, self.get_remaining_s(encoded))
@@ -98,7 +98,7 @@ class WorkerState:
             self._delivery_delays_s.append(time.monotonic() - batch.load_monotonic)
         if state is not None:
             self._set_state(state)
-        if self.state.is_current != self.is_current:
+        if self.state.is_current != self._reported_is_current:
             self._tick_listeners()
         self.counters["over_budget_slices"], self.scheduler.over_budget_count = (
             self.scheduler.over_budget_count,
@@ -110,7 +110,8 @@ class WorkerState:
 
     def _set_state(self, state: GatewayState) -> None:
         previous, self.state = self.state, state
-        self.cursors.set_state(state)
+        if (state.held, state.known, state.fresh) != (previous.held, previous.known, previous.fresh):
+            self.cursors.set_state(state)
         if (state.held, state.revoked_token_ids) != (previous.held, previous.revoked_token_ids):
             for listener in self.listeners:
                 listener.handle_change()
@@ -118,13 +119,12 @@ class WorkerState:
     async def run_ticks(self) -> None:
         while True:
             await asyncio.sleep(UPDATE_INTERVAL_S)
-            self._missed_update_count += 1
             self._tick_listeners()
 
     def _tick_listeners(self) -> None:
         now = time.monotonic()
-        self.is_current = self.state.is_current and self._missed_update_count < _MAX_MISSED_UPDATES
-        self.announcer.set_status(self.is_current, round(max(self._delivery_delays_s), 2))
+        self._reported_is_current = self.state.is_current
+        self.announcer.set_status(self._reported_is_current, round(max(self._delivery_delays_s), 2))
         for listener in self.listeners:
             listener.handle_tick(now)
 
@@ -145,7 +145,7 @@ class WorkerState:
 
     def create_status(self) -> Heartbeat:
         cursor, delay_s = self.cursors.get_latest_cursor().text, round(max(self._delivery_delays_s), 2)
-        return self._create_heartbeat(cursor, 0, self.is_current, None, delay_s)
+        return self._create_heartbeat(cursor, 0, self.state.is_current, None, delay_s)
 
     def _create_heartbeat(
         self,
@@ -185,6 +185,31 @@ class WorkerState:
 
     def is_late(self, batch: EncodedBatch) -> bool:
         return self.get_remaining_s(batch) < 0
+
+    async def wait_for_catch_up(self) -> tuple[SequenceSet, bool]:
+        """Return the batches that a complete answer needs, and whether the gateway is current."""
+        deadline = time.monotonic() + _CATCH_UP_TIMEOUT_S
+        while not (is_current := self.state.is_current) and time.monotonic() < deadline:
+            await asyncio.sleep(_CATCH_UP_INTERVAL_S)
+        known = self.state.known
+        while known - self.state.held and time.monotonic() < deadline:
+            await asyncio.sleep(_CATCH_UP_INTERVAL_S)
+        return known, is_current
+
+    async def find_sequence(self, image_id: str) -> SequenceNumber:
+        """Raises NotFoundError if `image_id` has no batch, and RetryableError if the gateway cannot tell."""
+        with contextlib.suppress(NotFoundError):
+            return await self.backend.call_method(GatewayBackend.find_sequence, image_id)
+        known, is_current = await self.wait_for_catch_up()
+        reason = explain_incompleteness(is_current, len(known - self.state.held))
+        try:
+            return await self.backend.call_method(GatewayBackend.find_sequence, image_id)
+        except NotFoundError as error:
+            if reason is None:
+                raise
+            raise RetryableError(
+                f"cannot tell whether image {image_id[:140]!r} has a batch: {reason}"
+            ) from error
 
     async def get_batch(self, sequence: SequenceNumber) -> EncodedBatch:
         return await self._batches.get_value(sequence, partial(self._load_batch, sequence))

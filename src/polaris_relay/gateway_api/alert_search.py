@@ -7,6 +7,8 @@ import msgspec
 ALERTS_PATH = "/v1/alerts"
 ALERT_PATH = "/v1/alerts/{alert_id}"
 CONE_SEARCH_PATH = "/v1/scs"
+COMPLETE_HEADER = "Polaris-Complete"
+"""Is "false" if a search or a listing may lack images, so that another gateway may have a better answer."""
 WARNING_HEADER = "Polaris-Warning"
 MAX_UNLIMITED_ALERTS = 100_000
 """A search without `limit` is refused if it has more results, so no result is cut off unnoticed."""

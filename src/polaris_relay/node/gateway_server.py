@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import socket
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
@@ -16,6 +17,7 @@ from polaris_relay.gateway.sky_selections.files import MemoryDirectory
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
+from polaris_relay.node.watchdog import monitor_progress
 from polaris_relay.runtime.fork_server import ForkServer
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.transport.mesh import Mesh
@@ -52,9 +54,9 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
                 tasks.create_task(supervisor.supervise_worker())
             tasks.create_task(_synchronize_revocations(backend))
             tasks.create_task(_supervise_query_process(backend))
-            await _replicate_batches(
-                backend, mesh, supervisors, _CATCH_UP_LINK_TIMEOUTS * config.settings.link_timeout_s
-            )
+            catch_up_timeout_s = _CATCH_UP_LINK_TIMEOUTS * config.settings.link_timeout_s
+            with monitor_progress("batch store") as report_progress:
+                await _replicate_batches(backend, mesh, supervisors, catch_up_timeout_s, report_progress)
 
 
 def _create_listener(node: NodeConfig, *, reuse_port: bool) -> socket.socket:
@@ -80,13 +82,18 @@ async def _supervise_query_process(backend: GatewayBackend) -> None:
 
 
 async def _replicate_batches(
-    backend: GatewayBackend, mesh: Mesh, supervisors: list[WorkerSupervisor], catch_up_timeout_s: float
+    backend: GatewayBackend,
+    mesh: Mesh,
+    supervisors: list[WorkerSupervisor],
+    catch_up_timeout_s: float,
+    report_progress: Callable[[], None],
 ) -> None:
     catch_up_deadline = time.monotonic() + catch_up_timeout_s
     revocations, published = backend.revocations, GatewayState()
     status_time = 0.0
     while True:
         state, fresh_batches = await backend.replica.process_events()
+        report_progress()
         has_caught_up = (
             state.is_current and revocations.has_remote_reply
         ) or time.monotonic() > catch_up_deadline

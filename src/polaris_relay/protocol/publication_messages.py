@@ -9,7 +9,7 @@ from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import ClockSample
 from polaris_relay.model.partner import Partner
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Message, Priority
 
 MAX_BATCHES_PER_REQUEST = 32
@@ -288,6 +288,16 @@ class BatchAdvertisement(Message, frozen=True):
     is_following: bool
     """The sender is a gateway that asks the receiver to push each new batch."""
     clock_sample: ClockSample | None = None
+    unfetched: SequenceSet = EMPTY_SEQUENCES
+    """The batches that the sender knows to be committed, and cannot deliver."""
+    evidence_age_s: float = 0.0
+    """The sender holds, or lists in `unfetched`, every batch that was committed at least this long ago."""
+    sender_time: float | None = None
+    """The sender's monotonic clock."""
+    receiver_time: float | None = None
+    """The receiver's monotonic clock, extrapolated from its latest `sender_time`."""
+    is_writable: bool = True
+    """False while the sender cannot store batches, and therefore fetches only the newest ones."""
 
     @property
     def is_heartbeat(self) -> bool:

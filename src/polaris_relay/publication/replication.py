@@ -4,6 +4,8 @@ Invariants:
 - Only committed batches enter the store, and a stored batch is never replaced by a different one.
 - A ledger takes batches only from ledgers, so a gateway, which faces the internet, cannot inject one.
 - Anti-entropy compares range sets, so its cost follows the difference and not the number of batches.
+- A node is current only while `committed_sequences` has every batch that was committed before a recent time.
+  The evidence is an advertisement between two voting sites. Other nodes get it with its age.
 
 A ledger exchanges batches with its siblings. Only the active replica also does so with the other sites, so a
 batch crosses a link once.
@@ -11,7 +13,8 @@ batch crosses a link once.
 A gateway follows the first current peer among: its site's ledgers, the other ledgers (nearest first), and the
 gateways across a gateway link. The followed peer pushes each new batch to it. So does every ledger of the
 gateway's own site, which makes the failure of one of them cost no time. A gateway that follows its own site
-also watches the nearest other one, and fetches from there a batch that its own ledgers are slow to send.
+also watches the nearest other one, and fetches from there a batch that its own ledgers are slow to send,
+and the backlog if they cannot store it.
 """
 
 import itertools
@@ -64,6 +67,8 @@ _FINGERPRINT_BYTES = 16
 _UNKNOWN_FINGERPRINT = b"?"
 """Matches no set, so a peer answers its acknowledgement with the whole set."""
 _MAX_ADVERTISED_SETS = 64
+_EVIDENCE_LINK_TIMEOUTS = 1.5
+"""The lifetime of evidence. It ages by up to one heartbeat interval at each of up to four nodes."""
 
 
 class NewBatch(NamedTuple):
@@ -80,6 +85,11 @@ class _Peer(msgspec.Struct):
     """Until its deadline a pushed batch counts as in transit, and a request for it is ignored."""
     notices: dict[SequenceNumber, CommitNotice] = {}
     """For the batches in transit as previews, which the peer cannot publish without the notice."""
+    unfetched: SequenceSet = EMPTY_SEQUENCES
+    evidence_time: float = -math.inf
+    """Each batch that was committed before it is in `sequences`, in `unfetched` or in this node's store."""
+    clock_offset_s: float | None = None
+    """The peer's monotonic clock minus this node's."""
 
 
 class _Fetch(msgspec.Struct):
@@ -119,7 +129,7 @@ class BatchReplicator:
         self.camera_clock = CameraClock()
         self.counters: Counter[str] = Counter()
         self.is_current = False
-        """Whether this node can currently learn of new commits."""
+        """Whether this node knows of all but the latest commits, and can learn of new ones."""
         self.refused = EMPTY_SEQUENCES
         """Batches that contradict a stored one. Empty unless faults have exceeded the fault model."""
         self._config = config
@@ -151,6 +161,16 @@ class BatchReplicator:
         """The batches that this node holds or that a peer has advertised."""
         return reduce(or_, (peer.sequences for peer in self._peers.values()), self._batches.sequences)
 
+    @property
+    def committed_sequences(self) -> SequenceSet:
+        """`known_sequences`, and the batches that the peers themselves have yet to fetch."""
+        return reduce(or_, (peer.unfetched for peer in self._peers.values()), self.known_sequences)
+
+    @property
+    def evidence_expiry_time(self) -> float:
+        """The monotonic time at which this node stops being current, unless new evidence arrives."""
+        return self._evidence_time + _EVIDENCE_LINK_TIMEOUTS * self._config.settings.link_timeout_s
+
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
         if not isinstance(message, BatchAdvertisement | BatchRequest | BatchTransfer):
@@ -160,7 +180,7 @@ class BatchReplicator:
         if isinstance(message, BatchAdvertisement):
             if message.clock_sample and (self._is_gateway or source in self._ledgers):
                 self.camera_clock.merge_sample(message.clock_sample, envelope.sent_time)
-            self._handle_advertisement(source, message, now)
+            self._handle_advertisement(source, message, envelope.sent_time, now)
         elif isinstance(message, BatchRequest):
             self._handle_request(source, message, now)
         elif self._is_gateway or source in self._ledgers:
@@ -174,10 +194,12 @@ class BatchReplicator:
             self._heartbeat_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
         if now >= self._overdue_time:
             self._update_overdue(now)
-        for peer in self._list_recipients(now) if has_changed or is_heartbeat_due else ():
-            # Of another site's ledgers, only the active one serves a gateway.
-            if is_heartbeat_due or not self._is_gateway or self.monitor.is_live(peer, now):
-                self._send_advertisement(peer, now)
+        if has_changed or is_heartbeat_due:
+            unfetched = self._compute_unfetched()
+            for peer in self._list_recipients(now):
+                # Of another site's ledgers, only the active one serves a gateway.
+                if is_heartbeat_due or not self._is_gateway or self.monitor.is_live(peer, now):
+                    self._send_advertisement(peer, unfetched, now)
         self._fetch_missing(now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
@@ -247,6 +269,18 @@ class BatchReplicator:
     def _is_active(self) -> bool:
         return self._replicas is None or self._replicas.is_active
 
+    @property
+    def _evidence_time(self) -> float:
+        return max((peer.evidence_time for peer in self._peers.values()), default=-math.inf)
+
+    def _list_ledger_peers(self) -> list[_Peer]:
+        return [self._peers[name] for name in self._ledgers if name in self._peers]
+
+    def _compute_unfetched(self) -> SequenceSet:
+        """What a gateway reports is not passed on, so a batch that no node has cannot circulate for ever."""
+        advertised = (peer.sequences | peer.unfetched for peer in self._list_ledger_peers())
+        return reduce(or_, advertised, EMPTY_SEQUENCES) - self._batches.sequences - self.refused
+
     def _list_partner_ledgers(self) -> list[str]:
         """Return the ledgers that this node exchanges advertisements with, those of its own site first."""
         if self._replicas is None:
@@ -287,13 +321,34 @@ class BatchReplicator:
             if push_deadlines.get(sequence, now) <= now and (batch := self._batches.get_batch(sequence)):
                 self._send_batch(source, batch, now)
 
-    def _handle_advertisement(self, source: str, advertisement: BatchAdvertisement, now: float) -> None:
+    def _handle_advertisement(
+        self, source: str, advertisement: BatchAdvertisement, sent_time: float, now: float
+    ) -> None:
         peer = self._peers.get(source) or self._peers.setdefault(source, _Peer(advertisement))
         peer.advertisement = advertisement
         self.monitor.record_message(source, now)
         if advertisement.sequences is not None:
             _update_peer_sequences(peer, advertisement.sequences, advertisement.fingerprint)
             self._fetch_missing(now)
+        if advertisement.sender_time is not None:
+            peer.clock_offset_s = advertisement.sender_time - sent_time
+        if peer.fingerprint == advertisement.fingerprint:
+            self._record_evidence(source, peer, sent_time)
+
+    def _record_evidence(self, source: str, peer: _Peer, sent_time: float) -> None:
+        """Call when `peer.sequences` is the set that `peer.advertisement` describes."""
+        advertisement = peer.advertisement
+        if advertisement.receiver_time is not None:
+            # After a long pause, the transport takes the messages that waited in a socket for new ones.
+            # `receiver_time` lags by the one-way delay, which is below the link timeout.
+            sent_time = min(sent_time, advertisement.receiver_time + self._config.settings.link_timeout_s)
+        peer.unfetched, peer.evidence_time = EMPTY_SEQUENCES, -math.inf
+        if self._is_voter and source in self._voters and not self._is_local(source):
+            peer.evidence_time = sent_time  # Any two voting sites include a site of every quorum.
+        elif self._is_gateway or self._is_source_of_commits(source):
+            peer.unfetched = advertisement.unfetched
+            if advertisement.is_current:
+                peer.evidence_time = sent_time - advertisement.evidence_age_s
 
     def _list_recipients(self, now: float) -> list[str]:
         if self._is_gateway:
@@ -303,7 +358,7 @@ class BatchReplicator:
         served = (name for name in gateways if self._is_active or self._is_local(name))
         return self._list_partner_ledgers() + [name for name in served if self.monitor.is_live(name, now)]
 
-    def _send_advertisement(self, peer_name: str, now: float) -> None:
+    def _send_advertisement(self, peer_name: str, unfetched: SequenceSet, now: float) -> None:
         if self._advertised is not self._batches.sequences:
             self._advertised = self._batches.sequences
             self._fingerprint = _compute_fingerprint(self._advertised)
@@ -314,6 +369,7 @@ class BatchReplicator:
         peer = self._peers.get(peer_name)
         acknowledged = peer.advertisement.acknowledged if peer else _UNKNOWN_FINGERPRINT
         base = self._advertised_sets.get(acknowledged, EMPTY_SEQUENCES)
+        evidence_time = max((ledger.evidence_time for ledger in self._list_ledger_peers()), default=-math.inf)
         advertisement = BatchAdvertisement(
             fingerprint=fingerprint,
             sequences=None if acknowledged == fingerprint else sequences - base,
@@ -321,6 +377,11 @@ class BatchReplicator:
             is_current=self._has_current_ledger,
             is_following=self._is_gateway and peer_name in (*self._local_ledgers, self._followed),
             clock_sample=self.camera_clock.create_sample(now),
+            unfetched=EMPTY_SEQUENCES if self._is_gateway and peer_name in self._ledgers else unfetched,
+            evidence_age_s=now - evidence_time,
+            sender_time=now,
+            receiver_time=None if peer is None or peer.clock_offset_s is None else now + peer.clock_offset_s,
+            is_writable=self._batches.is_writable,
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:
@@ -361,8 +422,12 @@ class BatchReplicator:
             is_current, has_current_ledger = followed is not None, followed in self._ledgers
         else:
             is_current = has_current_ledger = any(map(self._is_source_of_commits, sources))
-        has_changed = (sources, has_current_ledger) != (self._sources, self._has_current_ledger)
-        self._sources, self.is_current, self._has_current_ledger = sources, is_current, has_current_ledger
+        if self.is_current and not is_current:  # However short the outage is, it can hide a commit.
+            for peer in self._peers.values():
+                peer.evidence_time = -math.inf
+        state = sources, is_current and now < self.evidence_expiry_time, has_current_ledger
+        has_changed = state != (self._sources, self.is_current, self._has_current_ledger)
+        self._sources, self.is_current, self._has_current_ledger = state
         return has_changed
 
     def _is_current_remote_ledger(self, name: str) -> bool:
@@ -413,10 +478,13 @@ class BatchReplicator:
                 continue
             newest = itertools.islice(reversed(self._peers[source].sequences), _RECENT_BATCH_COUNT)
             recent = missing & SequenceSet.from_numbers(newest)
-            if self._followed in self._sources[:index]:  # The other site, which the gateway only watches.
-                self._request_batches(self._watched_fetch, source, recent, now)
+            nearer = self._sources[:index]
+            is_watched = self._followed in nearer  # The other site, which the gateway does not follow.
+            self._request_batches(
+                self._watched_fetch if is_watched else self._recent_fetch, source, recent, now
+            )
+            if is_watched and any(self._peers[name].advertisement.is_writable for name in nearer):
                 continue
-            self._request_batches(self._recent_fetch, source, recent, now)
             if self._batches.is_writable:
                 self._request_batches(self._backlog_fetch, source, missing - recent, now)
 

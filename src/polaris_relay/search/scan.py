@@ -120,11 +120,14 @@ class AlertScanner:
         table = self._get_table(sequence)
         yield _Rows(table.column_names, table.select)
 
-    def _find_alert(self, alert_id: str) -> _Rows:
-        image_id, detector, index = parse_alert_id(alert_id)
+    def find_alert_sequence(self, alert_id: str) -> SequenceNumber | None:
+        """Return the stored batch of the image that `alert_id` names."""
         with contextlib.closing(BatchReader(self._directory)) as batches:
-            sequence = batches.find_sequence(image_id)
-        if sequence is not None:
+            return batches.find_sequence(parse_alert_id(alert_id)[0])
+
+    def _find_alert(self, alert_id: str) -> _Rows:
+        _, detector, index = parse_alert_id(alert_id)
+        if (sequence := self.find_alert_sequence(alert_id)) is not None:
             table = self._get_table(sequence)
             if table := table.filter(
                 pc.and_(pc.equal(table["detector"], detector), pc.equal(table[INDEX], index))

@@ -23,8 +23,13 @@ from polaris_relay.gateway.limits import check_queue_length
 from polaris_relay.gateway.openapi import PENDING_HEADER, parse_count
 from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
 from polaris_relay.gateway.sky_selections.store import SelectionStore
-from polaris_relay.gateway.state import StoreSnapshot
-from polaris_relay.gateway_api.alert_search import CONTENT_TYPES, WARNING_HEADER, ResultFormat
+from polaris_relay.gateway.state import StoreSnapshot, explain_incompleteness
+from polaris_relay.gateway_api.alert_search import (
+    COMPLETE_HEADER,
+    CONTENT_TYPES,
+    WARNING_HEADER,
+    ResultFormat,
+)
 from polaris_relay.gateway_api.image_selection import parse_selection
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
@@ -72,7 +77,12 @@ class QueryService:
         arguments = *parse_time_range(query), limit, parse_selection(query)
         async with self._acquire_account(claims) as account:
             listings, has_pending = await self._lister.list_images(account, snapshot, *arguments)
-            headers = {PENDING_HEADER: str(has_pending).lower()}
+            warning = explain_incompleteness(snapshot.is_current, snapshot.unfetched_count)
+            if warning is None and not has_pending:
+                warning = "no ledger of this gateway's site answers, so images without a batch are absent"
+            headers = {PENDING_HEADER: str(has_pending).lower(), COMPLETE_HEADER: str(not warning).lower()}
+            if warning:
+                headers[WARNING_HEADER] = warning
             return await account.run_call(lambda: create_json_response(listings, headers=headers))
 
     async def search_cone(
@@ -88,21 +98,24 @@ class QueryService:
         self, request: web.Request, claims: TokenClaims, parameters: dict[str, str], snapshot: StoreSnapshot
     ) -> web.StreamResponse:
         query = parse_alert_query(parameters)
-        if snapshot.missing_count and query.alert_id is None:
-            raise RetryableError(f"this gateway has yet to fetch or store {snapshot.missing_count:,} batches")
+        warning = explain_incompleteness(snapshot.is_current, snapshot.missing_count)
+        if warning and query.alert_id is not None:
+            if self._scanner.find_alert_sequence(query.alert_id) is None:
+                raise RetryableError(f"cannot tell whether alert {query.alert_id[:350]!r} exists: {warning}")
+            warning = None
+        elif snapshot.missing_count:
+            raise RetryableError(warning)
         await self._is_index_loaded.wait()
         async with self._acquire_account(claims) as account:
             watchlist, region = await self._selections.open_selections(claims, parameters)
             results = ResultSet(query.limit, watchlist is not None, self._open_results)
-            if not snapshot.is_current:
-                results.add_warnings(
-                    ["this gateway is cut off from the others, and may lack the newest alerts"]
-                )
+            if warning:
+                results.add_warnings([warning])
             self._open_results.add(results)
             try:
                 steps = self._scanner.find_alerts(query, watchlist, region, snapshot.durable, results)
                 await account.run_steps(_limit_cpu_time(steps))
-                return await _send_result(request, account, results, query.result_format)
+                return await _send_result(request, account, results, query.result_format, not warning)
             finally:
                 self._open_results.remove(results)
 
@@ -154,10 +167,11 @@ def _limit_cpu_time(steps: Steps[None]) -> Steps[None]:
 
 
 async def _send_result(
-    request: web.Request, account: Account, results: ResultSet, result_format: ResultFormat
+    request: web.Request, account: Account, results: ResultSet, result_format: ResultFormat, is_complete: bool
 ) -> web.StreamResponse:
     chunks = encode_result(await account.run_call(results.join_tables), results, result_format)
     response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPES[result_format]})
+    response.headers[COMPLETE_HEADER] = str(is_complete).lower()
     truncation = ["the limit has cut off older alerts"] * results.is_truncated
     for warning in results.warnings + truncation:
         response.headers.add(WARNING_HEADER, warning)
