@@ -98,6 +98,13 @@ def test_kafka_export_writes_each_alert_once_across_restarts(cluster, kafka_addr
     assert alerts == index_alerts(read_batches(cluster))
 
 
+def test_kafka_export_keeps_the_start_time_of_a_run_that_exported_nothing(cluster, kafka_address):
+    export = ("export", "kafka", "--bootstrap-servers", kafka_address, "--no-follow")
+    assert not cluster.read_output(*export, "--start", "2999-01-01")
+    assert not cluster.read_output(*export)
+    assert not consume_messages(kafka_address)
+
+
 @pytest.mark.skipif(shutil.which("kcat") is None, reason="kcat is not installed")
 def test_kcat_reads_the_exported_keys(cluster, kafka_address):
     cluster.read_output("export", "kafka", "--bootstrap-servers", kafka_address, "--no-follow")

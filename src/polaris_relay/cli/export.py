@@ -63,12 +63,10 @@ def export_to_kafka(
         is_self_describing=is_self_describing,
         has_extras=bool(alert_options.extras),
     )
-    start_cursor = None
-    if start == "latest":  # Each retry would otherwise start later than the previous attempt.
-        with Subscriber(*access) as subscriber:
-            start_cursor = subscriber.fetch_start_cursor()
+    with Subscriber(*access, start=start) as subscriber:
+        start_cursor = subscriber.fetch_start_cursor()
     KafkaExporter(topic, properties, message_format).export_batches(
-        lambda cursor: Subscriber(*access, start=start, cursor=cursor, follow=follow, **selections),
+        lambda cursor: Subscriber(*access, cursor=cursor, follow=follow, **selections),
         lambda batch: typer.echo(format_batch_table(batch, max_rows=0)),
         start_cursor,
     )
