@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.gateway import packets
+from polaris_relay.gateway import cutouts, packets
 from polaris_relay.gateway import subscription as subscription_module
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import get_avro_format, get_event_stream_format
@@ -44,6 +44,7 @@ class Worker:
         self.failing_image_ids = set()
         """Only the first request for their cutouts succeeds."""
         self.worker_state = WorkerState(config, "main-gateway-0", backend, Mock(read_value=bytes))
+        self.failure_count = 0
         self.output = bytearray()
         self.transport = Mock(spec=TlsTransport, write=self.output.extend)
         self.transport.is_closing.return_value = False
@@ -56,6 +57,7 @@ class Worker:
         if method is GatewayBackend.get_tasks:
             return {"D000": (await self.worker_state.get_batch(argument)).batch.image_id}
         if argument in self.failing_image_ids and len(positions) < packets._ALERTS_PER_REQUEST:
+            self.failure_count += 1
             raise RetryableError("no reachable relay")
         return [[b"science", b"reference", b"difference"]] * len(positions)
 
@@ -258,3 +260,33 @@ async def test_stream_is_not_current_while_the_gateway_fails_to_fetch_its_batch(
     assert await read_is_current(0, 1)
     assert not await read_is_current(0, 1, 2)
     assert await read_is_current(1, 2)
+
+
+async def test_batch_whose_cutouts_have_timed_out_precedes_a_fresh_one_that_waits(worker, advance_clock):
+    worker.failing_image_ids.update(("first", "second"))
+    await worker.add_batch("first", is_fresh=False, alert_count=130)
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await wait_until(lambda: worker.failure_count >= 2)
+    advance_clock(packets.CUTOUT_TIMEOUT_S)
+    await worker.add_batch("second", is_fresh=True)
+    await wait_until(lambda: "first" in worker.list_event_names(), packets.CUTOUT_TIMEOUT_S / 2)
+
+
+async def test_replay_continues_past_a_batch_that_waits_for_cutouts(worker):
+    worker.failing_image_ids.add("blocked")
+    for image_id in ("blocked", "stored"):
+        await worker.add_batch(image_id, is_fresh=False)
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await wait_until(lambda: "stored" in worker.list_event_names(), packets.CUTOUT_TIMEOUT_S / 2)
+    worker.failing_image_ids.clear()
+    await wait_until(lambda: "blocked" in worker.list_event_names())
+    assert worker.list_event_names() == list_expected_names("stored", 3) + list_expected_names("blocked", 3)
+
+
+async def test_cutout_requests_wait_only_once_for_silent_relays(monkeypatch):
+    monkeypatch.setattr(cutouts, "_SILENCE_EXPIRY_S", 1000, raising=False)
+    fetcher = cutouts.CutoutFetcher(plan_cluster(ClusterOptions()).config, "main-gateway-0", Mock())
+    for timeout_s in (0.01, 1000):
+        monkeypatch.setattr(cutouts, "_LOCATE_TIMEOUT_S", timeout_s)
+        with pytest.raises(RetryableError, match="no reachable relay"):
+            await asyncio.wait_for(fetcher.locate_cutouts(Mock(), ((0, 1.0, 1.0),)), 20)

@@ -4,10 +4,11 @@ The cache is a SharedRing, so the main process handles each byte once however ma
 """
 
 import asyncio
-import contextlib
 import secrets
 from collections.abc import Callable
 from functools import partial
+
+from cachetools import TTLCache
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.cache import LoadingCache
@@ -23,6 +24,8 @@ _INDEX_BYTES = 16 * 1024**2
 _INDEX_BYTES_PER_ALERT = 1024
 _LOCATE_TIMEOUT_S = 2.0
 _COMPUTE_TIMEOUT_S = 30.0
+_SILENCE_EXPIRY_S = 5.0
+"""For this long, no request waits for a relay that has timed out. A batch needs hundreds of requests."""
 
 CutoutSpans = list[RingSpan]
 """The files of one alert, in the order of CUTOUT_KINDS."""
@@ -37,6 +40,7 @@ class CutoutFetcher:
         """This gateway's site first."""
         self._send = send
         self._replies: dict[int, asyncio.Queue[tuple[str, CutoutReply]]] = {}
+        self._silent_relays = TTLCache[str, bool](len(config.nodes), _SILENCE_EXPIRY_S)
         self.ring = SharedRing(create_memory_file())
         self._index = LoadingCache[tuple[DetectorTask, tuple[AlertPosition, ...]], list[CutoutSpans]](
             _INDEX_BYTES, lambda alerts: len(alerts) * _INDEX_BYTES_PER_ALERT
@@ -44,8 +48,10 @@ class CutoutFetcher:
 
     def handle_message(self, envelope: Envelope) -> None:
         reply = envelope.message
-        if isinstance(reply, CutoutReply) and reply.request_id in self._replies:
-            self._replies[reply.request_id].put_nowait((envelope.source, reply))
+        if isinstance(reply, CutoutReply):
+            self._silent_relays.pop(envelope.source, None)
+            if reply.request_id in self._replies:
+                self._replies[reply.request_id].put_nowait((envelope.source, reply))
 
     async def locate_cutouts(
         self, task: DetectorTask, positions: tuple[AlertPosition, ...]
@@ -75,20 +81,24 @@ class CutoutFetcher:
         replies = self._replies[request.request_id] = asyncio.Queue()
         for relay in relays:
             self._send(relay, request, Priority.CONTROL)
+        awaited_relays = {relay for relay in relays if positions or relay not in self._silent_relays}
         try:
-            with contextlib.suppress(TimeoutError):
-                timeout_s = _COMPUTE_TIMEOUT_S if positions else _LOCATE_TIMEOUT_S
-                return await asyncio.wait_for(_receive_first_success(replies, len(relays)), timeout_s)
+            timeout_s = _COMPUTE_TIMEOUT_S if positions else _LOCATE_TIMEOUT_S
+            return await asyncio.wait_for(_receive_first_success(replies, awaited_relays), timeout_s)
+        except TimeoutError:
+            self._silent_relays.update(dict.fromkeys(awaited_relays, True))
             return None, []
         finally:
             del self._replies[request.request_id]
 
 
 async def _receive_first_success(
-    replies: asyncio.Queue[tuple[str, CutoutReply]], reply_count: int
+    replies: asyncio.Queue[tuple[str, CutoutReply]], awaited_relays: set[str]
 ) -> tuple[str | None, list[CutoutFiles]]:
-    for _ in range(reply_count):
+    """Removes each relay that replies from `awaited_relays`."""
+    while awaited_relays:
         relay, reply = await replies.get()
+        awaited_relays.discard(relay)
         if reply.error is not None:
             raise NotFoundError(f"the alert has no cutouts: {reply.error}")
         if reply.cutouts is not None:

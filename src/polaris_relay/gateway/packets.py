@@ -76,6 +76,8 @@ class PacketProgress:
         self.sent_count = 0
         self.failure_time: float | None = None
         """Since when the next cutouts have been unavailable, on the monotonic clock."""
+        self.attempt_time = 0.0
+        """When the latest attempt failed."""
         self._omitted_count = 0
         self._omission_reason = ""
 
@@ -89,18 +91,19 @@ class PacketProgress:
         if error is not None:
             self._omitted_count += 1
             self._omission_reason = self._omission_reason or str(error)
-        elif not self._has_timed_out():
+        elif not self.has_timed_out():
             self.failure_time = None
 
     def record_failure(self) -> None:
-        self.failure_time = self.failure_time or time.monotonic()
+        self.attempt_time = time.monotonic()
+        self.failure_time = self.failure_time or self.attempt_time
 
     def check_failure(self, error: PolarisError) -> None:
         """Raise `error` unless the packet should go without its cutouts."""
-        if isinstance(error, RetryableError) and not self._has_timed_out():
+        if isinstance(error, RetryableError) and not self.has_timed_out():
             raise error
 
-    def _has_timed_out(self) -> bool:
+    def has_timed_out(self) -> bool:
         return self.failure_time is not None and time.monotonic() - self.failure_time > CUTOUT_TIMEOUT_S
 
 

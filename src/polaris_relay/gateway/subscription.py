@@ -8,6 +8,7 @@ Invariants:
   of one that is partly sent urgent.
 - A packet stream leaves a batch between two packets, and resumes it later, if the batch is a replay or its
   cutouts are unavailable and a fresh batch is pending.
+- A batch that waits for its cutouts blocks no other, and follows only fresh ones after its timeout.
 - A heartbeat never interrupts a batch.
 - A stream that waits for a batch which the gateway fails to fetch is not current, so its client moves.
 """
@@ -24,7 +25,7 @@ from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
-from polaris_relay.gateway.interned_cursors import InternedCursor
+from polaris_relay.gateway.interned_cursors import Backlog, InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
@@ -86,6 +87,8 @@ class Subscription:
         self._format = stream_format
         self._packet_format = packet_format
         self._packet_progress: dict[SequenceNumber, PacketProgress] = {}
+        self._replay_time = 0.0
+        """When a batch last went ahead of those that wait for their cutouts."""
         self._sequence: SequenceNumber | None = None
         """The batch in delivery."""
         self._urgent_account = worker.scheduler.get_account(claims, is_bulk=False)
@@ -171,6 +174,25 @@ class Subscription:
                 return sequence
         return None
 
+    def _choose_other_batch(self, backlog: Backlog) -> SequenceNumber | None:
+        """Serve the replay and each batch that waits for its cutouts in round-robin order."""
+        held = self._worker.state.held
+        waiting = {
+            sequence: progress
+            for sequence, progress in self._packet_progress.items()
+            if progress.failure_time is not None and sequence in held
+        }
+        if not waiting:
+            return backlog.next_sequence
+        if timed_out := [sequence for sequence, progress in waiting.items() if progress.has_timed_out()]:
+            return min(timed_out)
+        retried = min(waiting, key=lambda sequence: waiting[sequence].attempt_time)
+        if waiting[retried].attempt_time < self._replay_time:
+            return retried
+        self._replay_time = time.monotonic()
+        pending = held - self._cursor.value.received
+        return next((sequence for sequence in pending if sequence not in waiting), retried)
+
     def _has_fresh_batch(self) -> bool:
         """Return whether a fresh batch waits for the one in delivery."""
         return self._find_fresh_batch() not in (None, self._sequence)
@@ -188,7 +210,7 @@ class Subscription:
 
     async def _send_next_batch(self) -> None:
         backlog = self._worker.cursors.get_backlog(self._cursor)
-        sequence = self._sequence = self._find_fresh_batch() or backlog.next_sequence
+        sequence = self._sequence = self._find_fresh_batch() or self._choose_other_batch(backlog)
         if sequence is None:
             await self._has_change.wait()
             return
