@@ -16,10 +16,9 @@ from polaris_relay.deployment.systemd import WATCHER_UNIT, WATCHER_UNIT_NAME, fo
 from polaris_relay.runtime.durable import write_private_file
 from polaris_relay.security.credentials import (
     SUBSCRIBER_TOKEN_FILE,
-    TOKEN_PUBLIC_KEY_FILE,
     get_credential_path,
 )
-from polaris_relay.security.tokens import get_trusted_keys_name, read_revocations
+from polaris_relay.security.tokens import list_public_key_files, read_revocations
 
 CONFIG_FILE_NAME = "polaris.toml"
 
@@ -84,8 +83,7 @@ def _write_bundle(config: ClusterConfig, directory: Path, holder_names: list[str
     holder_files = [f"{name}.{suffix}" for name in holder_names for suffix in ("pem", "key")]
     for file_name in (
         "ca.pem",
-        TOKEN_PUBLIC_KEY_FILE,
-        get_trusted_keys_name(config),
+        *list_public_key_files(config),
         *holder_files,
         *other_files,
     ):

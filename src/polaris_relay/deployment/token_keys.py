@@ -9,6 +9,7 @@ from polaris_relay.model.errors import ConflictError
 from polaris_relay.runtime.durable import write_private_file
 from polaris_relay.security import tokens
 from polaris_relay.security.credentials import (
+    RETIRED_TOKEN_KEYS_FILE,
     TOKEN_PRIVATE_KEY_FILE,
     TRUSTED_TOKEN_KEYS_FILE,
     get_credential_path,
@@ -43,11 +44,17 @@ def use_key(config: ClusterConfig) -> None:
 
 
 def retire_keys(config: ClusterConfig) -> None:
-    """Trust only the signing key."""
+    """Accept only tokens of the signing key. The revocations of the other keys stay valid."""
     certificates.read_authority(config)
     if get_credential_path(config, _NEXT_KEY_FILE).exists():
         raise ConflictError("the added key signs nothing yet: run `polaris token use-key` first")
-    _write_trusted_keys(config, [certificates.derive_public_key(config, TOKEN_PRIVATE_KEY_FILE)])
+    signing_key = certificates.derive_public_key(config, TOKEN_PRIVATE_KEY_FILE)
+    files = (get_credential_path(config, name).read_bytes() for name in tokens.list_public_key_files(config))
+    if retired_keys := set(tokens.split_pem_blocks(b"".join(files))) - {signing_key}:
+        write_private_file(
+            get_credential_path(config, RETIRED_TOKEN_KEYS_FILE), b"".join(sorted(retired_keys))
+        )
+    _write_trusted_keys(config, [signing_key])
 
 
 def _write_trusted_keys(config: ClusterConfig, keys: list[bytes]) -> None:

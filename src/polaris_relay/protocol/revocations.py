@@ -1,8 +1,8 @@
 """The grow-only set of revoked tokens, replicated among all nodes. A reader's certificate has a token's ID.
 
-Invariants: only a revocation with a valid signature enters the set, and none ever leaves it. Gateways
-query their peers; after one exchange both sides hold the union. A wiped node therefore recovers the set
-from any one peer.
+Invariants: only a revocation with a valid signature enters the set, and none ever leaves it, even if its key
+is retired. Gateways query their peers; after one exchange both sides hold the union. A wiped node therefore
+recovers the set from any one peer.
 """
 
 import logging
@@ -20,7 +20,8 @@ from polaris_relay.protocol.network import Envelope, Message, Priority
 from polaris_relay.runtime.durable import write_atomically
 from polaris_relay.security.tokens import (
     REVOCATION_AUDIENCE,
-    read_public_keys,
+    parse_token_id,
+    read_revocation_keys,
     read_revocations,
     verify_claims,
 )
@@ -33,11 +34,13 @@ class RevocationSet:
         self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
     ) -> None:
         self._send = send
-        self._public_keys = read_public_keys(config)
+        self._public_keys = read_revocation_keys(config)
         self._path = Path(config.nodes[node_name].data_directory, "revocations.record")
         self._peers = [name for name, node in config.nodes.items() if name != node_name]
-        self._token_ids: dict[str, str] = {}
-        """By signed revocation."""
+        self._token_ids: dict[str, str] = {
+            revocation: parse_token_id(revocation) for revocation in self._read_file()
+        }
+        """By signed revocation. Restored credentials may lack the key of a stored one."""
         site = config.nodes[node_name].site
         self._remote_peers = {
             name
@@ -46,9 +49,8 @@ class RevocationSet:
         }
         self.has_remote_reply = False
         """Whether another site has answered. This site's other disks may have been lost with this one."""
-        stored = self._read_file()
-        self._stored_count = len(stored)
-        self._merge_revocations([*stored, *read_revocations(config).values()])
+        self._stored_count = len(self._token_ids)
+        self._merge_revocations(list(read_revocations(config).values()))
 
     @property
     def token_ids(self) -> frozenset[str]:

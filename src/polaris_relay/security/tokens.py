@@ -25,6 +25,7 @@ from polaris_relay.model.errors import (
 )
 from polaris_relay.runtime.durable import write_atomically
 from polaris_relay.security.credentials import (
+    RETIRED_TOKEN_KEYS_FILE,
     TOKEN_PRIVATE_KEY_FILE,
     TOKEN_PUBLIC_KEY_FILE,
     TRUSTED_TOKEN_KEYS_FILE,
@@ -72,6 +73,26 @@ def get_trusted_keys_name(config: ClusterConfig) -> str:
 
 def read_public_keys(config: ClusterConfig) -> list[jwt.Key]:
     return _read_keys(config, get_trusted_keys_name(config))
+
+
+def list_public_key_files(config: ClusterConfig) -> list[str]:
+    """Return the names of the files that have the trusted keys and the retired ones."""
+    names = TRUSTED_TOKEN_KEYS_FILE, TOKEN_PUBLIC_KEY_FILE, RETIRED_TOKEN_KEYS_FILE
+    return [
+        name for name in names if name == TOKEN_PUBLIC_KEY_FILE or get_credential_path(config, name).exists()
+    ]
+
+
+def read_revocation_keys(config: ClusterConfig) -> list[jwt.Key]:
+    """Return every key that may have signed a revocation which another node has."""
+    return [key for name in list_public_key_files(config) for key in _read_keys(config, name)]
+
+
+def parse_token_id(signed_claims: str) -> str:
+    """Return the token ID in `signed_claims`, which `verify_claims` has accepted earlier."""
+    return msgspec.convert(
+        jwt.decode(signed_claims, options={"verify_signature": False}), TokenClaims
+    ).token_id
 
 
 def compute_holder_id(holder_name: str) -> str:

@@ -1,0 +1,73 @@
+import shutil
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.config.cluster import Settings
+from polaris_relay.deployment import certificates, token_keys
+from polaris_relay.deployment.bundles import write_bundles
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.revocations import RevocationSet
+from polaris_relay.security.tokens import compute_holder_id
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+
+GATEWAY, LEDGER = "main-gateway-0", "base-ledger"
+REVOKED_IDS = {compute_holder_id("reader")}
+
+
+@pytest.fixture
+def config(tmp_path):
+    config = plan_cluster(ClusterOptions()).config
+    nodes = {name: replace(node, data_directory=str(tmp_path / name)) for name, node in config.nodes.items()}
+    config = replace(
+        config, nodes=nodes, settings=Settings(credentials_directory=str(tmp_path / "credentials"))
+    )
+    certificates.create_credentials(config)
+    return config
+
+
+def rotate_key(config):
+    for run_step in (token_keys.add_key, token_keys.use_key, token_keys.retire_keys):
+        run_step(config)
+
+
+def create_unrecorded_revocation(config):
+    """Return a revocation that the credentials lack, as after their restore from a backup."""
+    revocation = certificates.revoke_reader(config, "reader")
+    shutil.rmtree(f"{config.settings.credentials_directory}/tokens")
+    return revocation
+
+
+def install_bundle(config, node_name, output_directory):
+    write_bundles(config, output_directory)
+    directory = output_directory / "hosts" / config.nodes[node_name].host / "credentials"
+    return replace(config, settings=Settings(credentials_directory=str(directory)))
+
+
+@pytest.mark.parametrize("earlier_rotation_count", [0, 1])
+def test_revocation_outlives_its_key_and_reaches_an_empty_node(config, tmp_path, earlier_rotation_count):
+    for _ in range(earlier_rotation_count):
+        rotate_key(config)
+    ledger = RevocationSet(install_bundle(config, LEDGER, tmp_path / "old"), LEDGER, Mock())
+    ledger.add_revocation(create_unrecorded_revocation(config))
+    rotate_key(config)
+
+    def send_message(destination, message, priority):
+        if destination in nodes:
+            nodes[destination].handle_message(Envelope(*nodes.keys() - {destination}, message, 0.0))
+
+    nodes = {
+        name: RevocationSet(install_bundle(config, name, tmp_path / name), name, send_message)
+        for name in (GATEWAY, LEDGER)
+    }
+    assert (nodes[LEDGER].token_ids, nodes[GATEWAY].token_ids) == (REVOKED_IDS, set())
+    nodes[GATEWAY].query_peers()
+    assert nodes[GATEWAY].token_ids == REVOKED_IDS
+
+
+def test_stored_revocation_outlives_credentials_that_never_had_its_key(config, tmp_path):
+    restored_config = install_bundle(config, LEDGER, tmp_path / "backup")
+    rotate_key(config)
+    RevocationSet(config, LEDGER, Mock()).add_revocation(create_unrecorded_revocation(config))
+    assert RevocationSet(restored_config, LEDGER, Mock()).token_ids == REVOKED_IDS
