@@ -1,7 +1,7 @@
 """Merges the ledgers' views of images and references into one listing."""
 
 import math
-from collections.abc import Container
+from collections.abc import AsyncIterator, Container
 
 import msgspec
 
@@ -43,9 +43,12 @@ def merge_summaries(
     """Combine the `summaries` of one object, by site. Only a site's own report counts for its copy."""
 
     def get_copy_state(site: str) -> CopyState:
-        if site in summaries:
-            return summaries[site].copies.get(site, CopyState.UNKNOWN)
-        return CopyState.UNKNOWN if site in unreachable_sites else CopyState.MISSING
+        if (own := summaries.get(site)) is None:
+            return CopyState.UNKNOWN if site in unreachable_sites else CopyState.MISSING
+        state = own.copies.get(site, CopyState.UNKNOWN)
+        # A site that is cut off holds every file that it knows of.
+        has_unknown_files = own.total_bytes < latest.total_bytes or latest.missing_file_count
+        return CopyState.MISSING if state is CopyState.HELD and has_unknown_files else state
 
     # Both proposers can declare a commit, and subscribers can have the batch from the earlier time.
     batches = [summary.batch for summary in summaries.values() if summary.batch]
@@ -86,10 +89,17 @@ def merge_listings(listings: dict[str, list[ObjectSummary]], sites: list[str]) -
 async def list_site_objects(
     client: AsyncOperatorClient, site: str, kind: ObjectKind, since: float | None, until: float | None
 ) -> list[ObjectSummary]:
-    summaries: list[ObjectSummary] = []
+    pages = generate_object_pages(client, site, kind, since, until)
+    return [summary async for page in pages for summary in page]
+
+
+async def generate_object_pages(
+    client: AsyncOperatorClient, site: str, kind: ObjectKind, since: float | None, until: float | None
+) -> AsyncIterator[list[ObjectSummary]]:
+    """Yield the site's objects, newest first. Consecutive pages overlap."""
     while len(page := await client.list_objects(site, kind, since, until)) == MAX_LISTED_OBJECTS:
-        summaries += page
+        yield page
         previous_until, until = until, page[-1].exposure.readout_time + _PAGE_OVERLAP_S
         if until == previous_until:
             raise InvalidInputError(f"more than {MAX_LISTED_OBJECTS} objects have readout_time={until:.0f}")
-    return summaries + page
+    yield page

@@ -52,7 +52,7 @@ class ObjectDetails(msgspec.Struct, kw_only=True):
 async def fetch_object_details(
     client: AsyncOperatorClient, key: ObjectKey, wall_time: float
 ) -> ObjectDetails:
-    """Raises NotFoundError if no site that answers knows `key`."""
+    """Raises NotFoundError if no site knows `key`, and RetryableError if only a silent one may."""
     config = client.config
     results = await client.query_sites(lambda site: client.get_object_status(site, key))
     statuses, unreachable_sites = select_replies(results), list_unreachable_sites(results)

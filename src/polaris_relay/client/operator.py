@@ -38,13 +38,18 @@ T = TypeVar("T")
 
 
 def select_replies(results: dict[str, T | PolarisError]) -> dict[str, T]:
-    """Return the successful entries of `results`. Raises the most specific error if there is none."""
+    """Return the successful entries of `results`. Raises the most specific error if there is none.
+
+    That is NotFoundError only if every site has answered, because a silent one may have the object.
+    """
     replies = {site: result for site, result in results.items() if not isinstance(result, PolarisError)}
     if replies:
         return replies
     errors = [result for result in results.values() if isinstance(result, PolarisError)]
     retryable_errors = [error for error in errors if isinstance(error, RetryableError)]
-    reported = [error for error in errors if error not in retryable_errors][:1] + retryable_errors
+    permanent_errors = [error for error in errors if not isinstance(error, RetryableError | NotFoundError)]
+    denials = [error for error in errors if isinstance(error, NotFoundError)]
+    reported = [*permanent_errors[:1], *retryable_errors, *denials[:1]]
     raise type(reported[0])("; ".join(map(str, reported)))
 
 

@@ -133,9 +133,12 @@ class _Reprocessor:
         """Complete the request, and return a ledger of the best connected processing site."""
         client = self._client
         summit, sites = client.config.get_site(SiteRole.SOURCE), client.config.processing_sites
-        statuses = select_replies(await client.query_sites(client.get_site_status, [summit, *sites]))
+        results = await client.query_sites(client.get_site_status, [summit, *sites])
+        statuses = select_replies(results)
+        errors = {site: result for site, result in results.items() if isinstance(result, PolarisError)}
         images = select_replies(
-            await client.query_sites(lambda site: client.get_object_status(site, self._key), statuses)
+            errors
+            | await client.query_sites(lambda site: client.get_object_status(site, self._key), statuses)
         )
         if not (candidates := [site for site in sites if site in images]):
             raise RetryableError(f"no processing site that answers knows {self._key} yet")

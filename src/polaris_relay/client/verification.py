@@ -1,10 +1,16 @@
-"""Verifies the copies of several sites at once."""
+"""Verifies the copies of several sites at once.
+
+A site reads only the files that it knows of, so its listing is also compared with that of every other site.
+"""
 
 from collections.abc import Callable
+from functools import partial
 
 import msgspec
 
+from polaris_relay.client.listing import generate_object_pages
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import VerifyProblem, VerifyReport, VerifyRequest
 from polaris_relay.model.errors import NotFoundError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -17,6 +23,34 @@ class ClusterVerification(msgspec.Struct):
     unreachable_sites: dict[str, str]
 
 
+async def _list_object_sizes(
+    client: AsyncOperatorClient, request: VerifyRequest, site: str
+) -> dict[ObjectKey, int]:
+    """Return the bytes that `site` knows of for each object that `request` selects."""
+    if request.image_id is not None:
+        key = ObjectKey(ObjectKind.IMAGE, request.image_id)
+        return {key: (await client.get_object_status(site, key)).summary.total_bytes}
+    return {
+        summary.object_key: summary.total_bytes
+        for kind in ObjectKind
+        async for page in generate_object_pages(client, site, kind, request.since, None)
+        for summary in page
+    }
+
+
+def _list_unknown_objects(site: str, sizes_by_site: dict[str, dict[ObjectKey, int]]) -> list[ObjectKey]:
+    """Return the objects of which another site knows more bytes than `site`."""
+    own_sizes = sizes_by_site.get(site, {})
+    return sorted(
+        {
+            key
+            for sizes in sizes_by_site.values()
+            for key, size in sizes.items()
+            if size > own_sizes.get(key, 0)
+        }
+    )
+
+
 async def verify_cluster(
     client: AsyncOperatorClient,
     request: VerifyRequest,
@@ -24,14 +58,22 @@ async def verify_cluster(
     on_progress: Callable[[int, int], None] = lambda finished_count, site_count: None,
 ) -> ClusterVerification:
     """Verify `sites`, by default all. Raises NotFoundError if no site knows `request.image_id`."""
+    listings = await client.query_sites(partial(_list_object_sizes, client, request))
     if request.image_id is not None:
-        object_key = ObjectKey(ObjectKind.IMAGE, request.image_id)
-        select_replies(await client.query_sites(lambda site: client.get_object_status(site, object_key)))
+        select_replies(listings)
+    sizes_by_site = {site: sizes for site, sizes in listings.items() if not isinstance(sizes, PolarisError)}
+    unlisted_sites = list_unreachable_sites(listings)
     finished_sites = []
 
     async def verify_site(site: str) -> VerifyReport:
         try:
-            return await client.verify_site(site, request.since, request.image_id)
+            if site in unlisted_sites:
+                raise PolarisError(unlisted_sites[site])
+            report = await client.verify_site(site, request.since, request.image_id)
+            reported = {problem.subject for problem in report.problems}
+            subjects = map(str, _list_unknown_objects(site, sizes_by_site))
+            report.problems += [VerifyProblem(name, "missing") for name in subjects if name not in reported]
+            return report
         except NotFoundError:
             return VerifyReport(site, problems=[VerifyProblem(f"image/{request.image_id}", "missing")])
         finally:
@@ -39,6 +81,10 @@ async def verify_cluster(
             on_progress(len(finished_sites), len(sites or client.config.sites))
 
     results = await client.query_sites(verify_site, sites)
+    config = client.config
+    if config.get_site(SiteRole.SOURCE) in unlisted_sites and unlisted_sites.keys() & config.processing_sites:
+        # A saved image may be known only to these sites, whether or not they are selected.
+        results |= {site: PolarisError(message) for site, message in unlisted_sites.items()}
     reports = {
         site: VerifyReport(site, problems=[VerifyProblem(f"site/{site}", "unreachable")])
         if isinstance(result, PolarisError)
@@ -46,4 +92,4 @@ async def verify_cluster(
         for site, result in results.items()
     }
     is_intact = not any(report.problems for report in reports.values())
-    return ClusterVerification(is_intact, reports, list_unreachable_sites(results))
+    return ClusterVerification(is_intact, reports, unlisted_sites | list_unreachable_sites(results))

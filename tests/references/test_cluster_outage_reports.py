@@ -1,0 +1,46 @@
+"""What the operator's commands say about images that one side of an outage has not heard of."""
+
+import asyncio
+
+import pytest
+
+from tests.references.survey import OCEAN_LINKS, poll_until
+
+pytestmark = pytest.mark.slow
+
+
+async def test_commands_do_not_trust_the_sites_behind_an_ocean_outage(start_survey):
+    survey = await start_survey(relays_per_site=1)
+
+    async def is_held(site, image_id, file_count):
+        status = await survey.get_status(site, image_id)
+        entries = [entry for manifest in status.manifests for entry in manifest.entries]
+        return status.summary.copies[site] == "held" and len(entries) == file_count
+
+    async def list_problems(site, *options):
+        report = (await survey.read_json("verify", *options, expected_status=1))["sites"][site]
+        return {(problem["subject"], problem["problem"]) for problem in report["problems"]}
+
+    await survey.publish_image("extended", survey.paths[:-1])
+    await poll_until(lambda: is_held("main", "extended", len(survey.paths) - 1))
+    await survey.set_links(OCEAN_LINKS, "down")
+    for image_id in ("extended", "new"):
+        await survey.ingest_image(image_id)
+    await poll_until(lambda: is_held("base", "extended", len(survey.paths)))
+
+    expected = {("image/extended", "missing"), ("image/new", "missing")}
+    assert await list_problems("main", "--site", "main") >= expected
+    assert await list_problems("archive") >= expected
+    assert ("image/extended", "missing") in await list_problems("main", "--image", "extended")
+    copies = (await survey.read_json("status", "extended"))["copies"]
+    assert copies == {"summit": "held", "base": "held", "main": "missing", "archive": "missing"}
+
+    await survey.run_command("status", "absent", expected_status=1)
+    for ledger in ("summit-ledger", "base-ledger"):
+        await survey.cluster.kill_nodes(ledger)
+    await asyncio.gather(
+        survey.run_command("status", "new", expected_status=75),
+        survey.run_command("fetch", "new", "--output", survey.directory / "new", expected_status=75),
+        survey.run_command("reprocess", "new", "--timeout", "2", expected_status=75),
+    )
+    assert await list_problems("summit", "--site", "main") == {("site/summit", "unreachable")}
