@@ -79,6 +79,7 @@ async def test_revocation_ends_streams_and_survives_a_wiped_gateway(gateway):
     await gateway.process.kill()
     shutil.rmtree(config.nodes[gateway.name].data_directory)
     shutil.rmtree(Path(config.settings.credentials_directory, "tokens"))
+    Path(config.settings.credentials_directory, "membership", f"{gateway.name}.revocations").unlink()
     await gateway.process.start()
     await gateway.harness.wait_until_ready()
     await gateway.wait_for_status(200, "/v1/status")

@@ -1,15 +1,23 @@
+import asyncio
+import contextlib
 import shutil
 from unittest.mock import Mock
 
+import aiohttp
 import pytest
+from aiohttp import test_utils, web
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment import certificates, token_keys
 from polaris_relay.deployment.bundles import write_bundles
+from polaris_relay.gateway.browser_access import TicketIssuer
+from polaris_relay.model.errors import AuthenticationError
+from polaris_relay.node.http_server import create_application, refuse_revoked_readers
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.revocations import RevocationSet
-from polaris_relay.security.tokens import compute_holder_id
+from polaris_relay.security.credentials import create_client_context, create_server_context
+from polaris_relay.security.tokens import compute_holder_id, list_tokens
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
 GATEWAY, LEDGER = "main-gateway-0", "base-ledger"
@@ -71,3 +79,48 @@ def test_stored_revocation_outlives_credentials_that_never_had_its_key(config, t
     rotate_key(config)
     RevocationSet(config, LEDGER, Mock()).add_revocation(create_unrecorded_revocation(config))
     assert RevocationSet(restored_config, LEDGER, Mock()).token_ids == REVOKED_IDS
+
+
+def test_emptied_node_keeps_its_revocations_without_a_peer(config, tmp_path):
+    host_config = install_bundle(config, GATEWAY, tmp_path / "bundles")
+    RevocationSet(host_config, GATEWAY, Mock()).add_revocation(create_unrecorded_revocation(config))
+    shutil.rmtree(config.nodes[GATEWAY].data_directory)
+    assert RevocationSet(host_config, GATEWAY, Mock()).token_ids == REVOKED_IDS
+
+
+def test_ticket_ends_with_the_key_of_its_token(config):
+    (claims,) = list_tokens(config)
+    ticket = TicketIssuer(config, GATEWAY).issue_ticket(claims).ticket
+    assert TicketIssuer(config, GATEWAY).verify_ticket(ticket) == claims
+    rotate_key(config)
+    with pytest.raises(AuthenticationError, match="invalid ticket"):
+        TicketIssuer(config, GATEWAY).verify_ticket(ticket)
+
+
+async def test_revocation_ends_an_open_download(config):
+    async def generate_chunks():
+        while True:
+            yield b"pixels"
+            await asyncio.sleep(0.01)
+
+    async def send_file(request):
+        return web.Response(body=generate_chunks())
+
+    app, revocations = create_application(), RevocationSet(config, LEDGER, Mock())
+    app.router.add_get("/", send_file)
+    refuse_revoked_readers(app, revocations)
+    server = test_utils.TestServer(app)
+    await server.start_server(ssl=create_server_context(config, LEDGER))
+    async with contextlib.AsyncExitStack() as stack, aiohttp.ClientSession() as session:
+        stack.push_async_callback(server.close)
+        reader, admin = [
+            await session.get(
+                server.make_url("/"), ssl=create_client_context(config, name), raise_for_status=True
+            )
+            for name in ("reader", "admin")
+        ]
+        revocations.add_revocation(certificates.revoke_reader(config, "reader"))
+        with pytest.raises(aiohttp.ClientError):
+            await asyncio.wait_for(reader.read(), 30)
+        admin.content.read_nowait()
+        assert await admin.content.readany()

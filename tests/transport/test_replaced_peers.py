@@ -79,3 +79,18 @@ async def test_http_server_refuses_the_certificate_of_a_replaced_node(stopped_cl
             url = f"https://{node.host}:{node.http_port}/health"
             async with session.get(url, ssl=context, server_hostname="base-ledger") as response:
                 assert response.status == expected_status
+
+
+async def test_nodes_of_a_replaced_host_exit_although_none_dials_an_informed_peer(stopped_cluster):
+    """Only the relay has a channel to `base`, and `base` would dial it."""
+    fatal_errors, names = [], {"main-ledger", "main-relay-0"}
+    asyncio.get_running_loop().set_exception_handler(
+        lambda _, context: fatal_errors.append(context["exception"])
+    )
+    await stopped_cluster.start_nodes("base-relay-0")
+    informed = stopped_cluster.nodes["base-relay-0"].mesh
+    informed.generations._generations.update(dict.fromkeys(names, 1))  # Not in the shared records.
+    informed._connector._run_session = lambda _, connection, **__: connection.close() or asyncio.Future()
+    await stopped_cluster.start_nodes(*names)
+    await wait_until(lambda: len(fatal_errors) == len(names))
+    assert {str(error).partition(" has been replaced")[0] for error in fatal_errors} == names

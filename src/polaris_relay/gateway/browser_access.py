@@ -15,8 +15,8 @@ from blake3 import blake3
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway_api import stream
 from polaris_relay.model.errors import AuthenticationError
-from polaris_relay.security.credentials import get_key_path
-from polaris_relay.security.tokens import TokenClaims
+from polaris_relay.security.credentials import get_credential_path, get_key_path
+from polaris_relay.security.tokens import TokenClaims, get_trusted_keys_name
 
 TICKET_LIFETIME_S = 60
 _ALGORITHM = "HS256"
@@ -33,9 +33,13 @@ _PREFLIGHT_HEADERS = {
 
 class TicketIssuer:
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
-        """The key derives from the node's private key, so every worker of the gateway has the same one."""
-        private_key = get_key_path(config, node_name).read_bytes()
-        self._key = jwt.Key.load(blake3(private_key, derive_key_context=_KEY_CONTEXT).digest(), _ALGORITHM)
+        """The key derives from the node's private key, so every worker of the gateway has the same one.
+
+        It also derives from the trusted token keys, so a ticket does not outlive the key of its token.
+        """
+        paths = get_key_path(config, node_name), get_credential_path(config, get_trusted_keys_name(config))
+        material = b"".join(path.read_bytes() for path in paths)
+        self._key = jwt.Key.load(blake3(material, derive_key_context=_KEY_CONTEXT).digest(), _ALGORITHM)
 
     def issue_ticket(self, claims: TokenClaims) -> stream.StreamTicket:
         payload = {"claims": msgspec.to_builtins(claims), "exp": int(time.time()) + TICKET_LIFETIME_S}

@@ -1,8 +1,9 @@
 """The HTTPS server of relays and ledgers: client certificates and request parsing."""
 
+import asyncio
 import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
 import msgspec
@@ -14,6 +15,7 @@ from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.security.credentials import (
     CredentialRole,
     create_server_context,
@@ -28,6 +30,7 @@ READ_BUFFER_BYTES = 1024**2
 OBJECT_KIND_PATTERN = "{kind:image|reference}"
 DEFAULT_ERROR_STATUS = 400
 """An upload that fails its digest is the client's error."""
+_REVOCATION_CHECK_INTERVAL_S = 0.5
 
 T = TypeVar("T")
 
@@ -92,15 +95,37 @@ def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], Ge
 
 
 def refuse_revoked_readers(app: web.Application, revocations: RevocationSet) -> None:
+    """Make `app` answer 403 to a revoked reader, and abort that reader's open connections."""
+    holder_ids: dict[web.RequestHandler, str] = {}
+
     @web.middleware
     async def check_revocation(request: web.Request, handler: Handler) -> web.StreamResponse:
         with contextlib.suppress(ProtocolError):  # `refuse_replaced_nodes` answers it.
             name, role = get_peer_identity(request.get_extra_info("peercert"))
-            if role is CredentialRole.READER and compute_holder_id(name) in revocations.token_ids:
-                raise web.HTTPForbidden(text=f"the certificate has been revoked: {name=}")
+            if role is CredentialRole.READER:
+                if (holder_id := compute_holder_id(name)) in revocations.token_ids:
+                    raise web.HTTPForbidden(text=f"the certificate has been revoked: {name=}")
+                holder_ids[request.protocol] = holder_id
         return await handler(request)
 
+    async def abort_revoked_connections() -> None:
+        while True:
+            await asyncio.sleep(_REVOCATION_CHECK_INTERVAL_S)
+            revoked_ids = revocations.token_ids
+            for protocol, holder_id in list(holder_ids.items()):
+                if protocol.transport is None:
+                    del holder_ids[protocol]
+                elif holder_id in revoked_ids:
+                    protocol.transport.abort()
+
+    async def run_checks(app: web.Application) -> AsyncIterator[None]:
+        tasks = TaskSet(is_essential=True)
+        tasks.start_task(abort_revoked_connections())
+        yield
+        await tasks.close()
+
     app.middlewares.append(check_revocation)
+    app.cleanup_ctx.append(run_checks)
 
 
 def serve_application(

@@ -2,11 +2,13 @@
 
 Invariants: only a revocation with a valid signature enters the set, and none ever leaves it, even if its key
 is retired. Gateways query their peers; after one exchange both sides hold the union. A wiped node therefore
-recovers the set from any one peer.
+recovers the set from any one peer. If it is cut off, it has the copy in its host's membership records.
 """
 
+import contextlib
 import logging
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 from blake3 import blake3
@@ -18,6 +20,7 @@ from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.protocol.gateway_messages import GatewayStatus, RevocationQuery, RevocationUpdate
 from polaris_relay.protocol.network import Envelope, Message, Priority
 from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.security.tokens import (
     REVOCATION_AUDIENCE,
     parse_token_id,
@@ -36,6 +39,7 @@ class RevocationSet:
         self._send = send
         self._public_keys = read_revocation_keys(config)
         self._path = Path(config.nodes[node_name].data_directory, "revocations.record")
+        self._records, self._record_name = MembershipRecords(config), (node_name, "revocations")
         self._peers = [name for name, node in config.nodes.items() if name != node_name]
         self._token_ids: dict[str, str] = {
             revocation: parse_token_id(revocation) for revocation in self._read_file()
@@ -49,7 +53,7 @@ class RevocationSet:
         }
         self.has_remote_reply = False
         """Whether another site has answered. This site's other disks may have been lost with this one."""
-        self._stored_count = len(self._token_ids)
+        self._stored_count = self._recorded_count = 0
         self._merge_revocations(list(read_revocations(config).values()))
 
     @property
@@ -102,16 +106,23 @@ class RevocationSet:
         self._write_file()
 
     def _read_file(self) -> list[str]:
-        try:
-            return decode_record(self._path.read_bytes(), list[str])
-        except (OSError, CorruptDataError):
-            return []
+        """Return the revocations of both stored copies."""
+        revocations: list[str] = []
+        for read_record in (self._path.read_bytes, partial(self._records.load_record, *self._record_name)):
+            with contextlib.suppress(OSError, CorruptDataError):
+                revocations += decode_record(read_record(), list[str])
+        return revocations
 
     def _write_file(self) -> None:
         """Store the set if it has changed. After a failure, the next message retries."""
+        count = len(self._token_ids)
+        if self._recorded_count != count and self._records.store_record(
+            *self._record_name, encode_record(list(self._token_ids))
+        ):
+            self._recorded_count = count
         try:
-            if self._stored_count != len(self._token_ids):
+            if self._stored_count != count:
                 write_atomically(self._path, encode_record(list(self._token_ids)))
-                self._stored_count = len(self._token_ids)
+                self._stored_count = count
         except (OSError, PolarisError) as error:
             logger.warning("cannot store revocations: path=%s: %s", self._path, error)

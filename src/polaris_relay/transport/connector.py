@@ -6,6 +6,7 @@ frame is acted on if that node has been replaced.
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import secrets
 import socket
@@ -55,6 +56,7 @@ _ACCEPT_TIMEOUT_S = 20.0
 """The dialer's handshake ends first. If the acceptor then timed out, its close would fail the channel."""
 _MAX_HANDSHAKE_COUNT = 1024
 _WARNING_INTERVAL_S = 10.0
+_REPLACEMENT_CHECK_INTERVAL_S = 2.0
 _NOTICE_TIMEOUT_S = 1.0
 """Time for a replaced peer to read its notice. Closing the socket earlier could reset the connection."""
 
@@ -89,6 +91,7 @@ class Connector:
     def start(self) -> None:
         self._listener = sockets.create_listener(self._node.listen_host, self._node.port)
         self._tasks.start_task(self._accept_connections())
+        self._tasks.start_task(self._check_for_replacement())
         for channel in self._table.channels:
             if channel.spec.is_dialer:
                 self._tasks.start_task(self._dial_sessions(channel))
@@ -109,8 +112,40 @@ class Connector:
 
     def handle_replacement_notice(self, peer: str, notice: ReplacementNotice) -> None:
         """Record that this node has been replaced. Gateways face the public, so only gateways trust one."""
-        if self._node.role is NodeRole.GATEWAY or self._config.nodes[peer].role is not NodeRole.GATEWAY:
+        is_from_gateway = self._config.nodes[peer].role is NodeRole.GATEWAY
+        if not is_from_gateway:
+            self._generations.merge_generations(notice.site_generations)
+        if self._node.role is NodeRole.GATEWAY or not is_from_gateway:
             self._generations.accept_generation(self._node_name, notice.generation)
+
+    def _create_notice(self, peer: str) -> ReplacementNotice:
+        nodes, get_generation = self._config.nodes, self._generations.get_generation
+        names = (name for name in nodes if nodes[name].site == nodes[peer].site and get_generation(name))
+        return ReplacementNotice(get_generation(peer), {name: get_generation(name) for name in names})
+
+    async def _check_for_replacement(self) -> None:
+        """No peer dials the address of a replaced host, so a node must ask the peers that are silent."""
+        for round_index in itertools.count():
+            await asyncio.sleep(_REPLACEMENT_CHECK_INTERVAL_S)
+            if not (specs := [channel.spec for channel in self._table.channels if not channel.monitor.is_up]):
+                continue
+            recorded = await asyncio.to_thread(GenerationTable, self._config)  # By the host's other nodes.
+            self._generations.accept_generation(self._node_name, recorded.get_generation(self._node_name))
+            if specs := [spec for spec in specs if not spec.is_dialer]:
+                self._handshakes.start_task(self._probe_peer(specs[round_index % len(specs)]))
+
+    async def _probe_peer(self, spec: ChannelSpec) -> None:
+        """The peer replies with a notice if this node has been replaced, and otherwise closes the socket."""
+        with contextlib.suppress(OSError, ProtocolError):
+            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_S):
+                connection = await sockets.connect_socket(spec.address, spec.source_host)
+                with await sockets.start_tls(
+                    connection, self._client_context, spec.peer, self._budget
+                ) as secured:
+                    await self._refuse_if_replaced(peer := self._authenticate_peer(secured), secured, None)
+                    secured.sendall(b"".join(encode_frame(Frame(ReplacementNotice(0)))))
+                    if isinstance(notice := await _read_header(secured), ReplacementNotice):
+                        self.handle_replacement_notice(peer, notice)
 
     async def _accept_connections(self) -> None:
         while True:
@@ -136,6 +171,7 @@ class Connector:
                     await self._refuse_if_replaced(peer, secured, stream_secret)
                     if isinstance(hello, ReplacementNotice):
                         self.handle_replacement_notice(peer, hello)
+                        raise ConnectionError("a notice opens no stream")
                     if not isinstance(hello, Hello):
                         raise ProtocolError(
                             f"unexpected first frame: expected=Hello actual={type(hello).__name__}"
@@ -163,7 +199,7 @@ class Connector:
             return
         newest = self._generations.get_generation(peer)
         with contextlib.suppress(OSError):
-            notice = Frame(ReplacementNotice(newest))
+            notice = Frame(self._create_notice(peer))
             if stream_secret is None:
                 connection.send(b"".join(encode_frame(notice)))
             else:

@@ -124,9 +124,14 @@ class StreamEnd(_Header, frozen=True, tag=6):
 
 
 class ReplacementNotice(_Header, frozen=True, tag=7):
-    """The only frame to a peer whose certificate has an earlier generation than its name has reached."""
+    """The only frame to a peer whose certificate has an earlier generation than its name has reached.
+
+    It is also the only frame of a probe, with which an acceptor asks whether it has been replaced.
+    """
 
     generation: _Generation
+    site_generations: dict[str, _Generation] = {}
+    """Of the replaced nodes at the receiver's site. Its host may have some that reach no other host."""
 
 
 Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding | StreamEnd | ReplacementNotice
