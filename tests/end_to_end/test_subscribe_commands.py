@@ -60,6 +60,20 @@ def test_difference_cutout_shows_the_change_at_its_center(cluster, tmp_path):
     assert (pixels[pixels.shape[0] // 2, pixels.shape[1] // 2] < 0) == alert["isNegative"]
 
 
+def test_fetch_waits_for_the_rate_limit_of_its_token(cluster):
+    image_ids = [f"limited-{index}" for index in range(4)]
+    for image_id in image_ids:
+        cluster.read_output(
+            "ingest", cluster.frames_directory / "0", "--image-id", image_id, "--field", "limited"
+        )
+    for image_id in image_ids:
+        cluster.wait_for_archive(image_id)
+    token = cluster.read_output("token", "issue", "slow", "--requests-per-s", 1, "--max-streams", 1).strip()
+    access = "--token", token, "--url", cluster.description["sites"]["main"]["gateway_urls"][0]
+    lines = cluster.read_output("fetch", "--field", "limited", "--batch", "--json", *access).splitlines()
+    assert [json.loads(line)["image_id"] for line in lines] == image_ids
+
+
 @pytest.fixture
 def kafka_address():
     """librdkafka's mock cluster. It lacks CreateTopics, so metadata requests create the topics."""

@@ -2,8 +2,11 @@
 
 import contextlib
 import re
+import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
@@ -16,7 +19,13 @@ from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.client.download import download_object
 from polaris_relay.config.file import load_config
-from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.errors import (
+    InvalidInputError,
+    LimitExceededError,
+    NotFoundError,
+    PolarisError,
+    RetryableError,
+)
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 from polaris_relay.runtime.durable import write_atomically
@@ -24,7 +33,21 @@ from polaris_relay.runtime.durable import write_atomically
 if TYPE_CHECKING:
     from polaris_relay.client.subscriber import Subscriber
 
+_RATE_LIMIT_DELAY_S = 1.0
+"""The gateway's Retry-After."""
+_MAX_RATE_LIMIT_RETRIES = 60
+
+T = TypeVar("T")
 app = create_app()
+
+
+def _retry_after_rate_limit(send_request: Callable[[], T]) -> T:
+    for _ in range(_MAX_RATE_LIMIT_RETRIES):
+        try:
+            return send_request()
+        except LimitExceededError:
+            time.sleep(_RATE_LIMIT_DELAY_S)
+    return send_request()
 
 
 def _fetch_files(
@@ -75,7 +98,7 @@ def _fetch_batch(
         raise InvalidInputError(
             f"invalid --format {format_name!r} for a batch: expected table, jsonl or avro"
         )
-    batch = subscriber.fetch_batch(image_id)
+    batch = _retry_after_rate_limit(partial(subscriber.fetch_batch, image_id))
     if output_directory is None:
         with open_stdout() as output:
             write_single_batch(batch, BatchFormat(format_name), output)
@@ -90,7 +113,9 @@ def _fetch_cutouts(
         raise InvalidInputError(f"invalid --format {format_name!r} for cutouts: expected fits or png")
     paths = {}
     for kind in CUTOUT_KINDS:
-        content = subscriber.fetch_cutout(alert_id, kind, "png" if format_name == "png" else "fits")
+        content = _retry_after_rate_limit(
+            partial(subscriber.fetch_cutout, alert_id, kind, "png" if format_name == "png" else "fits")
+        )
         path = output_directory / f"{re.sub(r'[^A-Za-z0-9._+-]', '_', alert_id)}.{kind}.{format_name}"
         write_atomically(path, content)
         paths[kind] = str(path)

@@ -36,6 +36,7 @@ from polaris_relay.gateway_api.stream import (
 from polaris_relay.model.errors import (
     AuthenticationError,
     InvalidInputError,
+    LimitExceededError,
     MissingSelectionError,
     NotFoundError,
     PolarisError,
@@ -394,4 +395,6 @@ async def _race_urls(
     if winner := await race_requests(urls, send_request, stagger_s, record_error, discard_result):
         return winner
     permanent_errors = (error for error in errors if not isinstance(error, RetryableError))
-    raise next(permanent_errors, RetryableError(f"no gateway is available: {'; '.join(map(str, errors))}"))
+    is_limited = any(isinstance(error, LimitExceededError) for error in errors)
+    error_type = LimitExceededError if is_limited else RetryableError
+    raise next(permanent_errors, error_type(f"no gateway is available: {'; '.join(map(str, errors))}"))
