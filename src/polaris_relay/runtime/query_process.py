@@ -25,7 +25,7 @@ from typing import Any, NamedTuple
 import aiohttp
 from aiohttp import web
 
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.http_errors import create_http_error
 from polaris_relay.runtime.fork_server import end_with_parent
 from polaris_relay.runtime.http import create_error_middleware
@@ -120,8 +120,9 @@ async def forward_reply(
         await response.prepare(request)
         async for chunk in reply.content.iter_chunked(CHUNK_BYTES):
             await (wait_for_slice() if wait_for_slice else asyncio.sleep(0))
-            await response.write(chunk)
-    except (aiohttp.ClientError, OSError):
+            if request.method != "HEAD":
+                await response.write(chunk)
+    except (aiohttp.ClientError, OSError, PolarisError):
         # The client must not take the partial body for a complete one.
         if request.transport is not None:
             request.transport.abort()

@@ -8,7 +8,7 @@ from polaris_relay.gateway.openapi import parse_count
 from polaris_relay.gateway_api.alert_search import MAX_LIMIT, MAX_UNLIMITED_ALERTS, ResultFormat
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import parse_field_names
-from polaris_relay.model.times import parse_time
+from polaris_relay.model.times import format_time, parse_time
 
 _CONE_RANGES = {"ra": (-360, 360), "dec": (-90, 90), "sr": (0, 180)}
 
@@ -58,6 +58,7 @@ def convert_cone_search(query: Mapping[str, str]) -> dict[str, str]:
                 f"invalid {name.upper()} {text[:80]!r}: expected {minimum} to {maximum} degrees"
             )
     limit = parse_count("MAXREC", query.get("maxrec", str(MAX_UNLIMITED_ALERTS)), MAX_LIMIT, 0)
-    # By the standard, a radius of 0 asks for the columns alone.
-    options = {"format": ResultFormat.VOTABLE.value, "limit": str(limit if numbers[-1] else 0)}
+    options = {"format": ResultFormat.VOTABLE.value, "limit": str(limit)}
+    if not numbers[-1]:  # By the standard, a radius of 0 asks for the columns alone.
+        options |= dict.fromkeys(("since", "until"), format_time(0))
     return options | {"filter": "cone({!r}, {!r}, {!r})".format(*numbers)}

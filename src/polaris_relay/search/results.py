@@ -39,7 +39,7 @@ class ResultSet:
         self._tables = [schema.empty_table()]
         self._row_count = 0
         self.size_bytes = 0
-        self.earliest_time = math.inf if limit == 0 else -math.inf
+        self.earliest_time = -math.inf
         """An alert that was read out earlier cannot change the result."""
         self.is_truncated = False
         self.warnings: list[str] = []
@@ -81,17 +81,18 @@ class ResultSet:
 
     def discard_surplus(self) -> None:
         """Drop the alerts that are older than the newest `limit`."""
-        if not self._limit or self._row_count <= self._limit:
+        if self._limit is None or self._row_count <= self._limit:
             return
         times = [table[READOUT_TIME].to_numpy() for table in self._tables]
-        self.earliest_time = np.partition(np.concatenate(times), -self._limit)[-self._limit]
+        index = self._row_count - self._limit
+        self.earliest_time = np.partition(np.concatenate([*times, [math.inf]]), index)[index]
         self.is_truncated = True
         self._tables = [
             table.filter(part >= self.earliest_time) for table, part in zip(self._tables, times, strict=True)
         ]
         if sum(map(len, self._tables)) > 1.25 * self._limit:
             self.join_tables()  # It also orders the alerts of the oldest readout, and drops the first ones.
-        self._tables = list(filter(len, self._tables))
+        self._tables = list(filter(len, self._tables)) or self._tables[:1]
         self._row_count = sum(map(len, self._tables))
         self.size_bytes = sum(table.nbytes for table in self._tables)
 

@@ -50,6 +50,8 @@ MAX_SEARCH_CPU_S = 30.0
 _MAX_PENDING_QUERIES = 512
 _WRITE_TIMEOUT_S = 60.0
 """A client that reads no chunk for this long loses its result, which frees the memory."""
+_MAX_WARNING_LENGTH = 500
+"""In a header. A warning can quote a name from the filter."""
 _INDEX_INTERVAL_S = 1.0
 _INDEX_RETRY_INTERVAL_S = 30.0
 
@@ -174,7 +176,7 @@ async def _send_result(
     response.headers[COMPLETE_HEADER] = str(is_complete).lower()
     truncation = ["the limit has cut off older alerts"] * results.is_truncated
     for warning in results.warnings + truncation:
-        response.headers.add(WARNING_HEADER, warning)
+        response.headers.add(WARNING_HEADER, warning.encode("unicode_escape").decode()[:_MAX_WARNING_LENGTH])
     await response.prepare(request)
     with contextlib.suppress(ConnectionError):
         while (chunk := await account.run_call(partial(next, chunks, None))) is not None:
