@@ -1,13 +1,18 @@
+import asyncio
+import contextlib
 import os
 import shutil
 import signal
 from pathlib import Path
 
+import numpy as np
 import pytest
+from astropy.table import Table
 
+from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.security.tokens import issue_token
 from polaris_relay.storage.batch_store import get_batch_path
-from tests.gateway.session import list_processes
+from tests.gateway.session import TIMEOUT_S, list_processes
 from tests.polling import wait_until
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -78,3 +83,23 @@ async def test_corrupt_batch_file_is_fetched_again_and_delivered_once(gateway):
         assert (await reader.read_until("batch"))["batch_digest"] == committed.digest
         await gateway.commit_image("next")
         assert await reader.read_image_ids(1) == ["next"]
+
+
+async def test_watchlist_that_is_corrupted_under_an_open_stream_is_uploaded_again(gateway):
+    watchlist = Table({"ra": [150.0], "dec": [-30.0], "radius_deg": [1.0]})
+    async with (
+        AsyncSubscriber(
+            *gateway.harness.access, watchlist=watchlist, cursor=await gateway.get_latest_cursor()
+        ) as subscriber,
+        contextlib.aclosing(aiter(subscriber)) as batches,
+        asyncio.timeout(TIMEOUT_S),
+    ):
+        await gateway.commit_image("before-corruption", 200)
+        expected_count = (await anext(batches)).alert_count
+        (path,) = Path(gateway.harness.config.nodes[gateway.name].data_directory).rglob("*.watchlist")
+        declination_offset = path.read_bytes().index(np.sin(np.radians(np.array([-30.0]))).tobytes())
+        with path.open("r+b") as file:
+            file.seek(declination_offset)
+            file.write(bytes(8))
+        await gateway.commit_image("after-corruption", 200)
+        assert (await anext(batches)).alert_count == expected_count > 0

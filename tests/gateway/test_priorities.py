@@ -23,7 +23,7 @@ from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway.worker_state import WorkerState
-from polaris_relay.gateway_api.cursor import Cursor
+from polaris_relay.gateway_api.cursor import Cursor, decode_cursor
 from polaris_relay.gateway_api.stream import BatchDelivery, Heartbeat
 from polaris_relay.gateway_api.stream_codec import LATEST_SCHEMA, StreamDecoder
 from polaris_relay.model.avro import Codec
@@ -290,3 +290,17 @@ async def test_cutout_requests_wait_only_once_for_silent_relays(monkeypatch):
         monkeypatch.setattr(cutouts, "_LOCATE_TIMEOUT_S", timeout_s)
         with pytest.raises(RetryableError, match="no reachable relay"):
             await asyncio.wait_for(fetcher.locate_cutouts(Mock(), ((0, 1.0, 1.0),)), 20)
+
+
+async def test_cursor_of_a_partly_refilled_gateway_resumes_at_a_complete_one(worker):
+    async def create_cursor(epochs, **fields):
+        known = SequenceSet.from_numbers(SequenceNumber(epoch, 0) for epoch in epochs)
+        await worker.worker_state.apply_update(GatewayState(known, known, **fields), [])
+        return worker.worker_state.create_status().cursor
+
+    epochs = range(2**62, 2**62 + 1000)
+    assert list(decode_cursor(await create_cursor(epochs[::2]), frozenset(epochs)).received.epochs) == list(
+        epochs[::2]
+    )
+    assert len(await create_cursor(epochs, evidence_expiry_time=math.inf)) < 4000
+    assert len(await create_cursor([*epochs, epochs.stop])) < 4000

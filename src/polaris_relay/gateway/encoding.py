@@ -2,8 +2,9 @@
 
 import operator
 import zlib
-from collections.abc import Hashable, Iterator
-from functools import cache, cached_property, lru_cache
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterator
+from functools import cache, cached_property, lru_cache, partial
 from typing import Protocol
 
 import msgspec
@@ -13,9 +14,14 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import AlertColumns
-from polaris_relay.gateway.extras import encode_avro_maps, encode_json_objects
+from polaris_relay.gateway.extras import (
+    MAX_EXTRAS_BYTES,
+    count_deliverable_columns,
+    encode_avro_maps,
+    encode_json_objects,
+)
 from polaris_relay.gateway.scheduler import Steps
-from polaris_relay.gateway.sky_selections.selector import SelectedAlerts
+from polaris_relay.gateway.sky_selections.selector import AlertSelector, SelectedAlerts
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.gateway_api import stream_codec
 from polaris_relay.gateway_api.stream import (
@@ -27,7 +33,7 @@ from polaris_relay.gateway_api.stream import (
 )
 from polaris_relay.gateway_api.stream_codec import StreamSchema
 from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
-from polaris_relay.model.alert_values import create_alerts, encode_records
+from polaris_relay.model.alert_values import AlertValues, collect_values, create_alerts, encode_records
 from polaris_relay.model.avro import Codec, encode_block, frame_block
 from polaris_relay.model.batch import Batch, DetectorStatus, TimeSource
 from polaris_relay.model.records import decode_record
@@ -36,7 +42,10 @@ from polaris_relay.model.times import format_time
 ControlEvent = Checkpoint | Heartbeat | StreamFailure
 _DEFLATE_STEP_BYTES = 128 * 1024
 _MAX_UNSLICED_BYTES = 256 * 1024
-"""A longer record with matches or extra fields, which can multiply its size, is compressed in steps."""
+"""A longer record is compressed in steps."""
+_ALERTS_PER_STEP = 16_384
+_EXTRAS_PER_ALERT_SIZE = 4
+"""About this many extra fields take as many bytes as the rest of an alert."""
 _ALL_DETECTORS = "*"
 _ALERT_MEMORY_BYTES = 1000
 """The memory of one alert's columns, Avro record and JSON object."""
@@ -44,6 +53,40 @@ _OBJECT_STARTS = (b'{"alertId":', b'{"detector":', b'{"alert_id":')
 """The start of an alert, a DetectorProblem and a match. JSON escapes quotes, so no string contains one."""
 _GZIP_HEADER = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 """RFC 1952, section 2.3: deflate, with no optional field."""
+
+
+class _AlertEncodings:
+    """The bytes of each alert of a batch in one format. Concurrent computations share the steps."""
+
+    def __init__(self, batch: Batch) -> None:
+        self._batch = batch
+        self._items = np.empty(batch.alert_count, object)
+        self._item_count = self._result_count = 0
+
+    def select_items(
+        self, indexes: NDArray[np.intp], encode: Callable[[AlertValues], list[bytes]]
+    ) -> Steps[list[bytes]]:
+        while results := self._batch.results[self._result_count :]:
+            counts = np.cumsum([result.alert_count for result in results])
+            results = results[: int(np.searchsorted(counts, _ALERTS_PER_STEP)) + 1]
+            items = encode(collect_values(msgspec.structs.replace(self._batch, results=results)))
+            self._items[self._item_count : self._item_count + len(items)] = np.array(items, object)
+            self._item_count += len(items)
+            self._result_count += len(results)
+            yield
+        selected: list[bytes] = self._items[indexes].tolist()
+        return selected
+
+
+def _encode_json_alerts(values: AlertValues) -> list[bytes]:
+    return list(map(msgspec.json.encode, create_alerts(values)))
+
+
+def _split_selection(selected: SelectedAlerts) -> Iterator[SelectedAlerts]:
+    """Yield parts of `selected` whose bytes can be copied in one step."""
+    size = max(1, _ALERTS_PER_STEP // (1 + len(selected.extras or ()) // _EXTRAS_PER_ALERT_SIZE))
+    for start in range(0, len(selected.indexes), size):
+        yield selected._replace(indexes=selected.indexes[start : start + size])
 
 
 class EncodedBatch:
@@ -54,21 +97,29 @@ class EncodedBatch:
         self.batch = decode_record(served.data, Batch)
         self.size_bytes = _ALERT_MEMORY_BYTES * (self.batch.alert_count + len(self.batch.results) + 10)
         self.size_bytes += 2 * sum(len(part.data) for result in self.batch.results for part in result.columns)
-        self._avro_records: dict[int, NDArray[np.object_]] = {}
+        self._alert_encodings: defaultdict[int | None, _AlertEncodings] = defaultdict(
+            partial(_AlertEncodings, self.batch)
+        )
+        """By schema version, and None for JSON."""
 
     @cached_property
     def columns(self) -> AlertColumns:
         return AlertColumns(self.batch)
 
-    def get_avro_records(self, schema_version: int) -> NDArray[np.object_]:
-        if schema_version not in self._avro_records:
-            records = encode_records(self.columns.values, schema_version)
-            self._avro_records[schema_version] = np.array(records, object)
-        return self._avro_records[schema_version]
-
-    @cached_property
-    def _json_objects(self) -> NDArray[np.object_]:
-        return np.array(list(map(msgspec.json.encode, create_alerts(self.columns.values))), object)
+    def select_alerts(self, selector: AlertSelector) -> Steps[SelectedAlerts]:
+        """Apply `selector`, and omit the extra fields beyond MAX_EXTRAS_BYTES with a warning."""
+        yield from selector.verify_selections()
+        columns = self.columns
+        yield
+        selected = yield from selector.select_alerts(columns)
+        extras = selected.extras or []
+        if extras and (omitted := extras[count_deliverable_columns(extras, len(selected.indexes)) :]):
+            selected.warnings.append(
+                f"{len(omitted)} extra fields from {omitted[0].name} on are omitted, because the fields "
+                f"exceed {MAX_EXTRAS_BYTES >> 20} MiB: fetch this batch with fewer of them"
+            )
+            del extras[-len(omitted) :]
+        return selected
 
     @cached_property
     def _is_legacy(self) -> bool:
@@ -113,50 +164,58 @@ class EncodedBatch:
 
     def list_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:
         """Return the Avro record of each selected alert."""
-        records: list[bytes] = self.get_avro_records(min(schema_version, SCHEMA_VERSION))[
-            selected.indexes
-        ].tolist()
-        if schema_version < EXTRAS_SCHEMA_VERSION:
-            return records
-        maps = yield from encode_avro_maps(selected.extras or [], selected.indexes)
-        yield
-        return list(map(operator.add, records, maps))
+        version = min(schema_version, SCHEMA_VERSION)
+        encode = partial(encode_records, schema_version=version)
+        records: list[bytes] = []
+        for part in _split_selection(selected):
+            items = yield from self._alert_encodings[version].select_items(part.indexes, encode)
+            if schema_version < EXTRAS_SCHEMA_VERSION:
+                records += items
+            else:
+                records += map(
+                    operator.add, items, (yield from encode_avro_maps(part.extras or [], part.indexes))
+                )
+        return records
 
     def select_records(
         self, selected: SelectedAlerts, is_late: bool, schema_version: int
-    ) -> Steps[tuple[BatchEnvelope, bytes]]:
-        """Return the envelope without the batch's own problems, and the selected alerts' Avro records."""
-        records = b"".join((yield from self.list_records(selected, schema_version)))
-        digest = blake3(records).hexdigest()
+    ) -> Steps[tuple[BatchEnvelope, list[bytes]]]:
+        """Return the envelope without the batch's own problems, and the alerts' Avro records in chunks."""
+        chunks, digest = [], blake3()
+        for part in _split_selection(selected):
+            chunks.append(b"".join((yield from self.list_records(part, schema_version))))
+            digest.update(chunks[-1])
+            yield
         warnings = [DetectorProblem(_ALL_DETECTORS, DetectorStatus.OK, text) for text in selected.warnings]
         envelope = msgspec.structs.replace(
             self._envelope_template,
             late=is_late,
             alert_count=len(selected.indexes),
-            alerts_digest=digest,
+            alerts_digest=digest.hexdigest(),
             detector_problems=warnings,
         )
-        return envelope, records
+        return envelope, chunks
 
     def encode_json(self, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
         """Return one line: the envelope's fields and `alerts`. A legacy batch keeps its `alerts_digest`."""
         envelope, _ = yield from self.select_records(
             selected, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else SCHEMA_VERSION
         )
-        yield
-        objects = self._json_objects[selected.indexes].tolist()
-        if selected.extras is not None:
-            extras = yield from encode_json_objects(selected.extras, selected.indexes)
+        alerts = bytearray(b"[")
+        for part in _split_selection(selected):
+            objects = yield from self._alert_encodings[None].select_items(part.indexes, _encode_json_alerts)
+            if part.extras is not None:
+                extras = yield from encode_json_objects(part.extras, part.indexes)
+                objects = [
+                    b'%b,"extras":%b}' % (data[:-1], extra)
+                    for data, extra in zip(objects, extras, strict=True)
+                ]
+            alerts += b"," * (len(alerts) > 1) + b",".join(objects)
             yield
-            objects = [
-                b'%b,"extras":%b}' % (data[:-1], extra) for data, extra in zip(objects, extras, strict=True)
-            ]
-            yield
-        alerts = msgspec.Raw(b"[%b]" % b",".join(objects))
-        yield
+        alerts += b"]"
         fields = msgspec.structs.asdict(envelope) | {
             "detector_problems": envelope.detector_problems + self._problems,
-            "alerts": alerts,
+            "alerts": msgspec.Raw(alerts),
         }
         if selected.matches is not None:
             parts = yield from selected.matches.encode_chunks(lambda chunk: msgspec.json.encode(chunk)[1:-1])
@@ -189,25 +248,26 @@ class AvroFormat:
         self.preamble = stream_codec.encode_header(codec, schema)
 
     def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
-        envelope, records = yield from batch.select_records(selected, is_late, self.schema.alert_version)
+        envelope, chunks = yield from batch.select_records(selected, is_late, self.schema.alert_version)
         yield
         report = selected.matches
         blocks = None if report is None else (yield from report.encode_chunks(stream_codec.encode_matches))
-        record = stream_codec.encode_batch_record(envelope, records, self.schema, batch.problem_block, blocks)
-        if (blocks is None and selected.extras is None) or len(record) <= _MAX_UNSLICED_BYTES:
-            return encode_block(record, self.codec)
-        return frame_block((yield from self._compress_in_steps(record)))
+        parts = stream_codec.encode_batch_parts(envelope, chunks, self.schema, batch.problem_block, blocks)
+        if sum(map(len, parts)) <= _MAX_UNSLICED_BYTES:
+            return encode_block(b"".join(parts), self.codec)
+        return frame_block((yield from self._compress_in_steps(parts)))
 
-    def _compress_in_steps(self, record: bytes) -> Steps[bytes]:
+    def _compress_in_steps(self, chunks: list[bytes]) -> Steps[bytes]:
         compressor = (
-            zstandard.ZstdCompressor(level=1, write_checksum=True).compressobj(len(record))
+            zstandard.ZstdCompressor(level=1, write_checksum=True).compressobj(sum(map(len, chunks)))
             if self.codec is Codec.ZSTANDARD
             else zlib.compressobj(1, wbits=-zlib.MAX_WBITS)
         )
         parts = []
-        for offset in range(0, len(record), _DEFLATE_STEP_BYTES):
-            yield
-            parts.append(compressor.compress(record[offset : offset + _DEFLATE_STEP_BYTES]))
+        for chunk in chunks:
+            for offset in range(0, len(chunk), _DEFLATE_STEP_BYTES):
+                yield
+                parts.append(compressor.compress(chunk[offset : offset + _DEFLATE_STEP_BYTES]))
         return b"".join((*parts, compressor.flush()))
 
     def encode_event(self, event: ControlEvent) -> bytes:

@@ -17,6 +17,8 @@ from polaris_relay.model.batch import Batch, Column
 from polaris_relay.model.extra_fields import ALL_FIELDS, PREFIX, ExtraType, convert_to_json
 from polaris_relay.model.extra_values import NULLS, find_nulls, get_extra_type, list_values
 
+MAX_EXTRAS_BYTES = 2 * 1024**3
+"""In one response. Only the nulls of detectors that lack a field can make a batch's fields larger."""
 _VALUES_PER_STEP = 16_384
 _MAX_ALERTS_PER_STEP = 2048
 _BRANCHES = {extra_type: encode_long(index) for index, extra_type in enumerate(ExtraType, 1)}
@@ -63,6 +65,12 @@ class ExtraColumns:
             yield
             columns.append(self.get_column(name))
         return [column for column in columns if column is not None]
+
+
+def count_deliverable_columns(columns: list[ExtraColumn], alert_count: int) -> int:
+    """Return how many of `columns` fit in MAX_EXTRAS_BYTES. Each alert repeats the names."""
+    sizes = np.cumsum([len(encode_string(name)) + 1 + values.itemsize for name, values in columns])
+    return int(np.count_nonzero(sizes * alert_count <= MAX_EXTRAS_BYTES))
 
 
 def encode_avro_maps(columns: list[ExtraColumn], indexes: NDArray[np.intp]) -> Steps[list[bytes]]:

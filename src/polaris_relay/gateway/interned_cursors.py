@@ -36,6 +36,8 @@ class CursorTable:
         self._cursors: WeakValueDictionary[str, InternedCursor] = WeakValueDictionary()
         self._state = GatewayState()
         self._version = 0
+        self.knows_old_epochs = False
+        """Set once the gateway has been current. Until then, a refill may have left any epoch unknown."""
         self._known_epochs: frozenset[int] = frozenset()
         self._latest: InternedCursor | None = None
         self.advance_cursor = lru_cache(maxsize=64)(self._advance_cursor)
@@ -47,7 +49,7 @@ class CursorTable:
         self._latest = None
 
     def intern_cursor(self, cursor: Cursor) -> InternedCursor:
-        text = encode_cursor(cursor, self._known_epochs)
+        text = encode_cursor(cursor, self._known_epochs, may_sketch=self.knows_old_epochs)
         return self._cursors.setdefault(text, InternedCursor(cursor, text))
 
     def find_cursor(self, text: str) -> InternedCursor | None:

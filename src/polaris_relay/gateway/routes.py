@@ -255,8 +255,7 @@ async def _handle_batch(request: web.Request) -> web.Response:
         batch = await worker.get_batch(sequence)
         if query["format"] == "record":
             return web.Response(body=batch.served.data)
-        columns = await account.run_call(lambda: batch.columns)
-        selected = await account.run_steps(selector.select_alerts(columns))
+        selected = await account.run_steps(batch.select_alerts(selector))
         if query["format"] == "json":
             steps = batch.encode_json(selected, worker.is_late(batch))
             return web.json_response(body=await account.run_steps(steps))
@@ -274,7 +273,9 @@ async def _forward_query(request: web.Request, admission: _Admission, method_nam
     address, snapshot = await worker.backend.call_method(GatewayBackend.prepare_query, known, is_current)
     account = admission.get_account(is_bulk=True)
     async with send_query(address, method_name, claims, query, snapshot) as reply:
-        return await forward_reply(reply, request, partial(account.run_call, lambda: None))
+        return await forward_reply(
+            reply, request, partial(account.run_call, partial(worker.check_claims, claims))
+        )
 
 
 @_routes.get(stream.IMAGES_PATH)

@@ -285,7 +285,7 @@ class Subscription:
         progress, self._payload = self._packet_progress.setdefault(sequence, PacketProgress()), b""
         try:
             batch = await self._worker.get_batch(sequence)
-            selected = await account.run_steps(self._selector.select_alerts(batch.columns))
+            selected = await account.run_steps(batch.select_alerts(self._selector))
             records = await account.run_steps(batch.list_records(selected, avro_format.schema.alert_version))
             packets = generate_packets(self._worker, batch, selected.indexes, records, progress)
             async with contextlib.aclosing(packets):
@@ -305,6 +305,7 @@ class Subscription:
         return await self._load_payload(batch, account, progress.list_warnings())
 
     async def _write_batch(self, delivery: _Delivery) -> None:
+        self._worker.check_claims(self._claims)
         cursors = self._worker.cursors
         cursor = cursors.advance_cursor(self._cursor, delivery.key.sequence)
         pending_count = cursors.get_backlog(cursor).batch_count
@@ -333,6 +334,7 @@ class Subscription:
                 else:
                     await self._urgent_account.run_call(lambda: None)
                 uninterrupted_s = 0.0
+            self._worker.check_claims(self._claims)
             start_time, stop = time.monotonic(), offset + _SLICE_BYTES
             self._transport.set_cork(size > _SLICE_BYTES)
             self._write_chunk(

@@ -110,6 +110,7 @@ class WorkerState:
 
     def _set_state(self, state: GatewayState) -> None:
         previous, self.state = self.state, state
+        self.cursors.knows_old_epochs |= state.is_current
         if (state.held, state.known, state.fresh) != (previous.held, previous.known, previous.fresh):
             self.cursors.set_state(state)
         if (state.held, state.revoked_token_ids) != (previous.held, previous.revoked_token_ids):
@@ -227,7 +228,7 @@ class WorkerState:
         return await account.run_computation(encoding)
 
     def _encode_payload(self, key: PayloadKey, selector: AlertSelector, batch: EncodedBatch) -> Steps[bytes]:
-        selected = yield from selector.select_alerts(batch.columns)
+        selected = yield from batch.select_alerts(selector)
         selected.warnings.extend(key.warnings)
         payload = self._payloads[key] = yield from key.stream_format.encode_batch(
             batch, selected, key.is_late

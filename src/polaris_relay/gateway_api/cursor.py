@@ -31,6 +31,8 @@ MAX_CURSOR_LENGTH = 32_768
 _VERSION = 1
 _MAX_UNSKETCHED_EPOCHS = 128
 """Up to this many epochs, a cursor lists every ID and depends on nothing that a gateway knows."""
+_MAX_LISTED_EPOCHS = 1800
+"""The IDs and counters of this many epochs fit in MAX_CURSOR_LENGTH."""
 _RECENT_EPOCHS = 16
 """The newest epochs, which a gateway that is behind may lack, are always listed."""
 _MAX_BOUNDARY = 2**40
@@ -54,11 +56,14 @@ def _compute_checksum(payload: bytes) -> bytes:
     return zlib.crc32(payload).to_bytes(4)
 
 
-def encode_cursor(cursor: Cursor, known_epochs: frozenset[int]) -> str:
-    """`known_epochs` holds every epoch of which the caller knows that it has a batch."""
+def encode_cursor(cursor: Cursor, known_epochs: frozenset[int], *, may_sketch: bool = True) -> str:
+    """`known_epochs` holds every epoch of which the caller knows that it has a batch.
+
+    `may_sketch` is False if that may lack many epochs, because no other gateway could then decode a sketch.
+    """
     listed = sorted(cursor.received.epochs)
     sketched: list[int] = []
-    if len(listed) > _MAX_UNSKETCHED_EPOCHS:
+    if len(listed) > (_MAX_UNSKETCHED_EPOCHS if may_sketch else _MAX_LISTED_EPOCHS):
         sketched = sorted(epoch for epoch in known_epochs.union(listed) if epoch < listed[-_RECENT_EPOCHS])
         listed = listed[-_RECENT_EPOCHS:]
     values = [_VERSION, cursor.start_time_ms, len(sketched), len(listed), *listed]

@@ -232,21 +232,24 @@ def encode_problems(problems: Sequence[DetectorProblem]) -> bytes:
     return _write_value(schema, {"detector_problems": problems})[:-1] if problems else b""
 
 
-def encode_batch_record(
+def encode_batch_parts(
     envelope: BatchEnvelope,
-    records: bytes,
+    records: Sequence[bytes],
     schema: StreamSchema,
     problem_block: bytes = b"",
     match_blocks: Sequence[bytes] | None = None,
-) -> bytes:
-    """`problem_block` follows the envelope's own problems, and `match_blocks` replace `envelope.matches`."""
+) -> list[bytes]:
+    """Return the consecutive parts of a Batch record.
+
+    `problem_block` follows the envelope's own problems, and `match_blocks` replace `envelope.matches`.
+    """
     head = _write_value(_parse_envelope_parts(schema).head, envelope)
     own_problems = encode_problems(envelope.detector_problems)
     middle, tail = _encode_constant_fields(schema, _get_constant_fields(envelope))
     matches = [_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END]
-    count = encode_long(envelope.alert_count) if records else b""
+    count = encode_long(envelope.alert_count) if any(records) else b""
     parts = encode_long(_BATCH_BRANCH), head, own_problems, problem_block, _ARRAY_END, middle, *matches, tail
-    return b"".join((*parts, count, records, _ARRAY_END))
+    return [*parts, count, *records, _ARRAY_END]
 
 
 @functools.lru_cache(maxsize=64)

@@ -14,7 +14,8 @@ from polaris_relay.model.errors import ProtocolError
 
 SYNC_MARKER = b"polaris-relay-v1"
 """The same in every stream, so that connections can share blocks."""
-MAX_BLOCK_BYTES = 512 * 1024**2
+MAX_BLOCK_BYTES = 8 * 1024**3
+"""Exceeds a million alerts with the longest names, five matches each, and 2 GiB of extra fields."""
 _MAX_VARINT_BYTES = 10
 _compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
 

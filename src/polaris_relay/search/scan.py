@@ -71,6 +71,7 @@ class AlertScanner:
         """Add the alerts of the batches `stored` to `results`, from the newest source to the oldest."""
         alert_filter = compile_filter(query.filter)
         selector = AlertSelector(alert_filter, watchlist, region, query.extra_names)
+        yield from selector.verify_selections()
         if query.alert_id is not None:
             yield from _select_rows(self._find_alert(query.alert_id), query, selector, [], results)
             return

@@ -73,6 +73,11 @@ class AlertSelector:
         )
         """Selectors with equal keys give equal results."""
 
+    def verify_selections(self) -> Steps[None]:
+        """Call before each batch or search. Raises CorruptDataError."""
+        for selection in filter(None, (self._watchlist, self._region)):
+            yield from selection.verify_segments()
+
     def select_alerts(self, columns: AlertColumns) -> Steps[SelectedAlerts]:
         indexes, matches = yield from self._match_alerts(columns)
         extras = (yield from columns.extras.select_columns(self._extra_names)) if self._extra_names else None

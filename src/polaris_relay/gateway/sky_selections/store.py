@@ -22,7 +22,7 @@ from aiohttp import StreamReader, web
 from blake3 import blake3
 
 from polaris_relay.gateway.limits import check_queue_length
-from polaris_relay.gateway.scheduler import Account, WorkScheduler
+from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory, SelectionDirectory, SelectionWriter
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment, encode_segment
 from polaris_relay.gateway_api.sky_selections import (
@@ -31,7 +31,12 @@ from polaris_relay.gateway_api.sky_selections import (
     SelectionKind,
     UploadReply,
 )
-from polaris_relay.model.errors import InvalidInputError, MissingSelectionError, RetryableError
+from polaris_relay.model.errors import (
+    CorruptDataError,
+    InvalidInputError,
+    MissingSelectionError,
+    RetryableError,
+)
 from polaris_relay.runtime.durable import convert_os_error
 from polaris_relay.security.tokens import TokenClaims
 
@@ -48,9 +53,22 @@ class OpenSelection:
     """A selection whose file is mapped, and exempt from eviction, for as long as this object exists."""
 
     def __init__(self, kind: SelectionKind, digest: str, segments: list[memoryview]) -> None:
+        """Reads every byte of `segments`, so call it in a thread."""
         self.digest = digest
+        self.is_corrupt = False
+        self._checksums = [(segment, blake3(segment).digest()) for segment in segments]
         segment_type = WatchlistSegment if kind is SelectionKind.WATCHLIST else RegionSegment
         self.segments: list[Any] = list(map(segment_type, segments))
+
+    def verify_segments(self) -> Steps[None]:
+        """Raises CorruptDataError if the mapped file has changed. The kernel may reread it at any time."""
+        for segment, checksum in self._checksums:
+            if blake3(segment).digest() != checksum:
+                self.is_corrupt = True
+                raise CorruptDataError(
+                    f"this gateway's copy of watch list or region {self.digest} is corrupt"
+                )
+            yield
 
 
 class SelectionStore:
@@ -79,14 +97,14 @@ class SelectionStore:
             )
         name = f"{digest}.{kind}"
         async with self._acquire_account(claims, is_bulk=False) as account:
-            if (selection := self._selections.get((claims.token_id, name))) is not None:
+            if (selection := self._selections.get((claims.token_id, name))) and not selection.is_corrupt:
                 return selection
             segments = await _run_in_thread(account, partial(self._map_segments, claims, name))
             if segments is None:
                 raise MissingSelectionError(
                     f"this gateway lacks {kind} {digest}: upload it with POST {kind.upload_path}"
                 )
-            selection = await account.run_call(partial(OpenSelection, kind, digest, segments))
+            selection = await _run_in_thread(account, partial(OpenSelection, kind, digest, segments))
             self._selections[claims.token_id, name] = selection
             return selection
 

@@ -1,0 +1,18 @@
+# K78: A cursor from a refilling gateway got status 503 for good
+
+**Found by.** A review.
+
+**Symptom.** After more than 128 summit restarts, no complete gateway could decode a cursor that a partly refilled one had
+issued.
+
+**Cause.** The cursor replaces old epoch IDs with a sketch, which repairs a difference of 16 between two gateways. The issuer
+could lack any number.
+
+**Fix.** A gateway uses a sketch only once it has been current, because it then knows every old epoch. Until then it lists
+the IDs.
+
+**Test.** `tests/gateway/test_priorities.py::test_cursor_of_a_partly_refilled_gateway_resumes_at_a_complete_one`.
+
+**Cost.** A gateway that starts in a partition issues cursors of about 15 bytes for each restart. Beyond 1,800 restarts they
+would exceed the 32 KB of a header, so it uses the sketch as before. A cursor that release 0.5.0 issued in this state stays
+undecodable.
