@@ -304,3 +304,21 @@ async def test_cursor_of_a_partly_refilled_gateway_resumes_at_a_complete_one(wor
     )
     assert len(await create_cursor(epochs, evidence_expiry_time=math.inf)) < 4000
     assert len(await create_cursor([*epochs, epochs.stop])) < 4000
+
+
+async def test_slow_packet_stream_completes_batches_while_fresh_ones_arrive(worker):
+    async def wait_for_reader():
+        """An image arrives after every three packets, and the earlier ones pass their deadline."""
+        if len(worker.batches) <= worker.worker_state.counters["delivered_packets"] // 3:
+            await worker.add_batch(f"image-{len(worker.batches)}", is_fresh=True, alert_count=4)
+            state = worker.worker_state.state
+            await worker.worker_state.apply_update(replace(state, fresh=state.fresh[-1:]), [])
+            for listener in worker.worker_state.listeners:
+                listener.handle_change()
+
+    worker.transport.drain = wait_for_reader
+    await wait_for_reader()
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    counters = worker.worker_state.counters
+    await wait_until(lambda: counters["delivered_packets"] >= 40)
+    assert counters["delivered_batches"] >= counters["delivered_packets"] // 4 - 2

@@ -7,7 +7,8 @@ Invariants:
 - A fresh batch never waits for bulk work: it cancels the preparation of a replayed batch, and makes the rest
   of one that is partly sent urgent.
 - A packet stream leaves a batch between two packets, and resumes it later, if the batch is a replay or its
-  cutouts are unavailable and a fresh batch is pending.
+  cutouts are unavailable and a fresh batch is pending. At most two batches with available cutouts are
+  unfinished, so a slow subscriber completes batches too.
 - A batch that waits for its cutouts blocks no other, and follows only fresh ones after its timeout.
 - A heartbeat never interrupts a batch.
 - A stream that waits for a batch which the gateway fails to fetch is not current, so its client moves.
@@ -168,7 +169,17 @@ class Subscription:
         self._write_time = time.monotonic()
 
     def _find_fresh_batch(self) -> SequenceNumber | None:
-        """Return the oldest pending fresh batch that does not wait for its cutouts."""
+        """Return the oldest pending fresh batch that does not wait for its cutouts.
+
+        A batch whose packets have interrupted another's counts as fresh until it is complete.
+        """
+        begun = [
+            sequence
+            for sequence, progress in self._packet_progress.items()
+            if progress.sent_count and progress.failure_time is None and sequence in self._worker.state.held
+        ]
+        if len(begun) > 1:
+            return begun[-1]
         for sequence in self._worker.cursors.get_backlog(self._cursor).fresh:
             if (progress := self._packet_progress.get(sequence)) is None or progress.failure_time is None:
                 return sequence
