@@ -19,6 +19,7 @@ from polaris_relay.model.alert_values import encode_alerts, list_alerts
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError
+from polaris_relay.model.times import format_time
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.credentials import get_ca_path
 from tests.gateway_api.blocks import encode_batch
@@ -342,3 +343,25 @@ async def test_complete_listing_is_preferred_to_that_of_the_first_gateway(config
     async with AsyncSubscriber(urls, "token", get_ca_path(config)) as subscriber:
         assert await subscriber.list_images() == images
     assert "cut off" not in caplog.text
+
+
+async def test_single_request_discovers_the_gateway_that_has_the_batch(config, serve_node):
+    urls = [config.nodes[name].url for name in ("main-gateway-0", "base-gateway-0")]
+
+    async def refuse_request(request):
+        raise web.HTTPServiceUnavailable
+
+    async def send_batch(request):
+        return web.Response(body=encode_header(CODEC) + encode_delivery(0, 1, is_corrupt=False))
+
+    status_route = web.get(stream.STATUS_PATH, ScriptedGateway(*urls).get_status)
+    await serve_node("main-gateway-0", [web.get(stream.BATCH_PATH, refuse_request), status_route])
+    await serve_node("base-gateway-0", [web.get(stream.BATCH_PATH, send_batch)])
+    async with AsyncSubscriber(urls[0], "token", get_ca_path(config)) as subscriber:
+        assert (await subscriber.fetch_batch("image-0")).image_id == "image-0"
+
+
+async def test_batch_with_the_latest_valid_readout_time_has_a_lag(access, monkeypatch):
+    monkeypatch.setitem(globals(), "TIME", format_time(1e11))
+    async with AsyncSubscriber(*access, start="earliest", follow=False) as subscriber:
+        assert [batch.received_time - batch.lag_s async for batch in subscriber] == pytest.approx([1e11] * 3)

@@ -1,5 +1,6 @@
 import io
 import json
+import select
 import shutil
 import subprocess
 
@@ -60,7 +61,9 @@ def test_difference_cutout_shows_the_change_at_its_center(cluster, tmp_path):
     assert (pixels[pixels.shape[0] // 2, pixels.shape[1] // 2] < 0) == alert["isNegative"]
 
 
-def test_fetch_waits_for_the_rate_limit_of_its_token(cluster):
+@pytest.fixture(scope="module")
+def image_ids(cluster):
+    """The images of the field "limited"."""
     image_ids = [f"limited-{index}" for index in range(4)]
     for image_id in image_ids:
         cluster.read_output(
@@ -68,8 +71,32 @@ def test_fetch_waits_for_the_rate_limit_of_its_token(cluster):
         )
     for image_id in image_ids:
         cluster.wait_for_archive(image_id)
+    return image_ids
+
+
+def test_fetch_writes_one_avro_container_for_all_batches(cluster, image_ids):
+    command = "fetch", "--since", "2000-01-01", "--batch"
+    batches = map(json.loads, cluster.read_output(*command, "--json").splitlines())
+    alerts = fastavro.reader(io.BytesIO(cluster.run_command(*command, "--format", "avro").stdout))
+    assert [alert["alertId"] for alert in alerts] == [
+        alert["alertId"] for batch in batches for alert in batch["alerts"]
+    ]
+
+
+def test_cursor_does_not_pass_a_batch_that_is_unread_in_a_pipe(cluster, tmp_path):
+    command = *REPLAY, "--json", "--filter", "FALSE", "--cursor-file", tmp_path / "cursor"
+    process = subprocess.Popen(cluster.create_command(command), stdout=subprocess.PIPE)
+    assert select.select([process.stdout], [], [], TIMEOUT_S)[0]
+    process.stdout.close()
+    assert process.wait(TIMEOUT_S) != 0
+    lines = cluster.read_output(*command).splitlines()
+    assert "first" in [json.loads(line)["image_id"] for line in lines]
+
+
+def test_fetch_waits_for_the_rate_limit_of_its_token(cluster, image_ids):
     token = cluster.read_output("token", "issue", "slow", "--requests-per-s", 1, "--max-streams", 1).strip()
     access = "--token", token, "--url", cluster.description["sites"]["main"]["gateway_urls"][0]
+    access += "--config", cluster.description["config"]
     lines = cluster.read_output("fetch", "--field", "limited", "--batch", "--json", *access).splitlines()
     assert [json.loads(line)["image_id"] for line in lines] == image_ids
 

@@ -66,6 +66,14 @@ async def test_commands_handle_the_images_of_an_incomplete_listing_and_then_fail
         assert await commands == [(75, True, True)] * 2
 
 
+async def test_listing_without_a_ledger_is_incomplete(gateway, caplog):
+    """The harness's ledger has no HTTP server."""
+    async with AsyncSubscriber(*gateway.harness.access) as subscriber:
+        with pytest.raises(RetryableError, match="images may be missing"):
+            await subscriber.list_images()
+    assert "images without a batch are absent" in caplog.text
+
+
 async def test_gateway_with_a_blocked_disk_is_not_current_and_exits(tmp_path):
     settings = Settings(link_timeout_s=1.0, watchdog_timeout_s=12.0)
     async with GatewayHarness(tmp_path, 1, 1, settings) as harness, GatewaySession(harness) as gateway:

@@ -2,6 +2,7 @@
 
 import contextlib
 import re
+import sys
 import time
 from collections.abc import Callable
 from functools import partial
@@ -10,7 +11,12 @@ from typing import TYPE_CHECKING, Annotated, TypeVar
 
 import typer
 
-from polaris_relay.cli.batch_formats import BatchFormat, open_stdout, save_batch, write_single_batch
+from polaris_relay.cli.batch_formats import (
+    BatchFormat,
+    create_batch_writer,
+    open_stdout,
+    save_batch,
+)
 from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.image_selection import ImageOptions, list_exposure_ids
 from polaris_relay.cli.operator_session import run_operator_query
@@ -91,19 +97,34 @@ def _fetch_images(
         raise error_type(f"{len(errors)} of {len(image_ids)} images were not fetched completely")
 
 
-def _fetch_batch(
-    subscriber: "Subscriber", image_id: str, format_name: str, output_directory: Path | None
+def _fetch_batches(
+    subscriber: "Subscriber",
+    image_ids: list[str],
+    format_name: str,
+    output_directory: Path | None,
+    options: AlertOptions,
 ) -> None:
     if format_name not in list(BatchFormat):
         raise InvalidInputError(
             f"invalid --format {format_name!r} for a batch: expected table, jsonl or avro"
         )
-    batch = _retry_after_rate_limit(partial(subscriber.fetch_batch, image_id))
-    if output_directory is None:
-        with open_stdout() as output:
-            write_single_batch(batch, BatchFormat(format_name), output)
-    else:
-        typer.echo(save_batch(batch, BatchFormat(format_name), output_directory))
+    batches = (_retry_after_rate_limit(partial(subscriber.fetch_batch, image_id)) for image_id in image_ids)
+    if output_directory is not None:
+        for batch in batches:
+            typer.echo(save_batch(batch, BatchFormat(format_name), output_directory))
+        return
+    with open_stdout() as output:
+        write_batch = None
+        for batch in batches:
+            write_batch = write_batch or create_batch_writer(
+                BatchFormat(format_name),
+                output,
+                sys.maxsize,
+                options.watchlist is not None,
+                bool(options.extras),
+            )
+            write_batch(batch)
+            output.flush()
 
 
 def _fetch_cutouts(
@@ -190,15 +211,13 @@ def fetch_data(
                 )
             access = gateway.resolve_access()
             with Subscriber(*access, **selections) as subscriber:
-                for item in identifiers:
-                    if is_batch:
-                        _fetch_batch(
-                            subscriber, item, "jsonl" if as_json else format_name or "table", output_directory
-                        )
-                    else:
-                        _fetch_cutouts(
-                            subscriber, item, format_name or "fits", output_directory or Path(), as_json
-                        )
+                if is_batch:
+                    format_name = "jsonl" if as_json else format_name or "table"
+                    _fetch_batches(subscriber, identifiers, format_name, output_directory, alert_options)
+                else:
+                    _fetch_cutouts(
+                        subscriber, identifiers[0], format_name or "fits", output_directory or Path(), as_json
+                    )
         elif (config_path := gateway.config_path) is None or format_name is not None:
             raise InvalidInputError(
                 "an image's files need --config and take no --format; for its alerts, add --batch"

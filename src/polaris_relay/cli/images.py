@@ -11,7 +11,7 @@ from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES, ImageListing
 from polaris_relay.health.notes import format_image_note
 from polaris_relay.model.repairs import is_repaired
-from polaris_relay.model.times import parse_time
+from polaris_relay.model.times import decode_time
 
 app = create_app()
 
@@ -19,8 +19,8 @@ app = create_app()
 def _format_latency(image: ImageListing) -> str | None:
     if image.publication_time is None:
         return None
-    commit_time = parse_time(image.commit_time or image.publication_time, "commit_time")
-    return f"{commit_time - parse_time(image.readout_time, 'readout_time'):.1f} s"
+    commit_time = decode_time(image.commit_time or image.publication_time)
+    return f"{commit_time - decode_time(image.readout_time):.1f} s"
 
 
 def _format_state(image: ImageListing) -> str:

@@ -2,9 +2,14 @@
 
 import asyncio
 import contextlib
+import errno
+import fcntl
 import logging
 import os
+import select
 import stat
+import sys
+import termios
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated
@@ -25,6 +30,8 @@ from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.errors import RetryableError
+
+_PIPE_POLL_INTERVAL_S = 0.005
 
 app = create_app()
 
@@ -56,17 +63,34 @@ def _create_directory_handler(batch_format: BatchFormat, directory: Path) -> Cal
     return handle_batch
 
 
+async def _wait_for_pipe_reader() -> None:
+    """Return when stdout, if it is a pipe, has no unread byte. A kill of the pipeline would lose those."""
+    if not stat.S_ISFIFO(os.fstat(descriptor := sys.stdout.fileno()).st_mode):
+        return
+    (poller := select.poll()).register(descriptor, select.POLLERR)
+    while True:
+        is_closed = poller.poll(0)
+        if not any(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4))):
+            return
+        if is_closed:
+            raise BrokenPipeError(errno.EPIPE, os.strerror(errno.EPIPE))
+        await asyncio.sleep(_PIPE_POLL_INTERVAL_S)
+
+
 async def _consume_batches(
     subscriber: AsyncSubscriber,
     handle_batch: Callable[[AlertBatch], None],
     max_batch_count: int | None,
     timeout_s: float | None,
+    waits_for_reader: bool,
 ) -> None:
     batch_count = 0
     try:
         async with subscriber, asyncio.timeout(timeout_s), contextlib.aclosing(aiter(subscriber)) as batches:
             async for batch in batches:
                 handle_batch(batch)
+                if waits_for_reader:
+                    await _wait_for_pipe_reader()
                 await subscriber.commit_cursor()
                 batch_count += 1
                 if batch_count == max_batch_count:
@@ -115,4 +139,8 @@ def stream_batches(
     else:
         handle_batch = _create_directory_handler(batch_format, output_directory)
     logging.basicConfig(level=logging.INFO, format="%(message)s")
-    asyncio.run(_consume_batches(subscriber, handle_batch, count, timeout_s))
+    asyncio.run(
+        _consume_batches(
+            subscriber, handle_batch, count, timeout_s, cursor_file is not None and output_directory is None
+        )
+    )

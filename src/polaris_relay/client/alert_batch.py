@@ -13,7 +13,7 @@ from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, ExtendedAlert, decode_alerts, split_records
 from polaris_relay.model.extra_fields import PREFIX, convert_to_json
-from polaris_relay.model.times import parse_time
+from polaris_relay.model.times import decode_time
 
 if TYPE_CHECKING:
     from astropy.table import Table
@@ -50,7 +50,7 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     @property
     def lag_s(self) -> float:
         """Seconds from readout until this batch was received."""
-        return self.received_time - parse_time(self.readout_time, "readout_time")
+        return self.received_time - decode_time(self.readout_time)
 
     @property
     def provenance(self) -> dict[str, str]:

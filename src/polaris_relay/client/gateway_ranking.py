@@ -33,7 +33,7 @@ class GatewayRanking:
         self.active_url = ""
         """The gateway of the stream."""
         self._urls = [self.preferred_url]
-        self._add_urls(urls)
+        self.add_urls(urls)
         self._home_urls = {self.preferred_url}
         self._advertised_urls: set[str] = set()
         self._status = Heartbeat(None, 0, "", True, [], [])
@@ -57,7 +57,7 @@ class GatewayRanking:
     def record_heartbeat(self, status: Heartbeat) -> None:
         url, is_same_gateway = self.active_url, status.gateway == self._status.gateway
         if not is_same_gateway or status.gateway_urls != self._status.gateway_urls:
-            self._add_urls(status.gateway_urls)
+            self.add_urls(status.gateway_urls)
             self._advertised_urls.update(status.gateway_urls)
             local_urls = {url, *status.gateway_urls}.difference(status.standby_urls)
             if not self._home_urls.isdisjoint(local_urls):
@@ -143,7 +143,7 @@ class GatewayRanking:
         is_idle = loads.get(self.preferred_url, math.inf) <= _NEGLIGIBLE_LOAD
         return self.preferred_url if is_idle else standby_url if standby_url in urls else random.choice(urls)
 
-    def _add_urls(self, urls: Sequence[str]) -> None:
+    def add_urls(self, urls: Sequence[str]) -> None:
         """The order is random, so that a failed gateway's subscribers spread out."""
         new_urls = list({url for url in urls if url.startswith("https://")}.difference(self._urls))
         self._urls += random.sample(new_urls, len(new_urls))

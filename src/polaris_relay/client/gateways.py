@@ -164,7 +164,7 @@ class GatewayPool:
             task.add_done_callback(self._closing_tasks.remove)
 
     async def fetch_body(self, path: str, query: Mapping[str, str]) -> bytes:
-        _, body = await self._race_gateways(lambda url: self._read_body(url, path, query))
+        _, body = await self._race_with_discovery(lambda url: self._read_body(url, path, query))
         return body
 
     async def fetch_query_result(self, path: str, query: Mapping[str, str]) -> QueryResult:
@@ -186,7 +186,9 @@ class GatewayPool:
 
         stagger_s = _REQUEST_STAGGER_S if path == IMAGES_PATH else _QUERY_STAGGER_S
         try:
-            url, response = await self._race_gateways(open_response, aiohttp.ClientResponse.close, stagger_s)
+            url, response = await self._race_with_discovery(
+                open_response, aiohttp.ClientResponse.close, stagger_s
+            )
         except RetryableError:
             if not incomplete_replies:
                 raise
@@ -271,6 +273,26 @@ class GatewayPool:
             is_closed = isinstance(error, aiohttp.ClientPayloadError)
             reason = "connection closed" if is_closed else getattr(error, "strerror", None) or str(error)
             raise RetryableError(f"{url}: {reason or 'timeout'}") from error
+
+    async def _race_with_discovery(
+        self,
+        send_request: Callable[[str], Coroutine[Any, Any, T]],
+        discard_result: Callable[[T], None] = lambda result: None,
+        stagger_s: float = _REQUEST_STAGGER_S,
+    ) -> tuple[str, T]:
+        """If no known gateway can answer now, try the others that they advertise."""
+        try:
+            return await self._race_gateways(send_request, discard_result, stagger_s)
+        except LimitExceededError:
+            raise
+        except RetryableError:
+            known_urls = self.ranking.list_urls()
+            with contextlib.suppress(RetryableError):
+                _, status = await _race_urls(sorted(self._connected_urls), self.fetch_status)
+                self.ranking.add_urls(status.gateway_urls)
+                if urls := [url for url in self.ranking.list_urls() if url not in known_urls]:
+                    return await self._race_gateways(send_request, discard_result, stagger_s, urls)
+            raise
 
     async def _race_gateways(
         self,

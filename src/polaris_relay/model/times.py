@@ -29,3 +29,8 @@ def parse_time(text: str, parameter: str) -> float:
 def format_time(unix_time: float) -> str:
     """Return `unix_time` as ISO 8601 text in UTC, with milliseconds."""
     return datetime.fromtimestamp(unix_time, UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+def decode_time(text: str) -> float:
+    """The inverse of `format_time`. A stored time can lie outside the years that `parse_time` accepts."""
+    return datetime.fromisoformat(text).timestamp()

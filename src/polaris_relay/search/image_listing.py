@@ -21,7 +21,7 @@ from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.repairs import find_repaired_statuses
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.model.times import decode_time, format_time
 from polaris_relay.protocol.batch_listing import create_listed_header, get_batch_inputs
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.security.credentials import create_client_context
@@ -69,7 +69,7 @@ class ImageLister:
             if len(selected) >= limit or len(page) < _PAGE_SIZE:
                 return list(selected.values())[:limit], has_pending
             # Listed times are rounded and can be equal, so the pages overlap.
-            until = parse_time(page[-1].readout_time, "readout_time") + _TIME_RESOLUTION_S
+            until = decode_time(page[-1].readout_time) + _TIME_RESOLUTION_S
         raise InvalidInputError(
             f"a selection examines at most {_MAX_PAGE_COUNT * _PAGE_SIZE:,} images: narrow the time range"
         )
