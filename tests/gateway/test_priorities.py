@@ -26,6 +26,7 @@ from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.cursor import Cursor, decode_cursor
 from polaris_relay.gateway_api.stream import BatchDelivery, Heartbeat
 from polaris_relay.gateway_api.stream_codec import LATEST_SCHEMA, StreamDecoder
+from polaris_relay.model.alerts import Packet
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -307,9 +308,12 @@ async def test_cursor_of_a_partly_refilled_gateway_resumes_at_a_complete_one(wor
 
 
 async def test_slow_packet_stream_completes_batches_while_fresh_ones_arrive(worker):
+    def count_events(event_type):
+        return sum(isinstance(event, event_type) for event in worker.list_events())
+
     async def wait_for_reader():
         """An image arrives after every three packets, and the earlier ones pass their deadline."""
-        if len(worker.batches) <= worker.worker_state.counters["delivered_packets"] // 3:
+        if len(worker.batches) <= count_events(Packet) // 3:
             await worker.add_batch(f"image-{len(worker.batches)}", is_fresh=True, alert_count=4)
             state = worker.worker_state.state
             await worker.worker_state.apply_update(replace(state, fresh=state.fresh[-1:]), [])
@@ -319,6 +323,5 @@ async def test_slow_packet_stream_completes_batches_while_fresh_ones_arrive(work
     worker.transport.drain = wait_for_reader
     await wait_for_reader()
     await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
-    counters = worker.worker_state.counters
-    await wait_until(lambda: counters["delivered_packets"] >= 40)
-    assert counters["delivered_batches"] >= counters["delivered_packets"] // 4 - 2
+    await wait_until(lambda: count_events(Packet) >= 40)
+    assert count_events(BatchDelivery) >= count_events(Packet) // 4 - 2
