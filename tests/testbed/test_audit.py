@@ -7,18 +7,19 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 
 from polaris_relay.gateway_api.stream import BatchEnvelope, DetectorProblem
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, DetectorStatus
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, ImageManifest
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest, SupplementaryManifest
 from polaris_relay.model.records import encode_record
 from polaris_relay.testbed.audit.alerts import are_alerts_equal, create_batch_records
 from polaris_relay.testbed.audit.checks import CHECKS
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.corruption import flip_bit
-from polaris_relay.testbed.audit.paths import list_sites_with_path
+from polaris_relay.testbed.audit.paths import list_disabling_faults, list_sites_with_path
 from polaris_relay.testbed.audit.record import (
     AuditRecord,
     BatchRecord,
@@ -28,6 +29,7 @@ from polaris_relay.testbed.audit.record import (
     ReferenceRecord,
     SubmissionRecord,
 )
+from polaris_relay.testbed.audit.rivals import record_rivals
 from polaris_relay.testbed.audit.schedule import Fault, FaultKind, draw_faults, get_outage_period
 from polaris_relay.testbed.audit.subscribers import ReceivedBatch
 from polaris_relay.testbed.audit.workload import Disturbance, ImagePlan, IngestMethod, plan_images
@@ -94,6 +96,12 @@ def add_supplement(
     return {"run": run, "batches": {IMAGE_ID: parent, "supplement": supplement}}
 
 
+def change_cameras(acknowledged, conflict_count, published):
+    values = {"acknowledged_cameras": acknowledged, "published_cameras": published}
+    return change_submission(Disturbance.SECOND_CAMERA, conflict_count=conflict_count, **values)
+
+
+SUMMIT_LOSS = add_fault(FaultKind.EMPTY_DISK, "summit-ledger") | change_run(saved_s=30)
 NAMED_AS_MISSING = change_run(held_s=50) | change_batch(correct_detectors=["A"], problems={"B": MISSING})
 LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
 
@@ -112,6 +120,15 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (change_submission(Disturbance.SECOND_CAMERA, conflict_count=1), []),
         (change_submission(Disturbance.SECOND_CAMERA, conflict_count=0), ["Ingest"]),
         (change_submission(Disturbance.SECOND_CAMERA, conflict_count=2), ["Ingest"]),
+        (change_cameras([0], 1, {IMAGE_ID: 0}), []),
+        (change_cameras([0], 1, {IMAGE_ID: 1}), ["Ingest"]),
+        (change_cameras([0], 1, {IMAGE_ID: 0, "rival": 0}), ["Ingest"]),
+        (change_cameras([0], 1, {IMAGE_ID: 0, "rival": None}), ["Ingest"]),
+        (change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1}), ["Ingest"]),
+        (change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1}) | SUMMIT_LOSS, []),
+        (change_cameras([0, 1], 0, {IMAGE_ID: 0}) | SUMMIT_LOSS, ["Ingest"]),
+        (add_supplement() | change_submission(punctual_detectors=["A"]), []),
+        (add_supplement() | change_submission(punctual_detectors=["B"]), ["Alerts"]),
         (change_submission(wrong_fetched_files=["B.fits"]), ["Ingest"]),
         (change_run(verified_sites=SITES[:3]), ["P2"]),
         (change_batch(sites=SITES[1:]), ["P2"]),
@@ -314,3 +331,63 @@ def test_inspector_requires_every_declared_file_and_lists_lost_ones(tmp_path):
     assert inspector.list_lost_files() == [f"{PLAN.key}/absent.fits"]
     flip_bit(inspector.get_copy_path("summit-relay-0", PLAN.key, originals[0]), random.Random(0))
     assert len(inspector.list_lost_files()) == 2
+
+
+def test_full_disk_of_a_ledger_does_not_suspend_the_deadline():
+    assert FaultKind.FULL_DISK not in list_disabling_faults(NodeRole.LEDGER)
+    assert FaultKind.FULL_DISK in list_disabling_faults(NodeRole.RELAY)
+
+
+def create_contested_copy(directory):
+    """Return an inspector, the files of two cameras, and the summit's copy of the first camera's file."""
+    nodes = {name: replace(node, data_directory=str(directory / name)) for name, node in CONFIG.nodes.items()}
+    first, second = directory / "first" / "A.fits", directory / "second" / "A.fits"
+    inspector = CopyInspector(replace(CONFIG, nodes=nodes), {PLAN.key: [first]})
+    inspector.contested_exposures[PLAN.key] = [[first], [second]]
+    copy = inspector.get_copy_path("summit-relay-0", PLAN.key, first)
+    for path, text in (first, "first"), (second, "second"), (copy, "first"):
+        path.parent.mkdir(parents=True)
+        path.write_text(text)
+    return inspector, first, second, copy
+
+
+def test_rotten_copy_counts_only_until_its_relay_has_removed_it(tmp_path):
+    inspector, original, _, copy = create_contested_copy(tmp_path)
+    inspector.record_bit_rot("summit-relay-0", PLAN.key, original)
+    flip_bit(copy, random.Random(0))
+    assert inspector.has_object("summit", PLAN.key, time_before_removal := time.monotonic())
+    copy.unlink()
+    assert inspector.has_object("summit", PLAN.key, time_before_removal)
+    assert not inspector.has_object("summit", PLAN.key, time.monotonic())
+
+
+@pytest.mark.parametrize(("text", "expected"), [("second", ["summit"]), ("neither", [])])
+def test_contested_image_may_have_only_the_other_cameras_bytes(tmp_path, text, expected):
+    inspector, original, _, _ = create_contested_copy(tmp_path)
+    (path := inspector.get_copy_path("summit-relay-1", PLAN.key, original)).parent.mkdir(parents=True)
+    path.write_text(text)
+    assert inspector.list_identical_sites(PLAN.key) == expected
+
+
+def test_rival_image_is_checked_against_its_own_cameras_files(tmp_path):
+    inspector, _, second, copy = create_contested_copy(tmp_path)
+    key, file = (
+        ObjectKey(ObjectKind.IMAGE, f"{IMAGE_ID}+rival1"),
+        FileKey(PLAN.key, "A.fits", 6, blake3(b"second").digest()),
+    )
+    manifest = SupplementaryManifest(
+        sequence=None,
+        object_key=key,
+        exposure=Exposure(0),
+        parent_image_id=IMAGE_ID,
+        parent_entries=(FileEntry(file, 0),),
+    )
+    record = AuditRecord(create_record(), submissions={IMAGE_ID: SubmissionRecord(PLAN, ["A"], 10.0)})
+
+    record_rivals(record, inspector, {key.object_id: CommittedBatch(manifest, b"", "main", 0)})
+
+    assert record.submissions[IMAGE_ID].published_cameras == {key.object_id: 1}
+    assert key.object_id in record.run.images.keys() & record.submissions.keys()
+    assert inspector.list_identical_sites(key) == []
+    copy.write_bytes(second.read_bytes())
+    assert inspector.list_identical_sites(key) == ["summit"]

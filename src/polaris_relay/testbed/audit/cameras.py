@@ -17,6 +17,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
+from polaris_relay.storage.files.layout import list_directory
 from polaris_relay.testbed.audit.claims import ClaimRecorder
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.product import ClientError, ClientProgram, Product, signal_process
@@ -103,6 +104,8 @@ class Cameras:
             IngestMethod.WATCHER: self._submit_with_watcher,
             IngestMethod.SEVERAL_HOSTS: self._submit_from_hosts,
         }[plan.method]
+        observer = asyncio.create_task(self._record_punctual_detectors(plan))
+        self._exit_stack.callback(observer.cancel)
         with self._record_failure(image_id):
             if plan.disturbance is Disturbance.SECOND_CAMERA:
                 await self._submit_from_two_cameras(plan, time.time())
@@ -111,6 +114,22 @@ class Cameras:
             else:
                 await submit(plan, time.time())
                 await self._claims.record_claim(plan.key, "saved")
+
+        if observer.done():
+            observer.result()
+        observer.cancel()
+
+    async def _record_punctual_detectors(self, plan: ImagePlan) -> None:
+        await asyncio.sleep(self._record.run.deadline_s / 2)
+        image_id = plan.key.object_id
+        if (
+            self._record.run.images[image_id].held_s is None
+            and plan.disturbance is not Disturbance.SECOND_CAMERA
+        ):
+            directories = self._inspector.list_directories("summit", plan.key)
+            names = {name for directory in directories for name in list_directory(directory)}
+            paths = (path for path in self._workload.originals[plan.key] if path.name in names)
+            self._record.submissions[image_id].punctual_detectors = list(map(get_detector, paths))
 
     @contextlib.contextmanager
     def _record_failure(self, object_id: str) -> Iterator[None]:
@@ -181,20 +200,25 @@ class Cameras:
     async def _submit_from_two_cameras(self, plan: ImagePlan, readout_time: float) -> None:
         submission = self._record.submissions[plan.key.object_id]
 
-        async def ingest_image(name: str, paths: list[Path]) -> None:
+        async def ingest_image(name: str, camera_index: int) -> None:
+            paths = self._inspector.contested_exposures[plan.key][camera_index]
             try:
                 await self._call_ingest(self._programs[name], plan, paths, readout_time, "saved")
             except ClientError as error:
                 if error.error_type != "ConflictError":
                     raise
                 submission.conflict_count += 1
+                if f"{plan.key.object_id}+rival" in str(error):
+                    submission.acknowledged_cameras.append(camera_index)
             else:
-                self._workload.originals[plan.key] = paths
-                await self._claims.record_claim(plan.key, "saved")
+                if not self._record.run.images[plan.key.object_id].saved_s:
+                    self._workload.originals[plan.key] = paths
+                submission.acknowledged_cameras.append(camera_index)
+                await self._claims.record_claim(plan.key, "saved", paths)
 
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(ingest_image("camera", self._workload.originals[plan.key]))
-            tasks.create_task(ingest_image("second-camera", self._workload.second_camera_files[plan.key]))
+            tasks.create_task(ingest_image("camera", 0))
+            tasks.create_task(ingest_image("second-camera", 1))
 
     async def _submit_subsets(self, plan: ImagePlan, readout_time: float) -> None:
         """Submit a third of the files late, one of them alone. Only after a conflict, submit every file."""

@@ -56,12 +56,30 @@ def check_lost_files(record: AuditRecord) -> Iterator[str]:
     yield from (f"no site has {name}" for name in record.lost_files)
 
 
+def _has_summit_fault(record: AuditRecord, image: ImageRecord, stop_s: float | None = None) -> bool:
+    """Whether a summit node had a fault between the readout and `stop_s`, or else the last "saved" reply."""
+    return any(
+        name.startswith("summit")
+        for injected in record.faults
+        if image.readout_s < injected.stop_s and injected.start_s < (stop_s or image.saved_s or math.inf)
+        for name in injected.fault.nodes
+    )
+
+
 def check_ingests(record: AuditRecord) -> Iterator[str]:
-    """No ingest fails, exactly one of two cameras wins, and `fetch` returns the declared files."""
+    """No ingest fails, each acknowledged exposure has one image, and `fetch` returns the declared files."""
     yield from record.ingest_errors
     for image_id, submission in record.submissions.items():
-        if submission.conflict_count != (submission.plan.disturbance is Disturbance.SECOND_CAMERA):
+        acknowledged, published = submission.acknowledged_cameras, list(submission.published_cameras.values())
+        is_contested = submission.plan.disturbance is Disturbance.SECOND_CAMERA
+        # Both cameras succeed only if the summit has forgotten the first, and then both must be published.
+        may_both_succeed = len(acknowledged) == 2 and _has_summit_fault(record, record.run.images[image_id])
+        if submission.conflict_count != is_contested and not (
+            may_both_succeed and not submission.conflict_count
+        ):
             yield f"{image_id} has conflict_count={submission.conflict_count}"
+        if None in published or any(published.count(index) != 1 for index in (*acknowledged, *published)):
+            yield f"{image_id} has {acknowledged=} and published_cameras={submission.published_cameras}"
         if names := submission.wrong_fetched_files:
             yield f"fetch of {image_id} differs from the camera in {len(names)} files, first {names[0]}"
 
@@ -136,7 +154,15 @@ def check_detectors(record: AuditRecord) -> Iterator[str]:
             findings["neither alerts nor a reason in the image's batch"] = _list_omitted_detectors(
                 submission, batch
             )
-        true_reasons = _list_true_reasons(record, record.run.images[image_id])
+        true_reasons = _list_true_reasons(record, image := record.run.images[image_id])
+        if batch and not _has_summit_fault(
+            record, image, max(image.readout_s + record.run.deadline_s, image.saved_s or math.inf)
+        ):
+            findings["a punctual file that is named as missing"] = {
+                name
+                for name in submission.punctual_detectors
+                if batch.problems.get(name) is DetectorStatus.MISSING
+            }
         for batch in batches:
             for name, status in batch.problems.items():
                 is_abandoned = status is DetectorStatus.MISSING and name in submission.abandoned_detectors

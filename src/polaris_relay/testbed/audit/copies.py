@@ -28,6 +28,13 @@ def read_file(path: Path) -> bytes | None:
         return None
 
 
+def _get_inode(path: Path) -> int | None:
+    try:
+        return path.stat().st_ino
+    except FileNotFoundError:
+        return None
+
+
 def read_batch(path: Path) -> CommittedBatch | None:
     """Return None if the file is absent or corrupt."""
     try:
@@ -43,14 +50,19 @@ class CopyInspector:
         self.originals = originals
         self.dead_nodes: set[str] = set()
         """The nodes of the hosts that never return."""
-        self.contested_keys: set[ObjectKey] = set()
-        """Images for which a site may also store the files of a losing camera."""
+        self.contested_exposures: dict[ObjectKey, list[list[Path]]] = {}
+        """The files of each camera, for the images that two cameras submit."""
+        self.storage_keys: dict[ObjectKey, ObjectKey] = {}
+        """By rival image, the contested image under which its files are stored."""
         self.bucket_readers: dict[str, Callable[[ObjectKey, Path, bool], bytes | None]] = {}
         """By site, a reader of the primary or the alternate copy of an original in the site's bucket."""
         self._config = config
         self._loss_times: dict[tuple[str, Path], float] = {}
-        """By site and original, when a disk loss last destroyed a copy."""
+        """By site and original, when a disk loss last destroyed a copy, or a relay removed a rotten one."""
         self._corrupted_copies: set[tuple[str, ObjectKey, Path]] = set()
+        self._rotten_inodes: dict[tuple[str, Path, Path], int] = {}
+        """By site, original and path. An entry stays, because a rollback can restore its file."""
+        self._undetected_rot: set[tuple[str, Path]] = set()
 
     def get_copy_path(self, relay: str, key: ObjectKey, original: Path) -> Path:
         return self._get_directory(relay, key) / original.name
@@ -70,18 +82,28 @@ class CopyInspector:
         key: ObjectKey,
         since: float = -math.inf,
         read_copy: FileReader = read_file,
+        originals: list[Path] | None = None,
     ) -> bool:
-        """Whether `site` may report the object as held.
+        """Whether `site` may report the object as held, with the files `originals` or else its own.
 
         Each file must be intact, or have been there until a disk loss after the monotonic time `since`, or
         until bit rot, which a site cannot notice before it reads the file.
         """
+        rotten_copies = self._update_undetected_rot()
         return all(
             self.has_copy(site, key, original, read_copy)
             or self._loss_times.get((site, original), -math.inf) > since
-            or (site, key, original) in self._corrupted_copies
-            for original in self.originals[key]
+            or (site, original) in rotten_copies
+            for original in originals or self.originals[key]
         )
+
+    def find_exposure_index(self, key: ObjectKey, files: Iterable[FileKey]) -> int | None:
+        """Return the camera of the contested image `key` that has the digests of all `files`, if one does."""
+        digests = {file.name: file.digest for file in files}
+        for index, paths in enumerate(self.contested_exposures[key] if digests else ()):
+            if digests.items() <= {path.name: blake3(path.read_bytes()).digest() for path in paths}.items():
+                return index
+        return None
 
     def is_at_two_sites(self, key: ObjectKey) -> bool:
         holders = (
@@ -113,6 +135,10 @@ class CopyInspector:
 
     def record_bit_rot(self, relay: str, key: ObjectKey, original: Path) -> None:
         self._corrupted_copies.add((self._config.nodes[relay].site, key, original))
+        path = self.get_copy_path(relay, key, original)
+        if inode := _get_inode(path):
+            self._rotten_inodes[self._config.nodes[relay].site, original, path] = inode
+            self._update_undetected_rot()
 
     def record_disk_loss(self, node_name: str) -> set[ObjectKey]:
         """Record the copies that the killed node `node_name` is about to lose, and return their objects."""
@@ -125,20 +151,19 @@ class CopyInspector:
         return keys
 
     def list_identical_sites(self, key: ObjectKey) -> list[str]:
-        """Return the sites that have every file of the object, and no copy that differs."""
-        if key in self.contested_keys:
-            return [
-                site
-                for site in self._config.sites
-                if all(self.has_copy(site, key, original) for original in self.originals[key])
-            ]
+        """Return the sites that have every file of the object, and no copy that no camera has."""
+        exposures = self.contested_exposures.get(self.storage_keys.get(key, key), [])
+
+        def is_identical(site: str, original: Path) -> bool:
+            copies = set(self._read_copies(site, key, original)) - {None}
+            rivals = (path for paths in exposures for path in paths if path.name == original.name)
+            expected = original.read_bytes()
+            return expected in copies and copies <= {expected, *map(Path.read_bytes, rivals)}
+
         return [
             site
             for site in self._config.sites
-            if all(
-                set(self._read_copies(site, key, original)) - {None} == {original.read_bytes()}
-                for original in self.originals[key]
-            )
+            if all(is_identical(site, original) for original in self.originals[key])
         ]
 
     def read_batches(self, site: str) -> dict[str, CommittedBatch]:
@@ -155,8 +180,19 @@ class CopyInspector:
             if all(store[image_id] == batches[:1] for store in stores)
         }
 
+    def _update_undetected_rot(self) -> set[tuple[str, Path]]:
+        """Count each rotten copy that has left its path as lost. Return the others' sites and originals."""
+        present = {
+            (site, original)
+            for (site, original, path), inode in self._rotten_inodes.copy().items()
+            if _get_inode(path) == inode
+        }
+        self._loss_times |= dict.fromkeys(self._undetected_rot - present, time.monotonic())
+        self._undetected_rot = present
+        return present
+
     def _get_directory(self, relay: str, key: ObjectKey) -> Path:
-        return self._get_layout(relay).get_object_directory(key)
+        return self._get_layout(relay).get_object_directory(self.storage_keys.get(key, key))
 
     def _get_layout(self, relay: str) -> StoreLayout:
         return StoreLayout(Path(self._config.nodes[relay].data_directory))
@@ -164,13 +200,14 @@ class CopyInspector:
     def _read_copies(
         self, site: str, key: ObjectKey, original: Path, read_copy: FileReader = read_file
     ) -> Iterator[bytes | None]:
+        key = self.storage_keys.get(key, key)
         yield from (read_copy(directory / original.name) for directory in self.list_directories(site, key))
-        for relay in self._config.list_nodes(site, NodeRole.RELAY) if key in self.contested_keys else ():
+        for relay in self._config.list_nodes(site, NodeRole.RELAY) if key in self.contested_exposures else ():
             data = original.read_bytes()
             file = FileKey(key, original.name, len(data), blake3(data).digest())
             yield read_file(self._get_layout(relay).get_file_path(file, is_alternate=True))
         # A file reaches the bucket before it leaves the disks, so this order cannot miss it.
         if read_object := self.bucket_readers.get(site):
             yield read_object(key, original, False)
-            if key in self.contested_keys:
+            if key in self.contested_exposures:
                 yield read_object(key, original, True)

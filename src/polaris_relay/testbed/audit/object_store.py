@@ -90,7 +90,7 @@ class AuditBucket:
         self, kind: str, config: ClusterConfig, inspector: CopyInspector, rng: random.Random
     ) -> str | None:
         """Damage a file that other sites can repair, and return its key."""
-        candidates = sorted(inspector.originals.keys() - inspector.contested_keys)
+        candidates = sorted(inspector.originals.keys() - inspector.contested_exposures)
         for key in rng.sample(candidates, len(candidates)):
             original = rng.choice(inspector.originals[key])
             if self.read_copy(key, original, False) != original.read_bytes():

@@ -5,7 +5,13 @@ from collections.abc import Collection
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.testbed.audit.schedule import FaultKind
 from polaris_relay.testbed.scenario.record import PathChange
+
+
+def list_disabling_faults(role: NodeRole) -> list[FaultKind]:
+    """Return the faults that make a node unwritable. A ledger votes on a full disk."""
+    return [FaultKind.FAILED_FSYNC] + ([] if role is NodeRole.LEDGER else [FaultKind.FULL_DISK])
 
 
 def list_sites_with_path(

@@ -47,6 +47,12 @@ class SubmissionRecord(msgspec.Struct):
     abandoned_detectors: list[str] = []
     conflict_count: int = 0
     """Cameras that were told that the image ID has other bytes."""
+    acknowledged_cameras: list[int] = []
+    """Of two cameras with one ID, those that were told that their exposure is saved or published."""
+    published_cameras: dict[str, int | None] = {}
+    """For that ID and each of its rival images, the camera whose files the batch has. None for a mixture."""
+    punctual_detectors: list[str] = []
+    """Those whose files were on the summit's disks after half of the deadline, if the image was not held."""
     reprocess_s: float | None = None
     """When the operator asked for the alerts that a batch named as failed."""
     wrong_fetched_files: list[str] = []

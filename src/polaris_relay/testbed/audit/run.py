@@ -15,6 +15,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.rival_ids import get_supplemented_id, is_rival_id
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.testbed.audit.alerts import create_batch_records, list_problems, list_subtracted_detectors
 from polaris_relay.testbed.audit.cameras import Cameras
@@ -24,11 +25,12 @@ from polaris_relay.testbed.audit.evictions import EvictionLog
 from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.object_store import BUCKET_SITE, AuditBucket, run_audit_bucket
-from polaris_relay.testbed.audit.paths import list_sites_with_path
+from polaris_relay.testbed.audit.paths import list_disabling_faults, list_sites_with_path
 from polaris_relay.testbed.audit.phases import PhaseRunner, SavedFileLostError
 from polaris_relay.testbed.audit.product import ClientError, Product
 from polaris_relay.testbed.audit.record import AuditRecord, NodeRecord
-from polaris_relay.testbed.audit.schedule import FaultKind, draw_faults
+from polaris_relay.testbed.audit.rivals import record_rivals
+from polaris_relay.testbed.audit.schedule import draw_faults
 from polaris_relay.testbed.audit.subscribers import Subscribers
 from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL, Disturbance, Workload
 from polaris_relay.testbed.cluster import LocalCluster
@@ -154,7 +156,9 @@ class _AuditRun:
         self._run = RunRecord(list(config.sites), config.settings.deadline_s)
         self._record = AuditRecord(self._run)
         self._inspector = CopyInspector(config, workload.originals)
-        self._inspector.contested_keys.update(workload.second_camera_files)
+        self._inspector.contested_exposures = {
+            key: [workload.originals[key], paths] for key, paths in workload.second_camera_files.items()
+        }
         self._bucket = bucket
         if bucket:
             self._inspector.bucket_readers[BUCKET_SITE] = bucket.read_copy
@@ -199,6 +203,7 @@ class _AuditRun:
             else:
                 await self._run_phases(options)
             self._report_progress("Comparing every copy and every batch with the camera's files")
+            await self._lacks_exposures()
             await asyncio.to_thread(self._record_copies)
             await self._record_batches()
             await self._record_fetches()
@@ -248,13 +253,14 @@ class _AuditRun:
 
     async def _monitor_paths(self) -> None:
         cluster, changes = self._cluster, self._run.path_changes
-        disk_faults = FaultKind.FULL_DISK, FaultKind.FAILED_FSYNC
         while True:
             running_nodes = {
                 name for name in cluster.config.nodes if cluster.get_node_state(name) == "running"
             }
             unwritable_nodes = {
-                name for name in running_nodes if self._injector.has_fault(name, *disk_faults)
+                name
+                for name in running_nodes
+                if self._injector.has_fault(name, *list_disabling_faults(cluster.config.nodes[name].role))
             }
             links = [
                 name
@@ -274,6 +280,9 @@ class _AuditRun:
     async def _wait_until_drained(self) -> None:
         batches = self._subscribers.batches
         await self._wait_for_batches()
+        self._pending_condition = "the batch of every acknowledged exposure"
+        while await self._lacks_exposures():
+            await asyncio.sleep(_DISK_POLL_INTERVAL_S)
         self._pending_condition = "the alerts of every detector"
         await self._reprocess_failures()
         while await asyncio.to_thread(self._lacks_alerts):
@@ -308,10 +317,21 @@ class _AuditRun:
                 except ClientError as error:
                     self._run.problems.append(f"polaris reprocess {image_id} failed: {error}")
 
+    async def _lacks_exposures(self) -> bool:
+        """Record the rival images, and return whether an acknowledged exposure has no batch yet."""
+        record_rivals(
+            self._record, self._inspector, await asyncio.to_thread(self._inspector.read_batches, "main")
+        )
+        return any(
+            index not in submission.published_cameras.values()
+            for submission in self._record.submissions.values()
+            for index in submission.acknowledged_cameras
+        )
+
     def _lacks_alerts(self) -> bool:
         """Whether the delivered batches omit a detector that the camera has not abandoned."""
         delivered = {
-            (batch.manifest.parent_image_id or image_id, detector)
+            (get_supplemented_id(batch.manifest) or image_id, detector)
             for image_id, batch in self._inspector.read_batches("main").items()
             if image_id in self._subscribers.batches
             for detector in list_subtracted_detectors(batch)
@@ -340,7 +360,7 @@ class _AuditRun:
 
     async def _record_fetches(self) -> None:
         for image_id, submission in self._record.submissions.items():
-            if submission.plan.disturbance is Disturbance.NONE:
+            if submission.plan.disturbance is Disturbance.NONE and not is_rival_id(image_id):
                 continue
             directory = self._product.directory / "fetched"
             # A partial image has a non-zero exit status. A failure shows in the files.
