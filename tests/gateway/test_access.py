@@ -8,7 +8,10 @@ import pytest
 from typer.testing import CliRunner
 
 from polaris_relay.cli.token import app
+from polaris_relay.deployment.certificates import revoke_reader
+from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.tokens import issue_token, read_revocations
+from tests.gateway.session import TIMEOUT_S
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -55,6 +58,19 @@ async def test_token_is_not_accepted_as_a_revocation(gateway):
     async with gateway.http.post("/v1/revocations", data=gateway.token) as response:
         assert response.status == 401
     assert (await gateway.fetch_json("/v1/status"))[0] == 200
+
+
+async def test_revoked_reader_gets_no_metrics(gateway):
+    async def fetch_status():
+        context = create_client_context(gateway.harness.config, "reader")
+        async with gateway.http.get("/metrics", ssl=context) as response:
+            return response.status
+
+    assert await fetch_status() == 200
+    (await gateway.http.post("/v1/revocations", data=revoke_reader(gateway.harness.config, "reader"))).close()
+    async with asyncio.timeout(TIMEOUT_S):
+        while await fetch_status() != 403:
+            await asyncio.sleep(0.02)
 
 
 async def test_revocation_ends_streams_and_survives_a_wiped_gateway(gateway):

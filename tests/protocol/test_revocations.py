@@ -108,7 +108,7 @@ async def test_revocation_ends_an_open_download(config):
 
     app, revocations = create_application(), RevocationSet(config, LEDGER, Mock())
     app.router.add_get("/", send_file)
-    refuse_revoked_readers(app, revocations)
+    refuse_revoked_readers(app, lambda: revocations.token_ids)
     server = test_utils.TestServer(app)
     await server.start_server(ssl=create_server_context(config, LEDGER))
     async with contextlib.AsyncExitStack() as stack, aiohttp.ClientSession() as session:

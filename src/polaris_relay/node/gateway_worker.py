@@ -25,7 +25,7 @@ from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.garbage_collection import start_periodic_collection
-from polaris_relay.node.http_server import refuse_replaced_nodes
+from polaris_relay.node.http_server import refuse_replaced_nodes, refuse_revoked_readers
 from polaris_relay.node.logs import configure_logging, exit_after_crash
 from polaris_relay.node.main import run_under_watchdog
 from polaris_relay.node.metrics import record_process_metrics
@@ -60,6 +60,7 @@ async def serve_subscribers(
     app = create_application(worker)
     add_monitoring_routes(app, is_ready=lambda: worker.state.is_ready, collect=collect_status)
     refuse_replaced_nodes(app, lambda: GenerationTable(config))  # The supervisor updates the records.
+    refuse_revoked_readers(app, lambda: worker.state.revoked_token_ids)
     runner = web.AppRunner(app, handler_cancellation=True)
     await runner.setup()
     assert runner.server is not None

@@ -13,7 +13,6 @@ from aiohttp.typedefs import Handler
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.security.credentials import (
@@ -94,7 +93,7 @@ def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], Ge
     app.middlewares.append(check_generation)
 
 
-def refuse_revoked_readers(app: web.Application, revocations: RevocationSet) -> None:
+def refuse_revoked_readers(app: web.Application, get_revoked_ids: Callable[[], frozenset[str]]) -> None:
     """Make `app` answer 403 to a revoked reader, and abort that reader's open connections."""
     holder_ids: dict[web.RequestHandler, str] = {}
 
@@ -103,7 +102,7 @@ def refuse_revoked_readers(app: web.Application, revocations: RevocationSet) -> 
         with contextlib.suppress(ProtocolError):  # `refuse_replaced_nodes` answers it.
             name, role = get_peer_identity(request.get_extra_info("peercert"))
             if role is CredentialRole.READER:
-                if (holder_id := compute_holder_id(name)) in revocations.token_ids:
+                if (holder_id := compute_holder_id(name)) in get_revoked_ids():
                     raise web.HTTPForbidden(text=f"the certificate has been revoked: {name=}")
                 holder_ids[request.protocol] = holder_id
         return await handler(request)
@@ -111,7 +110,7 @@ def refuse_revoked_readers(app: web.Application, revocations: RevocationSet) -> 
     async def abort_revoked_connections() -> None:
         while True:
             await asyncio.sleep(_REVOCATION_CHECK_INTERVAL_S)
-            revoked_ids = revocations.token_ids
+            revoked_ids = get_revoked_ids()
             for protocol, holder_id in list(holder_ids.items()):
                 if protocol.transport is None:
                     del holder_ids[protocol]

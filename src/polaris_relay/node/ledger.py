@@ -147,7 +147,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     stores = await open_ledger_stores(directory, round(config.settings.register_store_mb * 1e6))
     ledger = Ledger(config, node_name, stores)
     app = create_application()
-    refuse_revoked_readers(app, ledger.revocations)
+    refuse_revoked_readers(app, lambda: ledger.revocations.token_ids)
     lister = LedgerLister(ledger.driver, node_name, directory)
     app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())

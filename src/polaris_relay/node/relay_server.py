@@ -34,7 +34,7 @@ async def serve_relay(
         stack.push_async_callback(driver.mesh.close)
         driver.start()
         app = create_application()
-        refuse_revoked_readers(app, driver.revocations)
+        refuse_revoked_readers(app, lambda: driver.revocations.token_ids)
         api = RelayApi(driver, store)
         stack.push_async_callback(api.close)
         app.add_routes(api.list_routes())
