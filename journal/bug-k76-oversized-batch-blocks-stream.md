@@ -22,3 +22,6 @@ for fewer fields.
 
 **Other attempts.** Considered and not built: omitting fields above 512 MiB. Old clients would continue, but stored values
 would not be delivered.
+
+With the higher limit alone, `subscribe --format avro` needed about 50 s of CPU time to decode 60,000 such alerts and encode
+them again. Without a watch list, it now copies the verified records.

@@ -6,7 +6,8 @@ import os
 import sys
 from collections.abc import Callable
 from pathlib import Path
-from typing import TYPE_CHECKING, BinaryIO
+from types import SimpleNamespace
+from typing import TYPE_CHECKING, Any, BinaryIO
 
 import msgspec
 
@@ -64,16 +65,21 @@ def _create_avro_writer(
 
     if output.isatty() or (output.seekable() and output.seek(0, os.SEEK_END)):
         raise InvalidInputError("--format avro needs a pipe, an empty file or --output DIRECTORY")
-    schema = define_alert_schema(EXTRAS_SCHEMA_VERSION if has_extras else SCHEMA_VERSION)
+    schema = define_alert_schema(version := EXTRAS_SCHEMA_VERSION if has_extras else SCHEMA_VERSION)
     schema["fields"] += _MATCH_FIELDS * has_matches
     writer = Writer(output, schema, codec="deflate")
 
     def write_batch(batch: "AlertBatch") -> None:
-        for record in msgspec.to_builtins(batch.alerts):
-            if has_matches:
-                match = batch.matches_by_alert[record["alertId"]][0]
-                record |= {"matchName": match.name, "matchSeparation": match.separation_arcsec}
-            writer.write(record)
+        if batch.alert_count and not has_matches and batch.schema_version == version:
+            # Decoding and encoding the largest batches again would take minutes.
+            block: Any = SimpleNamespace(num_records=batch.alert_count, bytes_=io.BytesIO(batch.records))
+            writer.write_block(block)
+        else:
+            for record in msgspec.to_builtins(batch.alerts):
+                if has_matches:
+                    match = batch.matches_by_alert[record["alertId"]][0]
+                    record |= {"matchName": match.name, "matchSeparation": match.separation_arcsec}
+                writer.write(record)
         writer.flush()
 
     return write_batch
