@@ -4,7 +4,12 @@ import asyncio
 import ssl
 
 import pytest
+from msgspec.structs import replace
 from yarl import URL
+
+from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.model.errors import NotFoundError
+from polaris_relay.testbed.gateway_batches import create_random_batch
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -31,3 +36,16 @@ async def test_warning_may_quote_a_name_with_a_newline(gateway):
     await gateway.commit_image("newline")
     status, body = await gateway.fetch_json("/v1/alerts", filter='"extras.a\nb" > 1')
     assert status == 200 and "extras.a\nb" in body["warnings"][0]
+
+
+@pytest.mark.parametrize(
+    ("image_id", "detector"), [("braces", "CCD{1}"), ("lines", "A\nB"), ("slash", "A/%2F")]
+)
+async def test_alert_of_any_detector_name_has_its_routes(gateway, image_id, detector):
+    batch = create_random_batch(image_id, 1, 1, detector_count=1)
+    await gateway.commit_batch(replace(batch, results=(replace(batch.results[0], detector=detector),)))
+    async with AsyncSubscriber(*gateway.harness.access) as subscriber:
+        alerts = await subscriber.search_alerts(alert_id=f"{image_id}:{detector}:0")
+        assert alerts["detector"].tolist() == [detector]
+        with pytest.raises(NotFoundError, match=f"the batch of image {image_id} has no alert"):
+            await subscriber.fetch_cutout(f"{image_id}:{detector}:1")

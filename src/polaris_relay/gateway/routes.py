@@ -284,7 +284,7 @@ async def _handle_images(request: web.Request) -> web.StreamResponse:
 
 
 @_routes.get(ALERTS_PATH, allow_head=False)
-@_routes.get(ALERT_PATH, allow_head=False)
+@_routes.get(ALERT_PATH.replace("{alert_id}", "{alert_id:[^/]+}"), allow_head=False)
 async def _handle_search(request: web.Request) -> web.StreamResponse:
     admission = await _admit_request(request, ALERT_PATH if request.match_info else ALERTS_PATH)
     admission.query.update(request.match_info)
@@ -299,7 +299,7 @@ async def _handle_cone_search(request: web.Request) -> web.StreamResponse:
     return await _forward_query(request, admission._replace(query=query), "search_cone")
 
 
-@_routes.get(stream.CUTOUT_PATH.replace("{alert_id}", "{alert_id:.+}"))  # A detector name is arbitrary text.
+@_routes.get(stream.CUTOUT_PATH.replace("{alert_id}", r"{alert_id:[\s\S]+}"))  # Detectors have any name.
 async def _handle_cutout(request: web.Request) -> web.Response:
     worker, _, query = admission = await _admit_request(request, stream.CUTOUT_PATH)
     kind = _check_choice("cutout kind", request.match_info["kind"], CUTOUT_KINDS)
