@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import shutil
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -365,3 +367,23 @@ async def test_batch_with_the_latest_valid_readout_time_has_a_lag(access, monkey
     monkeypatch.setitem(globals(), "TIME", format_time(1e11))
     async with AsyncSubscriber(*access, start="earliest", follow=False) as subscriber:
         assert [batch.received_time - batch.lag_s async for batch in subscriber] == pytest.approx([1e11] * 3)
+
+
+async def test_latest_is_taken_from_a_current_gateway(access, gateways):
+    gateways[0].is_current, gateways[0].batch_count = False, 1
+    assert await collect_image_ids(access, start="latest") == []
+
+
+async def test_cursor_is_written_although_its_commit_is_cancelled(access, tmp_path):
+    loop, is_released = asyncio.get_running_loop(), threading.Event()
+    loop.set_default_executor(ThreadPoolExecutor(1))
+    async with (
+        AsyncSubscriber(*access, start="earliest", cursor_file=tmp_path / "cursor") as subscriber,
+        contextlib.aclosing(aiter(subscriber)) as batches,
+    ):
+        batch = await anext(batches)
+        loop.run_in_executor(None, is_released.wait, 60)
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(subscriber.commit_cursor(), 0.01)
+        is_released.set()
+    assert await asyncio.to_thread((tmp_path / "cursor").read_text) == f"{batch.cursor}\n"

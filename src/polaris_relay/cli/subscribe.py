@@ -85,9 +85,13 @@ async def _consume_batches(
     waits_for_reader: bool,
 ) -> None:
     batch_count = 0
+    deadline = None if timeout_s is None else asyncio.get_running_loop().time() + timeout_s
     try:
-        async with subscriber, asyncio.timeout(timeout_s), contextlib.aclosing(aiter(subscriber)) as batches:
-            async for batch in batches:
+        async with subscriber, contextlib.aclosing(aiter(subscriber)) as batches:
+            while True:
+                async with asyncio.timeout_at(deadline):  # It must not separate a batch from its cursor.
+                    if (batch := await anext(batches, None)) is None:
+                        return
                 handle_batch(batch)
                 if waits_for_reader:
                     await _wait_for_pipe_reader()

@@ -159,6 +159,8 @@ class EventStream:
                 events = decoder.decode_events(data)
                 self._hedge.record_read(len(data), wait_s, events, decoder.is_inside_event)
                 for event in events:
+                    if isinstance(event, Heartbeat) and await self._replace_stale_start(event):
+                        return
                     yield self._record_event(event, clock)
                 if not data or (events and isinstance(events[-1], Heartbeat)) or not self.is_current:
                     self._standby.review_choice(self._is_failing())
@@ -167,6 +169,15 @@ class EventStream:
             if self._balancing is not None:
                 self._balancing.cancel()
                 self._balancing = None
+
+    async def _replace_stale_start(self, heartbeat: Heartbeat) -> bool:
+        """Take `latest` from a current gateway unless `heartbeat` is from one. Return whether to move."""
+        if self._cursor is not None or heartbeat.is_current or self._query.get("start") != "latest":
+            return False
+        self._ranking.record_heartbeat(heartbeat)
+        if current := await self._gateways.find_current_gateway(self._ranking.list_standby_urls()):
+            self._next_url, self._cursor = current[0], current[1].cursor
+        return current is not None
 
     def _is_failing(self) -> bool:
         return self._silence_s >= SILENCE_TIMEOUT_S or not self.is_current

@@ -207,6 +207,16 @@ class GatewayPool:
         except (TimeoutError, msgspec.DecodeError, InvalidInputError) as error:
             raise RetryableError(f"{url}: no valid reply to {STATUS_PATH}: {error!r}") from error
 
+    async def find_current_gateway(self, urls: Sequence[str]) -> tuple[str, Heartbeat] | None:
+        """Return the first of `urls` that reports itself current, with its status."""
+
+        async def fetch_current_status(url: str) -> Heartbeat:
+            if not (status := await self.fetch_status(url)).is_current:
+                raise RetryableError(f"{url}: the gateway is not current")
+            return status
+
+        return await race_requests(urls, fetch_current_status, _REQUEST_STAGGER_S, lambda error: None)
+
     async def open_stream(self, request: StreamRequest, first_url: str) -> tuple[str, aiohttp.ClientResponse]:
         """Return the URL and the response of the first gateway that accepts `request`."""
         urls = sorted(self.ranking.list_urls(), key=first_url.__ne__)

@@ -10,6 +10,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from datetime import date, datetime
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Literal, NamedTuple, TypedDict, TypeVar, Union, Unpack
 from urllib.parse import quote
@@ -209,9 +210,12 @@ class AsyncSubscriber(AsyncClient):
     async def commit_cursor(self) -> None:
         """Mark the latest batch as handled and sync `cursor_file`. Call this before `break`."""
         if (cursor := self._uncommitted_cursor) is not None:
+            self.cursor = cursor
             if self._cursor_path is not None:
-                await asyncio.to_thread(write_atomically, self._cursor_path, f"{cursor}\n".encode())
-            self.cursor, self._uncommitted_cursor = cursor, None
+                write = partial(write_atomically, self._cursor_path, f"{cursor}\n".encode())
+                # The batch has been handled, so the write proceeds even if the caller is cancelled.
+                await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, write))
+            self._uncommitted_cursor = None
 
     async def fetch_start_cursor(self) -> str:
         """Return the cursor from which an iteration would start now. Retries until a gateway answers."""
