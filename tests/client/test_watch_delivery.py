@@ -2,6 +2,7 @@
 
 import asyncio
 import gzip
+import itertools
 import json
 import os
 import shutil
@@ -12,6 +13,7 @@ from unittest import mock
 
 import numpy as np
 import pytest
+from astropy.io import fits
 from blake3 import blake3
 
 from polaris_relay.client.watch import watcher
@@ -21,11 +23,12 @@ from polaris_relay.client.watch.saved_notices import SavedNotices
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import CopyState, Milestone, ObjectStatus, ObjectSummary
 from polaris_relay.model.errors import ConflictError, NotFoundError
-from polaris_relay.model.manifest import FileEntry, ImageManifest
+from polaris_relay.model.manifest import FileEntry, ImageManifest, Provenance
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.local_files import compute_file_key
 from tests import polling
 from tests.client.fits_files import PIXELS, write_fits
+from tests.client.test_watch_planner import compress_tiles, edit_header
 from tests.deployment.releases import RELEASE_0_5_COMMIT, extract_release
 
 
@@ -42,7 +45,7 @@ class MemorySummit:
         self.erase_disks()
 
     def erase_disks(self):
-        self.exposures, self.declared, self.stored = {}, {}, {}
+        self.exposures, self.camera_ids, self.declared, self.stored = {}, {}, {}, {}
 
     def list_processed_files(self):
         names = {
@@ -57,6 +60,9 @@ class MemorySummit:
     async def list_reference_files(self, declaration):
         return {}
 
+    async def find_image_ids(self, lookup_keys):
+        return [key for key, camera_id in self.camera_ids.items() if any(map(camera_id.count, lookup_keys))]
+
     async def receive_request(self):
         self.request_count += 1
         await wait_until(lambda: self.is_up)
@@ -65,6 +71,7 @@ class MemorySummit:
         await self.receive_request()
         image_id = declaration.object_key.object_id
         self.exposures.setdefault(image_id, declaration.exposure)
+        self.camera_ids.setdefault(image_id, declaration.camera_id)
         declared = {file.name: file for file in declaration.files}
         self.declared[image_id] = declared | self.declared.get(image_id, {})
         return declaration
@@ -84,9 +91,16 @@ class MemorySummit:
         stored = self.stored.get(key.object_id, {})
         missing = sorted(self.declared[key.object_id].keys() - stored.keys())
         milestones = [] if missing else [Milestone.HELD, Milestone.SAVED][: 1 + self.is_linked]
-        entries = tuple(FileEntry(file, 0) for file in stored.values())
+        entries = tuple(
+            FileEntry(file, 0, name if self.declared[key.object_id][name].is_image else None)
+            for name, file in stored.items()
+        )
         manifest = ImageManifest(
-            sequence=SequenceNumber(1, 1), object_key=key, exposure=exposure, entries=entries
+            sequence=SequenceNumber(1, 1),
+            object_key=key,
+            exposure=exposure,
+            entries=entries,
+            provenance=Provenance(self.camera_ids[key.object_id]),
         )
         copies = {"summit": CopyState.HELD, "base": CopyState.HELD if self.is_linked else CopyState.UNKNOWN}
         summary = ObjectSummary(key, exposure, 0, copies, Milestone.SAVED in milestones, None)
@@ -193,11 +207,12 @@ async def test_file_gets_its_notice_only_after_a_late_writer_closes_it(camera):
 
 
 async def test_rewrite_that_keeps_size_and_modification_time_is_another_exposure(camera):
-    path = await camera.hold_exposure("E")
+    path = camera.write_exposure("E")
+    await wait_until(lambda: camera.has_notice(path) and camera.count_pending_images() == 0)
+    next(camera.root.glob("saved/*.json")).unlink()
     other_path = write_fits(camera.root / "other.fits")
     shutil.copystat(path, other_path)
     other_path.rename(path)
-    camera.summit.is_linked = True
     await wait_until(lambda: camera.has_notice(path) and camera.count_pending_images() == 0)
     assert [notice["image_id"] for notice in camera.read_notices()] == ["E_a"]
     assert camera.list_processed_files() == {"E": ["a.fits"], "E_a": ["a.fits"]}
@@ -343,3 +358,72 @@ async def test_journal_of_release_0_5_is_continued_and_nothing_is_processed_agai
     await wait_until(lambda: all(map(camera.has_notice, paths)) and camera.count_pending_images() == 0)
     assert sorted(camera.list_processed_files()) == sorted(image_ids[3:])
     assert camera.summit.stored.keys() - image_ids[3:] == {"saved-compressed_a", "held-compressed_a"}
+
+
+def rename_file(path):
+    os.renames(path, new_path := path.parent.with_name("renamed") / f"new-{path.name}")
+    return new_path
+
+
+def rename_and_edit_file(path):
+    fits.setval(path, "AIRMASS", value=1.2)
+    return rename_file(path)
+
+
+def replace_by_tiles(path):
+    compressed_path = compress_tiles(path)
+    path.unlink()
+    return compressed_path
+
+
+async def change_files_without_journal(camera, cards, change_file):
+    """Save the image E, whose first detector is dead. Then lose the journal, and change each file."""
+    for name, noise in (("a.fits", 0), ("b.fits", 10), ("c.fits", 10)):
+        pixels = camera.generator.normal(1000, noise, (20, 300)).astype(np.float32)
+        write_fits(camera.root / "staging" / name, pixels, **cards)
+    paths = sorted((camera.root / "staging").rename(camera.directory / "E").iterdir())
+    await wait_until(lambda: all(map(camera.has_notice, paths)))
+    await camera.stop_watchers()
+    shutil.rmtree(camera.root / "saved")
+    camera.summit.journal.path, paths = camera.root / "other.sqlite", list(map(change_file, paths))
+    camera.start_watcher()
+    await wait_until(lambda: all(map(camera.has_notice, paths)))
+
+
+TIME_CARDS = {"DATE-OBS": "2027-01-08T03:00:00"}
+
+
+@pytest.mark.parametrize(
+    ("cards", "change_file"),
+    [
+        *itertools.product(
+            [{}, TIME_CARDS], [rename_file, rename_and_edit_file, edit_header, replace_by_gzip]
+        ),
+        (TIME_CARDS, replace_by_tiles),
+        pytest.param(
+            {},
+            replace_by_tiles,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="K26: no lookup key of undated files survives tile compression",
+            ),
+        ),
+    ],
+)
+async def test_watcher_without_its_journal_does_not_process_changed_files_again(camera, cards, change_file):
+    await change_files_without_journal(camera, cards, change_file)
+    assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
+    assert len(camera.summit.stored) == (1 if change_file is rename_file else 2)
+
+
+@pytest.mark.parametrize("cards", [{}, TIME_CARDS])
+async def test_watcher_without_its_journal_processes_new_pixels_beside_a_dead_detector(camera, cards):
+    def write_new_pixels(path):
+        return (
+            path if path.name == "a.fits" else write_fits(path, camera.generator.permutation(PIXELS), **cards)
+        )
+
+    await change_files_without_journal(camera, cards, write_new_pixels)
+    assert list(camera.list_processed_files()) == ["E", "E+2"]
+    assert {"b.fits", "c.fits"} <= set(camera.list_processed_files()["E+2"])

@@ -59,7 +59,7 @@ def test_watcher_survives_its_own_and_the_summits_restart_and_keeps_a_late_file(
     assert read_files(tmp_path / "late") == {"late.json": b"{}"}
 
 
-def test_watcher_archives_a_late_file_whose_name_is_taken_and_joins_the_others(cluster, tmp_path):
+def test_watcher_processes_a_late_file_whose_name_is_taken_and_joins_the_others(cluster, tmp_path):
     (camera_directory := tmp_path / "camera").mkdir()
     staged_directory = cluster.write_exposure(31)
     files = read_files(staged_directory)
@@ -76,7 +76,7 @@ def test_watcher_archives_a_late_file_whose_name_is_taken_and_joins_the_others(c
             "taken",
             "taken_D002",
         }
-        assert cluster.wait_for_archive("taken_D002")["alerts"] == []
+        assert {alert["detector"] for alert in cluster.wait_for_archive("taken_D002")["alerts"]} == {"D002"}
     for image_id in ("taken", "taken_D002"):
         cluster.read_output("fetch", image_id, "--site", "summit", "--output", tmp_path / image_id)
     assert read_files(tmp_path / "taken") == files | {other_path.name: other_path.read_bytes()}
@@ -111,6 +111,22 @@ def test_watcher_publishes_each_exposure_once_and_archives_each_version(cluster,
     assert read_files(tmp_path / "edited") == {path.name: path.read_bytes()}
     cluster.read_output("fetch", "night", "--output", tmp_path / "first")
     assert read_files(tmp_path / "first")["m%E9t%E9o.txt"] == b"clear"
+
+
+def test_watcher_without_its_journal_recognizes_renamed_and_edited_files(cluster, tmp_path):
+    (camera_directory := tmp_path / "camera").mkdir()
+    directory = shutil.move(cluster.write_exposure(41), camera_directory / "original")
+    watch = ("ingest", "--watch", camera_directory, "--settle", "0.2", "--json", "--journal-directory")
+    with cluster.start_command(*watch, tmp_path / "lost-journal"):
+        assert cluster.wait_for_archive("original")["alerts"]
+    for index, path in enumerate(sorted(directory.iterdir())):
+        os.renames(path, new_path := camera_directory / "moved" / f"{index}.fits.fz")
+    new_path.write_bytes(new_path.read_bytes().replace(b"DATE-OBS=", b"DATE-BEG=", 1))
+    with cluster.start_command(*watch, tmp_path / "new-journal") as watcher:
+        assert json.loads(watcher.stdout.readline())["image_id"] == "original"
+        version = json.loads(watcher.stdout.readline())
+    assert version["file_count"] == 1
+    assert cluster.wait_for_archive(version["image_id"])["empty_reason"] == "the files are only archived"
 
 
 def test_detector_that_the_watcher_did_not_expect_joins_its_image(cluster, tmp_path):

@@ -46,6 +46,7 @@ from polaris_relay.model.api import (
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import ImageManifest, scale_retry_interval
+from polaris_relay.model.watchers import IMAGE_LOOKUPS_PATH, ImageLookup
 from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.security.credentials import choose_client_name
 
@@ -340,6 +341,11 @@ class AsyncIngestClient(AsyncClient):
         """Return the detector of each file, by name, in the reference that `declaration` would get."""
         request = Request.with_json("POST", "/v1/reference-predictions", declaration)
         return await self._request_json(request, dict[str, str])
+
+    async def find_image_ids(self, lookup_keys: list[str]) -> list[str]:
+        """Return the images that a watcher has declared with one of `lookup_keys`."""
+        request = Request.with_json("POST", IMAGE_LOOKUPS_PATH, ImageLookup(lookup_keys))
+        return await self._request_json(request, list[str])
 
     async def submit_object(
         self,

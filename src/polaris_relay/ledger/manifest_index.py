@@ -7,15 +7,17 @@ from cachetools import LRUCache
 
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, Manifest, get_parent_id
+from polaris_relay.model.manifest import BatchManifest, ImageManifest, Manifest, get_parent_id
 from polaris_relay.model.rival_ids import format_rival_id
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
+from polaris_relay.model.watchers import parse_camera_id
 from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
 _MIN_ENTRIES_PER_MANIFEST = 2048
 """At most 32 manifests are cached. An acquisition or a share query holds its own manifest."""
+_LOOKUP_PREFIX = "lookup/"
 
 
 def _count_cache_entries(manifest: Manifest) -> int:
@@ -54,6 +56,14 @@ class ManifestIndex:
                 sequence, manifest.object_key.kind is ObjectKind.REFERENCE
             )
             self._new_manifests.append(self._cache_manifest(manifest))
+            if isinstance(manifest, ImageManifest) and manifest.provenance:
+                for key in parse_camera_id(manifest.provenance.camera_id)[1]:
+                    self._catalog.put_state(f"{_LOOKUP_PREFIX}{key}/{manifest.object_id}", b"")
+
+    def find_image_ids(self, lookup_keys: list[str]) -> list[str]:
+        """Return the images that a watcher has declared with one of `lookup_keys`."""
+        rows = (row for key in lookup_keys for row in self._catalog.list_state(f"{_LOOKUP_PREFIX}{key}/"))
+        return sorted({row.rpartition("/")[2] for row in rows})
 
     def record_committed_manifest(self, manifest: Manifest) -> None:
         """Replace the summit's prediction of the reference by the one that the batch was computed with."""

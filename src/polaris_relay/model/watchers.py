@@ -1,12 +1,14 @@
-"""The heartbeat by which the summit's ledgers know that a camera's watcher runs."""
+"""The heartbeat by which the summit's ledgers know that a camera's watcher runs, and its lookup keys."""
 
 from typing import Annotated
 
 import msgspec
 
 WATCHERS_PATH = "/v1/watchers"
+IMAGE_LOOKUPS_PATH = "/v1/image-lookups"
 WATCHER_TIMEOUT_MULTIPLE = 5
 """A watcher is down after this many times `link_timeout_s` without a heartbeat. It sends one in each."""
+_LOOKUP_KEYS_SEPARATOR = ";lookup="
 
 
 class WatcherIdentity(msgspec.Struct, frozen=True):
@@ -15,3 +17,22 @@ class WatcherIdentity(msgspec.Struct, frozen=True):
 
     def __str__(self) -> str:
         return f"{self.host}:{self.directory}"
+
+
+class ImageLookup(msgspec.Struct, frozen=True):
+    """Asks for the IDs of the images whose camera ID has one of `keys`."""
+
+    keys: Annotated[
+        list[Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]], msgspec.Meta(max_length=128)
+    ]
+
+
+def format_camera_id(submission_id: str, lookup_keys: list[str]) -> str:
+    """The manifests of every release since 0.5 keep a camera ID, so the keys survive the summit's loss."""
+    return submission_id + _LOOKUP_KEYS_SEPARATOR + ",".join(lookup_keys) if lookup_keys else submission_id
+
+
+def parse_camera_id(camera_id: str | None) -> tuple[str, list[str]]:
+    """Return the submission ID and the lookup keys."""
+    submission_id, _, keys = (camera_id or "").partition(_LOOKUP_KEYS_SEPARATOR)
+    return submission_id, keys.split(",") if keys else []

@@ -210,6 +210,11 @@ class WatchJournal(IngestJournal):
             row = database.execute(query, parameters).fetchone()
         return row[0] if row else None
 
+    def has_submission(self, submission_id: str) -> bool:
+        query = "SELECT 1 FROM watch_submissions WHERE submission_id = ?"
+        with self._open_transaction() as database:
+            return bool(database.execute(query, (submission_id,)).fetchall())
+
     def find_unused_id(self, base_id: str) -> str:
         """Return the first of `base_id`, `base_id`+2, `base_id`+3... that no watched image has had."""
         candidates = itertools.chain([base_id], (f"{base_id}+{number}" for number in itertools.count(2)))

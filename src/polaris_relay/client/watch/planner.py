@@ -13,8 +13,9 @@ import os
 import re
 import secrets
 import time
-from collections.abc import Callable, Collection, Container, Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from cachetools import TTLCache
@@ -38,13 +39,15 @@ from polaris_relay.client.watch.journal import (
     SubmittedImage,
     WatchJournal,
 )
+from polaris_relay.client.watch.recovery import LookupKeys, get_provenance, restore_image
 from polaris_relay.client.watch.scanner import FileState, WatchedFile
 from polaris_relay.client.watch.versions import ReportSavedFiles, VersionSelector
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.model.api import Declaration, DeclaredFile
+from polaris_relay.model.api import Declaration, DeclaredFile, ObjectStatus
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.watchers import format_camera_id, parse_camera_id
 
 logger = logging.getLogger(__name__)
 
@@ -55,8 +58,13 @@ DEADLINE_FRACTION = 0.7
 _RECENT_EXPOSURE_COUNT = 3
 _MAX_IMAGES_PER_SCAN = 32
 _TRUNCATED_SUFFIX = "+truncated"
+_REFUSED_SUFFIX = "/refused"
+"""Separates the late files that their image has refused from the rest of their source."""
 _REFERENCE_CACHE_S = 10.0
 _PROBE_KEY = ObjectKey(ObjectKind.IMAGE, "watched-file")
+
+_Argument = TypeVar("_Argument")
+_Reply = TypeVar("_Reply")
 
 
 class WatchOptions(msgspec.Struct, frozen=True):
@@ -77,13 +85,15 @@ class ImagePlanner:
         journal: WatchJournal,
         describe_files: Callable[..., Declaration],
         list_reference_files: Callable[[Declaration], dict[str, str]],
-        refused_files: Container[bytes] = (),
+        refused_files: dict[bytes, bool] | None = None,
         moved_files: dict[bytes, PendingFile] | None = None,
         report_saved_files: ReportSavedFiles = lambda image_id, files: files,
+        find_images: Callable[[list[str]], list[ObjectStatus]] = lambda lookup_keys: [],
     ) -> None:
         """`describe_files` is `create_declaration`, with the operator's options bound.
 
         `refused_files` grows by the fingerprint of each late file whose name has other bytes in its image.
+        Its value says whether those may be an earlier version of the file.
         `moved_files` receives the new location of each pending file, by its journaled fingerprint.
         """
         try:
@@ -108,7 +118,8 @@ class ImagePlanner:
         self._recent_file_counts = collections.deque[int](maxlen=_RECENT_EXPOSURE_COUNT)
         self._sidecar_times: dict[str, float] = {}
         """By source, when its first sidecar appeared. A log that is rewritten does not restart the wait."""
-        self._refused_files = refused_files
+        self._refused_files = {} if refused_files is None else refused_files
+        self._find_images = find_images
 
     def plan_images(
         self,
@@ -134,7 +145,8 @@ class ImagePlanner:
         for file, is_version in self._versions.select_files(inspections, pending, published_ids, now):
             # The ID and name of a truncated file stay free for a writer that resumes.
             suffix = _TRUNCATED_SUFFIX if file.state is FileState.TRUNCATED else ""
-            key = file.source + suffix, is_version or file.fingerprint in self._refused_files
+            suffix += _REFUSED_SUFFIX if file.fingerprint in self._refused_files else ""
+            key = file.source + suffix, is_version or self._refused_files.get(file.fingerprint, False)
             sources.setdefault(key, {})[file] = inspections[file]
         self._sidecar_times = {
             key: time for key, time in self._sidecar_times.items() if (key, False) in sources
@@ -175,10 +187,11 @@ class ImagePlanner:
         identities = {file: inspection.header for file, inspection in members.items()}
         exposures = split_exposures(identities, self._get_reference_files)
         has_siblings = sum(bool(item.images) for item in exposures) > 1
-        is_new = not is_version and not source.endswith(_TRUNCATED_SUFFIX)
+        is_new = not is_version and not source.endswith((_TRUNCATED_SUFFIX, _REFUSED_SUFFIX))
+        source = source.removesuffix(_REFUSED_SUFFIX)
         exposures.reverse()  # The newest goes first.
         for exposure in sorted(exposures, key=lambda exposure: not exposure.images):
-            nearest = self._journal.find_nearest_image(source_path, exposure.first_header)
+            nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
             parent = (
                 nearest if nearest and is_new and self._can_join(exposure, nearest, missing_files) else None
             )
@@ -189,16 +202,48 @@ class ImagePlanner:
                 continue
             if not self._is_ready(exposure, submitted_count if is_new else None, now):
                 continue
+            records = [record for file in exposure.images if (record := members[file].record)]
+            keys = LookupKeys(records, self._directory) if records and not parent else None
+            if keys and is_new and (restored := self._restore_image(source_path, exposure, members, keys)):
+                yield restored
+                continue
             is_one_of_many = has_siblings or bool(exposure.images and nearest)
             is_in_directory = exposure.files[0].path.parent != self._directory
             name = name_exposure(exposure, self._directory) if is_in_directory and is_one_of_many else ""
             image_id = (
                 parent.image_id if parent else self._journal.find_unused_id(create_image_id(name or source))
             )
-            image = self._create_image(image_id, exposure, members, is_version, adds_files=parent is not None)
-            records = [record for file in exposure.images if (record := members[file].record)]
+            image = self._create_image(
+                *(image_id, exposure, members, keys.list_declared_keys() if keys else []),
+                is_version=is_version,
+                adds_files=parent is not None,
+                expects_all_detectors=is_new and parent is None,
+            )
             self._journal.add_image(image, source_path, exposure.first_header, records)
             yield image
+
+    def _restore_image(
+        self,
+        source_path: Path,
+        exposure: ExposureFiles,
+        members: dict[WatchedFile, Inspection],
+        keys: LookupKeys,
+    ) -> PendingImage | None:
+        """Journal and return the image of `exposure` if a watcher with another journal has submitted it."""
+        files = {file: members[file] for file in exposure.files if file.is_final}
+        candidates = []
+        for status in self._request_from_summit(self._find_images, keys.list_queried_keys()):
+            submission_id, declared_keys = parse_camera_id(get_provenance(status).camera_id)
+            if keys.matches(declared_keys) and not self._journal.has_submission(submission_id):
+                candidates.append(restore_image(status, files, keys.has_same_files(declared_keys)))
+        if not candidates:
+            return None
+        digests = {inspection.digest for inspection in files.values()}
+        image, records = max(
+            candidates, key=lambda item: (len(item[1]), sum(file.digest in digests for file in item[0].files))
+        )
+        self._journal.add_image(image, source_path, exposure.first_header, records)
+        return image
 
     def _mark_unfinished_detectors(self, members: dict[WatchedFile, Inspection]) -> bool:
         """Treat each file without data that the reference has as a detector as truncated. True if any is."""
@@ -276,16 +321,20 @@ class ImagePlanner:
         if file.path.parent == self._directory and self._options.image_id_pattern == ".+":
             return {}  # A top-level file is a whole image.
         if (detectors := self._reference_files.get(file)) is None:
-            if self._summit_error:
-                raise RetryableError(str(self._summit_error))
             declaration = self._declare_files(_PROBE_KEY, [file], time.time())
-            try:
-                self._reference_files[file] = detectors = self._list_reference_files(declaration)
-            except RetryableError as error:
-                logger.warning("cannot ingest %s: %s; retrying", file.source, error)
-                self._summit_error = error
-                raise
+            detectors = self._request_from_summit(self._list_reference_files, declaration)
+            self._reference_files[file] = detectors
         return detectors
+
+    def _request_from_summit(self, request: Callable[[_Argument], _Reply], argument: _Argument) -> _Reply:
+        if self._summit_error:
+            raise RetryableError(str(self._summit_error))
+        try:
+            return request(argument)
+        except RetryableError as error:
+            logger.warning("cannot ingest new images: %s; retrying", error)
+            self._summit_error = error
+            raise
 
     def _is_ready(self, exposure: ExposureFiles, submitted_count: int | None, now: float) -> bool:
         """`submitted_count` files of this exposure are in earlier images. None if no count is expected."""
@@ -326,9 +375,11 @@ class ImagePlanner:
         image_id: str,
         exposure: ExposureFiles,
         members: dict[WatchedFile, Inspection],
-        is_version: bool,
+        lookup_keys: list[str],
         *,
+        is_version: bool,
         adds_files: bool,
+        expects_all_detectors: bool,
     ) -> PendingImage:
         """Declare the complete files, and the missing detectors by their file names or by their number."""
         files = [
@@ -349,7 +400,7 @@ class ImagePlanner:
         ]
         has_complete_image = any(file.state is FileState.COMPLETE for file in exposure.images)
         file_count = 0
-        if has_complete_image and not (is_version or adds_files or declaration.exposure.is_calibration):
+        if has_complete_image and expects_all_detectors and not declaration.exposure.is_calibration:
             names = {file.path.name for file in exposure.images}
             detectors = self._get_reference_files(next(iter(exposure.images)))
             absent_count = self._count_expected_images(exposure) - len(exposure.images)
@@ -363,7 +414,7 @@ class ImagePlanner:
         declaration = msgspec.structs.replace(
             declaration,
             files=declared_files,
-            camera_id=submission_id,
+            camera_id=format_camera_id(submission_id, lookup_keys),
             is_single_host=True,
             adds_files=adds_files,
             file_count=file_count if file_count > len(declared_files) else None,

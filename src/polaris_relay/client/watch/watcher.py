@@ -18,8 +18,9 @@ import contextlib
 import logging
 import os
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Coroutine
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 
@@ -30,6 +31,7 @@ from polaris_relay.client.watch.heartbeat import send_heartbeats
 from polaris_relay.client.watch.inspector import RETRY_DELAY_S, report_vanished_file
 from polaris_relay.client.watch.journal import PendingFile, PendingImage, WatchJournal
 from polaris_relay.client.watch.planner import ImagePlanner, WatchOptions
+from polaris_relay.client.watch.recovery import get_provenance
 from polaris_relay.client.watch.saved_notices import verify_files
 from polaris_relay.client.watch.scanner import has_fingerprint
 from polaris_relay.client.watch.slots import ImageSlots, get_upload_order
@@ -42,7 +44,9 @@ from polaris_relay.model.errors import (
     PolarisError,
     RetryableError,
 )
-from polaris_relay.model.manifest import FileEntry, SubmittedManifest
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import FileEntry
+from polaris_relay.model.watchers import parse_camera_id
 from polaris_relay.runtime.local_files import LocalFile
 
 logger = logging.getLogger(__name__)
@@ -59,6 +63,7 @@ _MOVE_TIMEOUT_S = 2.0
 _LOSS_TIMEOUT_S = 10.0
 """Replaces that after an upload, because a restarted ledger must hear from its relays and peers."""
 
+T = TypeVar("T")
 SavedCallback = Callable[[str, list[PendingFile]], None]
 """Takes the image ID and the files that the camera may delete."""
 
@@ -124,8 +129,7 @@ def _is_published(image: PendingImage, status: ObjectStatus) -> bool:
 
 def _has_declared_fingerprint(image: PendingImage, name: str, status: ObjectStatus) -> bool:
     """Whether the sealed file `name` may be that of `image`, for which release 0.5 journaled no digest."""
-    provenance = first.provenance if isinstance(first := status.manifests[0], SubmittedManifest) else None
-    sealed = provenance.fingerprints.get(name) if provenance else None
+    sealed = get_provenance(status).fingerprints.get(name)
     return not sealed or all(
         file.fingerprint in (None, sealed) for file in image.declaration.files if file.name == name
     )
@@ -148,7 +152,7 @@ class DirectoryWatcher:
         self._pending: dict[str, PendingImage] = {}
         self._held_ids: set[str] = set()
         self._published_ids: set[str] = set()
-        self._refused_files: set[bytes] = set()
+        self._refused_files: dict[bytes, bool] = {}
         self._moved_files: dict[bytes, PendingFile] = {}
         self._poll_slots, self._idle_poll_lock = ImageSlots(), asyncio.Lock()
         self._fresh_upload_slots, self._late_upload_slots = ImageSlots(), ImageSlots()
@@ -164,14 +168,19 @@ class DirectoryWatcher:
         """
         loop = asyncio.get_running_loop()
 
-        def list_reference_files(declaration: Declaration) -> dict[str, str]:
-            request = self._client.list_reference_files(declaration)
+        def run_request(request: Coroutine[None, None, T], default: T) -> T:
             try:
                 return asyncio.run_coroutine_threadsafe(request, loop).result()
             except NotFoundError:
-                return {}  # The submission reports an unknown reference ID.
+                return default  # The submission reports an unknown reference ID. Release 0.5 has no lookups.
             except AuthenticationError as error:
                 raise RetryableError(str(error)) from error
+
+        def list_reference_files(declaration: Declaration) -> dict[str, str]:
+            return run_request(self._client.list_reference_files(declaration), {})
+
+        def find_images(lookup_keys: list[str]) -> list[ObjectStatus]:
+            return run_request(self._find_images(lookup_keys), [])
 
         def report_saved_files(image_id: str, files: list[PendingFile]) -> list[PendingFile]:
             if verified := verify_files(files):
@@ -181,7 +190,7 @@ class DirectoryWatcher:
         config, journal = self._client.config, self._journal
         planner = ImagePlanner(
             *(config, self._directory, self._options, journal, self._describe_files, list_reference_files),
-            *(self._refused_files, self._moved_files, report_saved_files),
+            *(self._refused_files, self._moved_files, report_saved_files, find_images),
         )
 
         def start_deliveries(images: list[PendingImage], *, is_declared: bool) -> None:
@@ -212,6 +221,10 @@ class DirectoryWatcher:
                     start_deliveries(images, is_declared=False)
                     # The scans of a large directory leave half of the interpreter's time to the uploads.
                     await asyncio.sleep(min(max(_SCAN_INTERVAL_S, cpu_time_s), _MAX_SCAN_INTERVAL_S))
+
+    async def _find_images(self, lookup_keys: list[str]) -> list[ObjectStatus]:
+        image_ids = await self._client.find_image_ids(lookup_keys)
+        return [await self._client.get_object_status(ObjectKey(ObjectKind.IMAGE, item)) for item in image_ids]
 
     async def _deliver_image(
         self,
@@ -357,9 +370,14 @@ class DirectoryWatcher:
         if image.declaration.adds_files:
             if not (conflicting := [file for file in refused if file.name in digests]):
                 raise error
-            # They would join the image again. Their detectors have alerts, so they are versions.
-            self._refused_files.update(file.fingerprint for file in conflicting)
-            outcome = f"archiving {[file.name for file in conflicting]} separately, without alerts"
+            # The journal or the lookup keys would have shown that the other bytes are an earlier version.
+            submission_id, lookup_keys = parse_camera_id(get_provenance(status).camera_id)
+            is_journaled = await asyncio.to_thread(self._journal.has_submission, submission_id)
+            is_version = not (lookup_keys or is_journaled)
+            locations = (self._moved_files.get(file.fingerprint, file) for file in conflicting)
+            self._refused_files |= {file.fingerprint: is_version for file in locations}
+            outcome = f"submitting {[file.name for file in conflicting]} separately"
+            outcome += ", without alerts" if is_version else ""
         logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
         declared_names = frozenset(file.name for file in image.declaration.files)
         image.refused_names = declared_names.difference(status.missing_files, status.abandoned_files)
