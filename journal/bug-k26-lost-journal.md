@@ -11,6 +11,9 @@ image, the watcher looks its keys up, and restores the journal entries of a matc
 manifest was rejected: an older ledger would drop that field, and ledgers compare provenances for equality. Downloading
 the stored files would need read access for the camera's certificate.
 
+Files without time cards that are tile-compressed after the loss are still not recognized. A key from the path and a
+coarse pixel sample was rejected: under a reused path it would match other exposures of the field, and drop their alerts.
+
 **Cost.** One request and nine catalog rows for each image. Images of release 0.5 have no keys, and a summit that is
 emptied and cut off knows none.
 

@@ -228,6 +228,13 @@ async def test_several_hosts_each_upload_a_subset(client, summit, paths):
     assert len(status.manifests[0].entries) == len(paths)
 
 
+async def test_file_without_its_required_digest_is_not_stored(client, summit, paths):
+    declaration = await client.declare_object(create_declaration(KEY, paths))
+    with pytest.raises(InvalidInputError, match="changed during ingest"):
+        await client.upload_files(declaration, paths[:1], digests={paths[0].name: bytes(32)})
+    assert not summit.contents
+
+
 def test_journal_inside_a_summit_data_directory_is_refused(config):
     with pytest.raises(InvalidInputError, match="inside the data directory of summit-ledger"):
         AsyncIngestClient(config, Path(config.nodes["summit-ledger"].data_directory) / "journal")

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import mmap
 import os
+import shutil
 import sys
 
 import numpy as np
@@ -11,6 +12,7 @@ import pytest
 from astropy.io import fits
 
 from polaris_relay.client.watch import inspector, planner, scanner, writers
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from tests.client.fits_files import PIXELS
 from tests.client.test_watch_planner import Watch, compress_tiles
 
@@ -220,3 +222,25 @@ def test_backlog_is_read_in_parts_and_the_newest_exposure_goes_first(watch, monk
         watch.plan_after(1)
     images = [(item.exposure.readout_time, len(item.files)) for item in watch.declarations]
     assert images == [(1e9 + 60 * index, 3) for index in reversed(range(6))]
+
+
+@pytest.mark.parametrize("is_added", [False, True])
+@pytest.mark.parametrize(
+    "keywords", [KeywordMap(time="DATE-OBS"), KeywordMap(time="SHUTTER", detector="CHIP")]
+)
+def test_copies_and_versions_are_recognized_after_a_change_of_the_keywords(watch, keywords, is_added):
+    path = watch.write("a.fits", 0, CHIP=1, SHUTTER=61413.1251, **{"MJD-OBS": 61413.12501})
+    watch.start(keywords=COMMON_KEYWORDS if is_added else keywords)
+    assert watch.plan_after(2) == {"a": ["a.fits"]}
+    watch.start(keywords=keywords if is_added else COMMON_KEYWORDS)
+    os.renames(compress_tiles(path), watch.directory / "done/a.fits.fz")
+    fits.setval(shutil.copy(path, watch.directory / "edited.fits"), "AIRMASS", value=1.2)
+    assert watch.plan_changes().keys() == watch.archive_only_ids == {"done", "edited"}
+    shutil.copy(path, watch.directory / "copy.fits")
+    assert watch.plan_changes() == {}
+
+
+def test_suffix_of_a_rival_image_is_replaced_in_an_image_id(watch):
+    watch.write("a+rival1.fits")
+    watch.start()
+    assert watch.plan_after(2) == {"a_rival1": ["a+rival1.fits"]}

@@ -32,7 +32,9 @@ def refuse_submission(watch, image, **status_fields):
     client.submit_object.side_effect = client.declare_object.side_effect = ConflictError("refused")
     paths = [*watch.directory.parent.glob("*.fits"), *watch.directory.glob("E/*.json")]
     entries = [MagicMock(file=compute_file_key(image.declaration.object_key, path)) for path in paths]
-    client.get_object_status.return_value = MagicMock(manifests=[MagicMock(entries=entries)], **status_fields)
+    client.get_object_status.return_value = MagicMock(
+        manifests=[MagicMock(batch_entries=entries)], **status_fields
+    )
     watcher = DirectoryWatcher(client, watch.directory, WatchOptions(), create_declaration)
     watch.planner._refused_files = watcher._refused_files
     try:

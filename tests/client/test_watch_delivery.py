@@ -9,8 +9,10 @@ import shutil
 import sqlite3
 import subprocess
 import sys
+import threading
 from unittest import mock
 
+import msgspec
 import numpy as np
 import pytest
 from astropy.io import fits
@@ -20,9 +22,10 @@ from polaris_relay.client.watch import watcher
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.planner import WatchOptions
 from polaris_relay.client.watch.saved_notices import SavedNotices
+from polaris_relay.client.watch.versions import VersionSelector
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import CopyState, Milestone, ObjectStatus, ObjectSummary
-from polaris_relay.model.errors import ConflictError, NotFoundError
+from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
 from polaris_relay.model.manifest import FileEntry, ImageManifest, Provenance
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.local_files import compute_file_key
@@ -42,6 +45,7 @@ class MemorySummit:
     def __init__(self, journal_path):
         self.config, self.journal = ClusterConfig({}, {}, {}), mock.Mock(path=journal_path)
         self.is_up, self.is_linked, self.request_count = True, True, 0
+        self.before_upload, self.rival_ids = lambda: None, {}
         self.erase_disks()
 
     def erase_disks(self):
@@ -76,9 +80,12 @@ class MemorySummit:
         self.declared[image_id] = declared | self.declared.get(image_id, {})
         return declaration
 
-    async def upload_files(self, declaration, paths, **_):
+    async def upload_files(self, declaration, paths, digests=None, **_):
         await self.declare_object(declaration)
+        self.before_upload()
         files = {path.name: compute_file_key(declaration.object_key, path) for path in paths}
+        if any(files[name].digest != digest for name, digest in (digests or {}).items()):
+            raise InvalidInputError("a file changed during ingest")
         stored = self.stored.setdefault(declaration.object_key.object_id, {})
         if any(stored.get(name, file) != file for name, file in files.items()):
             raise ConflictError("the image has other bytes")
@@ -105,7 +112,17 @@ class MemorySummit:
         copies = {"summit": CopyState.HELD, "base": CopyState.HELD if self.is_linked else CopyState.UNKNOWN}
         summary = ObjectSummary(key, exposure, 0, copies, Milestone.SAVED in milestones, None)
         manifests = [manifest] if stored else []
-        return ObjectStatus("summit", summary, milestones, manifests, [], None, missing, unheld_files=[])
+        return ObjectStatus(
+            "summit",
+            summary,
+            milestones,
+            manifests,
+            [],
+            None,
+            missing,
+            unheld_files=[],
+            rival_ids=self.rival_ids.get(key.object_id, []),
+        )
 
 
 class Camera:
@@ -303,6 +320,59 @@ async def test_version_that_is_overwritten_before_its_upload_is_reported(camera,
     await wait_until(lambda: camera.has_notice(path) and camera.count_pending_images() == 0)
     assert f"{path} changed or vanished before it was archived" in caplog.text
     assert len(camera.summit.declared) == len(camera.read_notices()) == 1
+
+
+async def test_file_that_is_edited_just_before_its_upload_is_processed_once(camera, monkeypatch):
+    monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 0.0)
+
+    def edit_file():
+        camera.summit.before_upload = lambda: None
+        fits.setval(path, "AIRMASS", value=1.2)
+
+    camera.summit.before_upload = edit_file
+    path = camera.write_exposure("E")
+    await wait_until(lambda: camera.has_notice(path) and camera.count_pending_images() == 0)
+    assert camera.list_processed_files() == {"E": ["a.fits"]}
+
+
+async def test_version_is_processed_if_its_original_is_given_up_during_a_scan(camera, monkeypatch):
+    monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 0.0)
+    path = replace_by_gzip(await camera.hold_exposure("E"))
+    await camera.wait_for_scans()
+    is_scanning, is_removed, update_image = threading.Event(), threading.Event(), WatchJournal.update_image
+    select_files = VersionSelector.select_files
+
+    def select_files_slowly(*arguments):
+        for file, is_version in select_files(*arguments):
+            if file.source == "other" and not is_scanning.is_set():
+                is_scanning.set()
+                is_removed.wait(1)  # This times out if the removal waits for the end of the scan.
+            yield file, is_version
+
+    def record_removal(journal, image, removed_files, *arguments, **options):
+        update_image(journal, image, removed_files, *arguments, **options)
+        if removed_files:
+            is_removed.set()
+
+    monkeypatch.setattr(VersionSelector, "select_files", select_files_slowly)
+    monkeypatch.setattr(WatchJournal, "update_image", record_removal)
+    (camera.directory / "other.long-suffix").write_text("Files are examined by the length of their names.")
+    await wait_until(is_scanning.is_set)
+    camera.summit.erase_disks()
+    camera.summit.is_linked = True
+    await wait_until(lambda: camera.has_notice(path))
+    assert list(camera.list_processed_files().values()) == [["a.fits.gz"]]
+
+
+async def test_exposure_that_the_cluster_publishes_as_a_rival_is_not_submitted_again(camera):
+    summit, path = camera.summit, await camera.hold_exposure("E")
+    for table in (summit.exposures, summit.camera_ids, summit.declared, summit.stored):
+        table["E+rival1"] = table["E"]
+    summit.stored["E"] = {"a.fits": msgspec.structs.replace(summit.stored["E"]["a.fits"], digest=bytes(32))}
+    summit.rival_ids["E"], summit.is_linked = ["E+rival1"], True
+    await wait_until(lambda: camera.has_notice(path))
+    assert [notice["image_id"] for notice in camera.read_notices()] == ["E+rival1"]
+    assert summit.stored.keys() == {"E", "E+rival1"}
 
 
 async def test_second_watcher_of_a_journal_refuses_to_start(camera):

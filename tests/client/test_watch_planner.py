@@ -19,6 +19,7 @@ from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.planner import QUIET_PERIOD_S, ImagePlanner, WatchOptions
 from polaris_relay.client.watch.scanner import TRUNCATION_TIMEOUT_S
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.fits.keywords import COMMON_KEYWORDS
 from tests.client.fits_files import PIXELS, write_fits
 
 
@@ -36,9 +37,9 @@ class Watch:
         for module in (planner, scanner, versions):
             monkeypatch.setattr(module, "time", type("Clock", (), {"time": lambda: start_time + self.now}))
 
-    def start(self, reference_names=(), **options):
+    def start(self, reference_names=(), keywords=COMMON_KEYWORDS, **options):
         detectors = {name: name[0].upper() for name in reference_names}
-        config, options = ClusterConfig({}, {}, {}), WatchOptions(settle_s=2, **options)
+        config, options = ClusterConfig({}, {}, {}, keywords=keywords), WatchOptions(settle_s=2, **options)
         self.planner = ImagePlanner(
             config, self.directory, options, self.journal, create_declaration, lambda _: detectors
         )
@@ -138,11 +139,11 @@ def test_image_with_most_files_goes_before_its_deadline_and_the_last_file_joins_
     assert not watch.archive_only_ids
 
 
-def test_image_with_few_files_waits_for_the_seal_timeout(watch):
+def test_image_with_few_files_also_goes_before_its_deadline(watch):
     watch.write("one/a.fits")
     watch.start(file_count=3)
-    assert watch.plan_after(590) == {}
-    assert watch.plan_after(20) == {"one": ["a.fits"]}
+    assert watch.plan_after(40) == {}
+    assert watch.plan_after(5) == {"one": ["a.fits"]}
 
 
 def test_dead_detector_delays_only_the_first_image(watch):

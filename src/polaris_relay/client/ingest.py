@@ -259,9 +259,17 @@ class AsyncIngestClient(AsyncClient):
         return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
 
     async def upload_files(
-        self, declaration: Declaration, paths: InputPaths, *, timeout_s: float | None = None
+        self,
+        declaration: Declaration,
+        paths: InputPaths,
+        *,
+        timeout_s: float | None = None,
+        digests: dict[str, bytes] | None = None,
     ) -> None:
-        """Upload some files of `declaration` (from `declare_object`), and return when they are durable."""
+        """Upload some files of `declaration` (from `declare_object`), and return when they are durable.
+
+        `digests` has BLAKE3 digests by name. A file with other bytes is not stored, and raises an error.
+        """
         files = await asyncio.to_thread(list_input_files, paths)
         if undeclared := {path.name for path in files} - {file.name for file in declaration.files}:
             raise InvalidInputError(f"{declaration.object_key} does not declare the file {min(undeclared)!r}")
@@ -282,6 +290,7 @@ class AsyncIngestClient(AsyncClient):
                 delay_s *= 2
 
         with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
+            uploader.require_digests(digests or {})
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s, uploader)
         own = self._own_files.get(declaration.object_key)
         if own is None or own.declaration != declaration:

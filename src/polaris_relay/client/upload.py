@@ -178,6 +178,11 @@ class FileUploader:
             self._release_timer.cancel()
         self._hash_executor.shutdown(wait=False, cancel_futures=True)
 
+    def require_digests(self, digests: Mapping[str, bytes]) -> None:
+        """Make the upload of each named file fail, before it completes, if the file has another digest."""
+        for name in self._files.keys() & digests.keys():
+            self._files[name].digest = digests[name]
+
     async def check_digests(self, stored_files: Iterable[FileKey]) -> None:
         """Raise ConflictError if one of `stored_files` has the name of a local file and other bytes."""
         pairs = [(stored, self._files[stored.name]) for stored in stored_files if stored.name in self._files]

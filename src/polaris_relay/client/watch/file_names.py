@@ -25,7 +25,7 @@ def _shorten_text(text: str, max_length: int) -> str:
 
 
 def create_image_id(name: str) -> str:
-    image_id = re.sub(r"[^A-Za-z0-9._+-]|\+(?=supp)", "_", name)
+    image_id = re.sub(r"[^A-Za-z0-9._+-]|\+(?=supp|rival)", "_", name)
     return _shorten_text(image_id if image_id[:1].isalnum() else f"image{image_id}", _MAX_IMAGE_ID_LENGTH)
 
 

@@ -9,8 +9,8 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, hash_image_data, read_fits_header
-from polaris_relay.fits.header import CardError
-from polaris_relay.fits.keywords import KeywordMap, list_detector_names, list_keywords
+from polaris_relay.fits.header import CardError, Header
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap, list_detector_names, list_keywords
 from polaris_relay.fits.pixel_samples import PixelSample, read_pixel_sample
 from polaris_relay.fits.time_cards import read_duration_s, read_header_time_s
 
@@ -30,10 +30,34 @@ class HeaderIdentity(msgspec.Struct, frozen=True):
     duration_s: float = 0.0
     """0 if it is unknown."""
 
+    mapped_keywords: tuple[str, ...] = ()
+    """The entries of the `[keywords]` table with which the header was read."""
+    unmapped: "HeaderIdentity | None" = None
+    """The identity without `mapped_keywords`, which is compared after a change of that table."""
+
+    @property
+    def time_key(self) -> str:
+        return self.time_cards or str(self.time_s or "")
+
     def has_same_time(self, other: "HeaderIdentity") -> bool:
-        if self.time_s is None or other.time_s is None:
-            return self.time_cards == other.time_cards
-        return self.time_s == other.time_s
+        return any(
+            first.time_cards == second.time_cards
+            if None in (first.time_s, second.time_s)
+            else first.time_s == second.time_s
+            for first, second in self._list_comparable_pairs(other)
+        )
+
+    def has_same_detector(self, other: "HeaderIdentity") -> bool:
+        pairs = self._list_comparable_pairs(other)
+        return any(first.detector_names == second.detector_names for first, second in pairs)
+
+    def _list_comparable_pairs(
+        self, other: "HeaderIdentity"
+    ) -> list[tuple["HeaderIdentity", "HeaderIdentity"]]:
+        """Release 0.5 did not record `mapped_keywords`, so the first pair is always compared."""
+        if self.mapped_keywords == other.mapped_keywords:
+            return [(self, other)]
+        return [(self, other), (self.unmapped or self, other.unmapped or other)]
 
 
 class PixelIdentity(msgspec.Struct, frozen=True):
@@ -55,6 +79,14 @@ def read_header_identity(path: Path, keywords: KeywordMap) -> HeaderIdentity | N
     header = read_fits_header(path)
     if header is None or not header.cards:
         return None
+    identity = _identify_header(header, keywords)
+    if mapped_keywords := (*list_keywords(keywords.time), *list_keywords(keywords.detector)):
+        unmapped = _identify_header(header, COMMON_KEYWORDS)
+        return msgspec.structs.replace(identity, mapped_keywords=mapped_keywords, unmapped=unmapped)
+    return identity
+
+
+def _identify_header(header: Header, keywords: KeywordMap) -> HeaderIdentity:
     present = header.cards.keys() | (header.parent.cards if header.parent else ())
     time_keywords = list_keywords(keywords.time) or sorted(filter(_TIME_KEYWORD_PATTERN.fullmatch, present))
     time_cards = " ".join(filter(None, map(header.get_text, time_keywords)))

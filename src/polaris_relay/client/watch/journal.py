@@ -97,8 +97,11 @@ class FitsRecord(msgspec.Struct, frozen=True):
     @property
     def dated_name(self) -> bytes | None:
         """The time cards and the file's name without its directory and suffix. None without time cards."""
-        time_cards = (self.header.time_cards or str(self.header.time_s or "")).encode()
-        return time_cards + b"/" + os.path.basename(self.stem_path) if time_cards else None
+        return self.format_dated_name(self.header.unmapped) or self.format_dated_name(self.header)
+
+    def format_dated_name(self, header: HeaderIdentity | None) -> bytes | None:
+        time_key = header.time_key if header else ""
+        return time_key.encode() + b"/" + os.path.basename(self.stem_path) if time_key else None
 
     @property
     def lookup_keys(self) -> tuple[bytes, bytes, bytes | None]:
@@ -106,8 +109,8 @@ class FitsRecord(msgspec.Struct, frozen=True):
         return self.stem_path, self.pixels.digest, self.dated_name
 
     def has_same_name_and_time(self, other: "FitsRecord") -> bool:
-        is_dated = self.dated_name is not None
-        return is_dated and self.dated_name == other.dated_name and self.header.has_same_time(other.header)
+        has_same_name = os.path.basename(self.stem_path) == os.path.basename(other.stem_path)
+        return has_same_name and self.dated_name is not None and self.header.has_same_time(other.header)
 
     def has_same_exposure(self, other: "FitsRecord") -> bool:
         """Whether `other` is this file under another name, or after a header edit or a compression.
@@ -116,10 +119,10 @@ class FitsRecord(msgspec.Struct, frozen=True):
         """
         header, pixels = self.header, self.pixels
         has_same_path, has_same_time = self.stem_path == other.stem_path, header.has_same_time(other.header)
-        has_same_header = has_same_time and header.detector_names == other.header.detector_names
+        has_same_header = has_same_time and header.has_same_detector(other.header)
         has_same_format = pixels.is_tile_compressed == other.pixels.is_tile_compressed
         if has_same_format and pixels.digest == other.pixels.digest:
-            return has_same_path or has_same_header
+            return has_same_path or has_same_header or pixels.has_same_content(other.pixels)
         if has_same_format and not (pixels.is_lossy and other.pixels.is_lossy):
             return False
         samples = pixels.sample, other.pixels.sample
@@ -244,10 +247,12 @@ class WatchJournal(IngestJournal):
         """Return the submission ID and the record of each earlier version of the file `record`."""
         query = (
             "SELECT submission_id, record FROM fits_records "
-            "WHERE stem_path = ? OR pixel_digest = ? OR dated_name = ?"
+            "WHERE stem_path = ? OR pixel_digest = ? OR dated_name IN (?, ?)"
         )
         with self._open_transaction() as database:
-            rows = database.execute(query, record.lookup_keys).fetchall()
+            rows = database.execute(
+                query, (*record.lookup_keys, record.format_dated_name(record.header))
+            ).fetchall()
         candidates = [(submission_id, _decode_record(encoded)) for submission_id, encoded in rows]
         return [
             (submission_id, other) for submission_id, other in candidates if other.has_same_exposure(record)
@@ -263,6 +268,11 @@ class WatchJournal(IngestJournal):
             database.execute("INSERT INTO watch_submissions VALUES (?, ?, ?, ?, ?, ?, ?)", row)
             database.execute("INSERT INTO exposure_times VALUES (?, ?)", (image.submission_id, header.time_s))
             _insert_records(database, image.submission_id, records)
+
+    def close_image(self, image_id: str) -> None:
+        """Let no late file join `image_id`, because the cluster has given that ID to another exposure."""
+        with self._open_transaction() as database:
+            database.execute("UPDATE watch_submissions SET is_processed = 0 WHERE image_id = ?", (image_id,))
 
     def add_saved_aliases(self, fingerprints: list[bytes], records: list[FitsRecord]) -> None:
         """Record other names of saved files. They belong to no submission."""

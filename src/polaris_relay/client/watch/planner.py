@@ -343,21 +343,17 @@ class ImagePlanner:
         if not final_files or (exposure.images and not image_count):
             return False
         missing_count = len(exposure.images) - image_count
-        wait_s = self._exposure_timeout_s
         if submitted_count is not None:
-            sidecar_count = len(final_files) - image_count
             present_count = submitted_count + image_count
             expected_count = self._count_expected_images(exposure)
             if self._options.file_count == 1:  # A dead detector is declared, but delays only a few images.
                 expected_count = min(expected_count, max(self._recent_file_counts, default=expected_count))
             missing_count = max(missing_count, expected_count - present_count)
-            if self._options.file_count > 1 and missing_count >= present_count + sidecar_count:
-                wait_s = self._config.settings.seal_timeout_s
         if missing_count <= 0 and len(final_files) == len(exposure.files):
             return True
         age_s = time.time() - min(file.readout_time for file in final_files)
         is_quiet = now - max(file.change_monotonic for file in final_files) > QUIET_PERIOD_S
-        return is_quiet and (missing_count <= 0 or age_s > wait_s)
+        return is_quiet and (missing_count <= 0 or age_s > self._exposure_timeout_s)
 
     def _count_expected_images(self, exposure: ExposureFiles) -> int:
         if self._options.file_count > 1:

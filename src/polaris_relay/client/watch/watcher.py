@@ -40,6 +40,7 @@ from polaris_relay.model.api import CopyState, Declaration, Milestone, ObjectSta
 from polaris_relay.model.errors import (
     AuthenticationError,
     ConflictError,
+    InvalidInputError,
     NotFoundError,
     PolarisError,
     RetryableError,
@@ -74,6 +75,8 @@ class _Delivery(msgspec.Struct):
     image: PendingImage
     is_declared: bool
     """Whether the summit may have received the declaration, and any of the files."""
+    rival_id: str | None = None
+    """The ID under which the cluster has the files, if another exposure has won theirs."""
     poll_delay_s: float = _MIN_POLL_DELAY_S
     retry_delay_s: float = _MIN_RETRY_DELAY_S
     upload_monotonic: float = 0.0
@@ -90,7 +93,7 @@ class _Delivery(msgspec.Struct):
 
 def _list_sealed_files(status: ObjectStatus | None) -> dict[str, FileEntry]:
     manifests = status.manifests if status else ()
-    return {entry.file.name: entry for manifest in manifests for entry in manifest.entries}
+    return {entry.file.name: entry for manifest in manifests for entry in manifest.batch_entries}
 
 
 def _list_lacking_files(image: PendingImage, status: ObjectStatus | None) -> list[PendingFile]:
@@ -114,8 +117,9 @@ def _list_lost_names(delivery: _Delivery, files: list[PendingFile], status: Obje
     def is_lost(file: PendingFile) -> bool:
         if (entry := entries.get(file.name)) is None:
             return file.name in absent_names or bool(entries)
-        is_published = status.summary.batch is not None and entry.detector not in status.detector_problems
-        return entry.file.digest != file.digest or not is_published
+        if status.summary.batch is None:
+            return entry.file.digest == file.digest  # Otherwise the batch may still choose this exposure.
+        return entry.file.digest != file.digest or entry.detector in status.detector_problems
 
     return {file.name for file in files if is_lost(file)} if known_sites > {status.site} else set()
 
@@ -157,6 +161,8 @@ class DirectoryWatcher:
         self._poll_slots, self._idle_poll_lock = ImageSlots(), asyncio.Lock()
         self._fresh_upload_slots, self._late_upload_slots = ImageSlots(), ImageSlots()
         self._verification_lock = asyncio.Lock()
+        self._planning_lock = asyncio.Lock()
+        """Keeps files from leaving their images during a scan, which decides by them who gets alerts."""
 
     async def submit_images(
         self, on_held: Callable[[ObjectStatus], None], on_saved: SavedCallback = lambda image_id, files: None
@@ -212,12 +218,9 @@ class DirectoryWatcher:
                 tasks.create_task(send_heartbeats(config, self._directory))
                 start_deliveries(journal.list_pending_images(), is_declared=True)
                 while True:
-                    images, cpu_time_s = await asyncio.to_thread(
-                        plan_images,
-                        list(self._pending.values()),
-                        set(self._held_ids),
-                        set(self._published_ids),
-                    )
+                    async with self._planning_lock:
+                        state = list(self._pending.values()), set(self._held_ids), set(self._published_ids)
+                        images, cpu_time_s = await asyncio.to_thread(plan_images, *state)
                     start_deliveries(images, is_declared=False)
                     # The scans of a large directory leave half of the interpreter's time to the uploads.
                     await asyncio.sleep(min(max(_SCAN_INTERVAL_S, cpu_time_s), _MAX_SCAN_INTERVAL_S))
@@ -237,7 +240,7 @@ class DirectoryWatcher:
         while image.submission_id in self._pending:
             try:
                 if await self._advance_delivery(delivery, on_held):
-                    await self._finish_image(image, report_saved_files)
+                    await self._finish_image(delivery, report_saved_files)
                 else:
                     await self._wait_for_next_poll(delivery)
             except Exception as error:
@@ -259,7 +262,10 @@ class DirectoryWatcher:
         image, status = delivery.image, None
         async with self._poll_slots.acquire_slot(image):
             with contextlib.suppress(NotFoundError):
-                status = await self._client.get_object_status(image.declaration.object_key)
+                status = await self._fetch_status(image)
+        if status and status.summary.object_key.object_id not in (image.image_id, delivery.rival_id):
+            await asyncio.to_thread(self._journal.close_image, image.image_id)
+            delivery.rival_id = status.summary.object_key.object_id
         if status and _list_lacking_files(image, status):
             await asyncio.to_thread(self._update_digests, image, status)
         if lacking := _list_lacking_files(image, status):
@@ -281,10 +287,21 @@ class DirectoryWatcher:
             self._published_ids.add(image.submission_id)
         return Milestone.SAVED in status.milestones
 
-    async def _finish_image(self, image: PendingImage, report_saved_files: ReportSavedFiles) -> None:
+    async def _fetch_status(self, image: PendingImage) -> ObjectStatus:
+        """Return the status of `image`, or of the rival image that has all its files."""
+        status = await self._client.get_object_status(image.declaration.object_key)
+        for rival_id in status.rival_ids if _list_lacking_files(image, status) else ():
+            rival = await self._client.get_object_status(ObjectKey(ObjectKind.IMAGE, rival_id))
+            digests = {entry.file.digest for entry in _list_sealed_files(rival).values()}
+            if all(file.digest in digests for file in image.files):
+                return rival
+        return status
+
+    async def _finish_image(self, delivery: _Delivery, report_saved_files: ReportSavedFiles) -> None:
         """A file that has moved gets no notice here. The next scan finds it as a copy of saved bytes."""
+        image, image_id = delivery.image, delivery.rival_id or delivery.image.image_id
         async with self._verification_lock:
-            reported = await asyncio.to_thread(report_saved_files, image.image_id, image.files)
+            reported = await asyncio.to_thread(report_saved_files, image_id, image.files)
         unreported = frozenset(image.files).difference(reported)
         await asyncio.to_thread(self._journal.update_image, image, [], True, unreported)
         del self._pending[image.submission_id]
@@ -294,24 +311,27 @@ class DirectoryWatcher:
             self._moved_files.pop(file.fingerprint, None)
 
     def _update_digests(self, image: PendingImage, status: ObjectStatus) -> None:
-        """Read the files whose names the summit has sealed with another digest again.
-
-        Release 0.5 journaled no digest, and a store through a mapping need not change a timestamp.
-        """
+        """Give the files that release 0.5 journaled their digests, once the summit has sealed their names."""
         entries = _list_sealed_files(status)
 
         def update_digest(file: PendingFile) -> PendingFile:
-            if file.name not in entries or entries[file.name].file.digest == file.digest:
+            if file.digest or file.name not in entries:
                 return file
-            if path := self._locate_files([file]).get(file.name):
-                local = LocalFile(path)
-                return msgspec.structs.replace(file, size=local.size, digest=local.compute_digest())
-            if file.digest or not _has_declared_fingerprint(image, file.name, status):
+            if hashed := self._hash_file(file):
+                return hashed
+            if not _has_declared_fingerprint(image, file.name, status):
                 return file
             sealed = entries[file.name].file
             return msgspec.structs.replace(file, size=sealed.size, digest=sealed.digest)
 
         image.files = list(map(update_digest, image.files))
+
+    def _hash_file(self, file: PendingFile) -> PendingFile | None:
+        """Return `file` with the digest of its present bytes, or None if it has vanished."""
+        if (path := self._locate_files([file]).get(file.name)) is None:
+            return None
+        local = LocalFile(path)
+        return msgspec.structs.replace(file, size=local.size, digest=local.compute_digest())
 
     def _locate_files(self, files: list[PendingFile]) -> dict[str, Path]:
         """Return the present path, by name, of each of `files` that is unchanged or has only moved."""
@@ -350,20 +370,32 @@ class DirectoryWatcher:
     async def _submit_image(self, image: PendingImage) -> None:
         """Declare `image`, and upload its files that the directory still has."""
         client, paths_by_name = self._client, await asyncio.to_thread(self._locate_files, image.files)
+        digests = {
+            file.name: file.digest for file in image.files if file.digest and file.name in paths_by_name
+        }
         try:
             declared = await client.declare_object(image.declaration, resubmit=self._options.resubmit)
             if paths_by_name:
                 with link_files(paths_by_name) as paths:
-                    await client.upload_files(declared, paths)
-        except ConflictError as error:
-            await self._remove_refused_files(image, error)
+                    await client.upload_files(declared, paths, digests=digests)
+        except (ConflictError, InvalidInputError) as error:
+            if await asyncio.to_thread(self._locate_files, image.files) != paths_by_name:
+                return  # The next poll deals with the files that have changed.
+            if isinstance(error, ConflictError):
+                await self._remove_refused_files(image, error)
+                return
+            # A store through a mapping need not change a timestamp.
+            image.files = await asyncio.to_thread(
+                lambda: [self._hash_file(file) or file for file in image.files]
+            )
+            raise
 
     async def _remove_refused_files(self, image: PendingImage, error: ConflictError) -> None:
         """Keep only the files that the summit has, so that a lost journal does not repeat their alerts.
 
         Raises `error` for late files of which none has a conflicting name.
         """
-        status = await self._client.get_object_status(image.declaration.object_key)
+        status = await self._fetch_status(image)
         digests = {name: entry.file.digest for name, entry in _list_sealed_files(status).items()}
         refused = [file for file in image.files if digests.get(file.name) != file.digest]
         outcome = "trying the next image ID"
@@ -423,7 +455,10 @@ class DirectoryWatcher:
         """Remove `files` from `image`, so that they and their later versions count as new again."""
         names = {file.name for file in files}
         kept = msgspec.structs.replace(image, files=[file for file in image.files if file.name not in names])
-        await asyncio.to_thread(self._journal.update_image, kept, files, is_saved=False)
-        image.files = kept.files
-        for file in files:
-            self._moved_files.pop(file.fingerprint, None)
+        async with self._planning_lock:
+            await asyncio.to_thread(self._journal.update_image, kept, files, is_saved=False)
+            image.files = kept.files
+            for file in files:
+                self._moved_files.pop(file.fingerprint, None)
+            if not image.files:
+                self._held_ids.add(image.submission_id)
