@@ -170,3 +170,31 @@ def test_backlog_passes_a_base_relay_that_cannot_write(monkeypatch, relay_count)
     cut_links(cluster, [])
     cluster.wait_until(lambda: count_files(cluster, "archive", files) == 2, "the backlog", 90.0)
     assert count_files(cluster, "base", files) == (2 if relay_count > 1 else 0)
+
+
+def test_resubmission_repairs_a_lost_file_of_an_evicted_image():
+    cluster = create_cluster(relay_count=2)
+    files = save_images(cluster, 6, file_sizes=FILE_SIZES)[:2]
+    cluster.wait_for_convergence()
+    for site in ("summit", "base"):
+        limit_capacity(cluster, site, 2_000_000)
+        cluster.wait_until(lambda site=site: not count_files(cluster, site, files), "the eviction")
+    for site in ("main", "archive"):
+        delete_files(cluster, site, files[:1])
+    cluster.scheduler.advance_clock(20.0)
+    cluster.camera.resubmit_object(cluster.camera.submissions[1])
+    cluster.wait_until(lambda: count_files(cluster, "archive", files) == 2, "the repair")
+    assert_idle(cluster)
+
+
+def test_eviction_follows_the_readout_times_across_epochs():
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, 0, {"summit": 3}, tick_interval_s=0.2))
+    first, second, _ = cluster.camera.ledgers
+    files = []
+    for ledger in (first, second, first):
+        cluster.camera.ledgers = [ledger]
+        files += save_images(cluster, file_sizes={"D0.fits": 2_000_000})
+    cluster.wait_for_convergence()
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: count_files(cluster, "base", files) == 1, "two evictions")
+    assert count_files(cluster, "base", files[2:]) == 1

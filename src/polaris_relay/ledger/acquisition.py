@@ -133,7 +133,7 @@ class Acquirer:
         self._next_confirmation_time = context.start_time
 
     def list_missing_files(self, sequence: SequenceNumber) -> list[FileKey]:
-        """Return the files that the site is known to lack and is trying to obtain."""
+        """Return the files that the site is known to lack and is trying to obtain, or cannot refill."""
         acquisition = self.acquisitions.get(sequence)
         if acquisition and self._is_active:
             return list(acquisition.missing)
@@ -141,6 +141,13 @@ class Acquirer:
             manifest := self._manifests.get_manifest(sequence)
         ):
             return [entry.file for entry in self._holdings.list_missing_entries(manifest)]
+        inventories = map(self._inventories.get_inventory, self._context.config.sites)
+        if (
+            sequence in self._holdings.evicted
+            and not any(sequence in inventory.receipts for inventory in inventories)
+            and (manifest := self._manifests.get_manifest(sequence))
+        ):
+            return [entry.file for entry in self._holdings.list_unclaimed_entries(manifest)]
         return []
 
     def handle_files_stored(self, files: list[FileKey], now: float) -> None:

@@ -191,10 +191,11 @@ class Evictor:
         selected: dict[ObjectKey, SequenceSet] = {}
         # Files may be here on their way to another site, which fetches its oldest images first.
         in_use = self._inventories.find_needed_by_peers(candidates)
-        examined = itertools.islice(
-            itertools.chain(candidates - in_use, reversed(in_use)), MAX_EXAMINED_IMAGES
+        ordered = itertools.chain(
+            self._manifests.iterate_by_readout(candidates - in_use),
+            filter(None, map(self._manifests.get_manifest, reversed(in_use))),
         )
-        for manifest in filter(None, map(self._manifests.get_manifest, examined)):
+        for manifest in itertools.islice(ordered, MAX_EXAMINED_IMAGES):
             if needed_bytes <= 0 or len(selected) >= MAX_IMAGES_PER_ROUND:
                 break
             if not (released := self._list_released_manifests(manifest.object_key, evictable)):

@@ -211,7 +211,11 @@ class SiteHoldings:
         claims = self._get_derived().claims.values()
         if not claims or not all(relay_claims.has_share(manifest.sequence) for relay_claims in claims):
             return []
-        return self._calculator.list_unclaimed_entries(manifest)
+        return self.list_unclaimed_entries(manifest)
+
+    def list_unclaimed_entries(self, manifest: Manifest) -> list[FileEntry]:
+        """Return the files that no relay claims, whether or not it has looked for them."""
+        return self._get_derived().calculator.list_unclaimed_entries(manifest)
 
     def list_stored_entries(self, manifest: Manifest) -> list[FileEntry]:
         """Return the files that the site is known to hold."""

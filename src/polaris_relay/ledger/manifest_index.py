@@ -1,7 +1,8 @@
 """The manifests that a ledger holds."""
 
+import heapq
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 from cachetools import LRUCache
 
@@ -85,6 +86,13 @@ class ManifestIndex:
     def list_manifests(self, key: ObjectKey) -> list[Manifest]:
         manifests = map(self.get_manifest, self._catalog.list_sequences(key))
         return [manifest for manifest in manifests if manifest is not None]
+
+    def iterate_by_readout(self, sequences: SequenceSet) -> Iterable[Manifest]:
+        """Load the manifests lazily, oldest first. The epochs of several ledgers overlap in time."""
+        epochs = [
+            filter(None, map(self.get_manifest, sequences.select_epochs([e]))) for e in sequences.epochs
+        ]
+        return heapq.merge(*epochs, key=lambda manifest: manifest.exposure.readout_time)
 
     def list_overlapping(self, manifest: Manifest) -> list[Manifest]:
         """Return the other manifests that list a file of `manifest`, in sequence order."""

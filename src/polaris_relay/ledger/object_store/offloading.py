@@ -198,7 +198,7 @@ class Offloader:
             PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction
         )
         if spare_bytes < 0:
-            for manifest in filter(None, map(self._manifests.get_manifest, itertools.chain(idle, in_use))):
+            for manifest in itertools.chain(*map(self._manifests.iterate_by_readout, (idle, in_use))):
                 if spare_bytes + sum(self._releases.values()) >= 0:
                     return
                 yield manifest
