@@ -111,6 +111,21 @@ def _is_blank(difference: Difference) -> bool:
     return bool(template.max() - np.median(template) <= _BLANK_SIGMA * difference.expected_noise)
 
 
+def _describe_unmeasured_changes(difference: Difference, x: Column, y: Column) -> str | None:
+    """Name the changes at (`x`, `y`) that lie on a source of the reference, whose flux scale is assumed."""
+    template = difference.template
+    indexes = np.ravel_multi_index(np.rint([y, x]).astype(int), template.shape, mode="clip")
+    count = np.count_nonzero(
+        template.flat[indexes] - np.median(template) > _BLANK_SIGMA * difference.expected_noise
+    )
+    if count == 0:
+        return None
+    return (
+        "alerts on known sources may be changes of seeing or transparency, which fewer than 2 stars cannot "
+        f"measure: count={count}"
+    )
+
+
 def _measure_sources(pixels: Pixels, x: Column, y: Column) -> Stars:
     """Fit a Gaussian of free width at each position, without a test for saturation."""
     return measure_stars(pixels, math.inf, sys.maxsize, np.column_stack([x, y]), len(x))
@@ -218,6 +233,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     warning = probes.describe_insensitivity(probe_limits, threshold * difference.science_noise)
     if not match.is_measured and is_change.sum() >= _MIN_FIELD_SOURCES and _is_blank(difference):
         warning = f"the reference shows no source, so all {is_change.sum()} sources are reported as changes"
+    if not (match.is_measured or warning) and is_change.any():
+        warning = _describe_unmeasured_changes(difference, x[is_change], y[is_change])
     is_near_limit = ~is_change & (2 * np.abs(scores) > residuals[: len(x)])
     near_peaks = np.array([x, y, scores, threshold * noise])[:, is_near_limit]
     flux_warning = describe_profile_bias(difference, match, np.array([x, y, scores, noise])[:, is_change])

@@ -1,0 +1,75 @@
+"""Frames for which `builtin-1` gives a wrong or doubtful result."""
+
+import contextlib
+import tarfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from polaris_relay.pipeline.jobs import Job
+from polaris_relay.pipeline.worker import run_job
+from polaris_relay.publication.assembly import encode_batch
+from polaris_relay.storage.batch_store import FileBatchStore
+from tests.pipeline import test_magnitudes as magnitudes
+from tests.pipeline.frames import (
+    assert_detections_match,
+    get_detections,
+    process_files,
+    render_gaussians,
+    write_pair,
+)
+from tests.pipeline.test_registration import TRANSIENT, create_stars, create_wcs, project_stars, write_frame
+from tests.pipeline.test_survey_references import observe_defocused_cluster
+
+
+def process_rotated_field(directory, seed):
+    """Return the reply for one transient in a field with a random density, angle, seeing and transparency."""
+    rng = np.random.default_rng(seed)
+    stars = create_stars(seed, int(rng.choice([3, 5, 8, 15, 30, 70])))
+    headers, sigmas = (create_wcs(), create_wcs(rng.uniform(0, 360))), rng.uniform(1.2, 2.0, 2)
+    sources = [*stars * (1, 1, rng.uniform(0.7, 1.3)), TRANSIENT], project_stars(stars, *headers)
+    paths = directory / "science.fits", directory / "reference.fits"
+    return process_files(*map(write_frame, paths, sources, headers, sigmas))
+
+
+@pytest.mark.parametrize("seed", [27, 176, 219, 353])
+def test_change_of_a_lone_star_is_named_as_doubtful(tmp_path, seed):
+    problems = process_rotated_field(tmp_path, seed).result.problems
+    assert any("fewer than 2 stars" in problem.reason for problem in problems)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: a residual exceeds the tolerance")
+@pytest.mark.parametrize("seed", [182, 355])
+def test_rotated_field_has_no_false_alert(tmp_path, seed):
+    assert_detections_match(get_detections(process_rotated_field(tmp_path, seed)), [TRANSIENT])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: galaxies give the point-source profile")
+def test_flux_among_galaxies_is_right(tmp_path):
+    reply = magnitudes.process_field(tmp_path, 10, 3.0, render_gaussians(magnitudes.SIDE, [(150, 200, 8000)]))
+    assert get_detections(reply)["psfFlux"] == pytest.approx([8000], rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: wide rings blend")
+def test_crowded_defocused_frame_is_registered(tmp_path):
+    frames = observe_defocused_cluster(26, 1, 1, (11, -5)), observe_defocused_cluster(26, 1, 2)
+    assert process_files(*write_pair(tmp_path, *frames)).result
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K66: corrections changed the results")
+def test_batch_of_release_0_3_0_can_be_recomputed(tmp_path):
+    with tarfile.open(Path(__file__).parents[1] / "node" / "data-dfd21cb.tar.xz") as archive:
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)
+        archive.extractall(tmp_path)
+    with contextlib.closing(FileBatchStore(tmp_path / "data" / "base-ledger")) as store:
+        batch = store.get_batch(next(iter(store.sequences)))
+
+    def find_path(file):
+        return str(next(tmp_path.glob(f"data/*/*/*/{file.object_key.object_id}/{file.name}")))
+
+    results = {
+        task: run_job(Job(task, find_path(task.science), find_path(task.reference))).result
+        for task in batch.manifest.list_tasks()
+    }
+    assert encode_batch(batch.manifest, results) == batch.data
