@@ -335,6 +335,30 @@ async def test_watcher_declares_a_partial_image_again_only_if_the_summit_lacks_i
         await tasks.close()
 
 
+async def test_watcher_adds_a_late_file_to_an_image_that_is_not_sealed(
+    start_observatory, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(planner, "QUIET_PERIOD_S", 0.2)
+    monkeypatch.setattr(planner, "DEADLINE_FRACTION", 0.0)
+    observatory = await start_observatory(deadline_s=600.0)
+    (directory := tmp_path / "camera" / "image").mkdir(parents=True)
+    paths = [shutil.copy(path, directory) for path in observatory.paths[1:]]
+
+    async def has_first_files():
+        return len(observatory.list_copies("summit", "image")) == len(paths)
+
+    options, tasks = planner.WatchOptions(settle_s=0.1), TaskSet()
+    camera = watcher.DirectoryWatcher(observatory.ingest, directory.parent, options)
+    tasks.start_task(camera.submit_images(mock.Mock()))
+    try:
+        await wait_until(has_first_files)
+        shutil.copy(observatory.paths[0], directory)
+        batch = (await observatory.wait_for_batch("base", "image")).decode_batch()
+        assert [result.status for result in batch.results] == [DetectorStatus.OK] * len(observatory.paths)
+    finally:
+        await tasks.close()
+
+
 async def test_summit_that_is_rebuilding_its_catalogs_does_not_deny_a_reference(start_observatory):
     """A watcher takes the names of an image's missing detectors from this reply."""
     observatory = await start_observatory()

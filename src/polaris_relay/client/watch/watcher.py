@@ -75,6 +75,8 @@ class _Delivery(msgspec.Struct):
     image: PendingImage
     is_declared: bool
     """Whether the summit may have received the declaration, and any of the files."""
+    is_reported: bool = False
+    """Whether `on_held` has been called."""
     rival_id: str | None = None
     """The ID under which the cluster has the files, if another exposure has won theirs."""
     poll_delay_s: float = _MIN_POLL_DELAY_S
@@ -270,6 +272,9 @@ class DirectoryWatcher:
             await asyncio.to_thread(self._update_digests, image, status)
         if lacking := _list_lacking_files(image, status):
             self._published_ids.discard(image.submission_id)
+            unsealed = {(file.name, file.digest) for file in status.unsealed_files} if status else set()
+            if all((file.name, file.digest) in unsealed for file in lacking):
+                self._held_ids.add(image.submission_id)  # The summit may wait for late files before it seals.
             await self._restore_files(delivery, lacking, status)
             return False
         delivery.retry_delay_s, delivery.loss_times = _MIN_RETRY_DELAY_S, {}
@@ -278,7 +283,8 @@ class DirectoryWatcher:
             self._held_ids.add(image.submission_id)
             awaited_names = image.missing_names - image.refused_names
             return status is None or awaited_names.isdisjoint(status.missing_files)
-        if image.submission_id not in self._held_ids and (status.milestones or status.missing_files):
+        if not delivery.is_reported and (status.milestones or status.missing_files):
+            delivery.is_reported = True
             self._held_ids.add(image.submission_id)
             # The journal may also have unsaved images of a directory that was watched earlier.
             if image.files[0].local_path.is_relative_to(self._directory):
