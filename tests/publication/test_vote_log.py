@@ -1,11 +1,18 @@
 """The summit's vote log: rivals with different partners, and the waits that it causes. Times are virtual."""
 
+import contextlib
+from unittest.mock import Mock
+
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.publication_messages import BatchTransfer
 from polaris_relay.publication import vote_log
+from polaris_relay.security.generations import MembershipRecords
+from polaris_relay.storage.register_store import REGISTER_FILE_NAME, FileRegisterStore
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -92,3 +99,22 @@ def test_ledger_abstains_until_it_can_write_its_log():
     assert log.write_error in get_commit_waits(cluster)[image_id]
     log.write_error = None
     cluster.wait_for_convergence()
+
+
+def test_vote_of_release_0_5_after_a_downgrade_invalidates_the_log_once(tmp_path):
+    config = plan_cluster(ClusterOptions()).config
+    config = replace(config, settings=replace(config.settings, credentials_directory=str(tmp_path)))
+
+    def restart_and_vote(is_synchronized):
+        catch_ups = dict.fromkeys(config.processing_sites, Mock(is_synchronized=is_synchronized))
+        batches = Mock(list_decided_ids=lambda *arguments: [])
+        with contextlib.closing(FileRegisterStore(tmp_path, preallocated_bytes=65536)) as registers:
+            log = vote_log.VoteLog(config, SUMMIT, MembershipRecords(config), catch_ups, registers, batches)
+            log.advance_rebuild()
+            registers.commit()
+            return log.record_vote(Partner.STANDBY, "image")
+
+    for _ in range(2):
+        assert list(map(restart_and_vote, [False, False, True, False, False])) == [False] * 2 + [True] * 3
+        with (tmp_path / REGISTER_FILE_NAME).open("r+b") as stream:
+            stream.write(bytes(16))  # Release 0.5.0 does this with each vote.

@@ -8,7 +8,7 @@ Invariants:
 - It votes with one partner only if it is synchronized with the other, or if the log is complete for the other
   and lacks its entry. It therefore recovers any vote with the first partner before it votes with the second.
 - A log becomes complete for a partner only when it has that partner's entry for each register and decision
-  that the ledger held at a time when it was synchronized with the partner. No entry is deleted.
+  that the ledger held at a time when it was synchronized with the partner. No single entry is deleted.
 """
 
 from collections.abc import Iterable, Mapping
@@ -45,6 +45,9 @@ class VoteLog:
     ) -> None:
         self._node_name = node_name
         self._log = records.open_log(node_name, f"votes-{config.nodes[node_name].generation}")
+        if registers.has_unlogged_votes and self._log.clear_keys():  # The log may predate a downgrade.
+            registers.has_unlogged_votes = False
+            registers.request_sync()
         self._catch_ups = {partner: catch_ups[get_proposing_site(config, partner)] for partner in Partner}
         self._registers = registers
         self._batches = batches

@@ -1,4 +1,4 @@
-"""A durable, grow-only set of strings, which keeps only their digests. A collision is a false positive.
+"""A durable, append-only set of strings, which keeps only their digests. A collision is a false positive.
 
 The file is a header, with the size and the CRC-32 of the digests, followed by the digests. An append syncs
 its digests before it updates the header. A torn append is therefore ignored, while truncation and corruption
@@ -36,6 +36,9 @@ class DigestLog(Protocol):
 
     def add_keys(self, keys: Iterable[str]) -> bool:
         """Return whether all of `keys` are durable."""
+
+    def clear_keys(self) -> bool:
+        """Return whether the removal is durable. If not, the next successful append makes it so."""
 
 
 def _compute_digest(key: str) -> bytes:
@@ -76,6 +79,16 @@ class FileDigestLog:
             return False
         self.write_error = None
         self._index_digests(digests)
+        return True
+
+    def clear_keys(self) -> bool:
+        for bucket in self._buckets:
+            bucket.clear()
+        self._size_bytes, self._checksum = 0, self._compute_checksum(b"")
+        try:
+            self._rewrite_file()
+        except OSError:
+            return False
         return True
 
     def _has_digest(self, digest: bytes) -> bool:

@@ -31,12 +31,17 @@ _HEADER = struct.Struct("<8sQ")
 _MARKER = b"PLRREG\x00\x02"
 """Ends with the format version. Version 1 is the SQLite database of releases 0.3 and 0.4."""
 _ERASED_HEADER = bytes(_HEADER.size)
+_FILE_HEADER = _HEADER.pack(b"PLRVOTE\x01", 0)
+"""In block 0. Release 0.5.0, which has no vote log, erases it with each vote."""
 _OLD_FILE_NAME = "registers.sqlite"
 _OLD_SCHEMA = "CREATE TABLE registers (image_id TEXT PRIMARY KEY, record BLOB NOT NULL)"
 _IMPORTED_FILE_NAME = "registers.sqlite.imported"
 
 
 class RegisterStore(Protocol):
+    has_unlogged_votes: bool
+    """Whether release 0.5.0 has written the store. Clearing it takes effect with the next write."""
+
     @property
     def registers(self) -> Mapping[str, Register]:
         """By image ID, including uncommitted writes."""
@@ -89,6 +94,7 @@ class FileRegisterStore:
             durable.sync_file(self._descriptor)
             durable.sync_directory(directory)
             durable.drop_cached_pages(self._descriptor)
+            self._load_file_header()
             self._load_records()
             self._preallocate_file()
             self._import_database(directory / _OLD_FILE_NAME)
@@ -138,7 +144,9 @@ class FileRegisterStore:
                 f"register store lost: path={self._path}: the file was deleted or replaced"
             )
         # Block 0 holds no record, so there is always something to write without allocating space.
-        durable.write_at_offset(self._descriptor, _ERASED_HEADER, 0)
+        durable.write_at_offset(
+            self._descriptor, _ERASED_HEADER if self.has_unlogged_votes else _FILE_HEADER, 0
+        )
         gaps, extents = list(self._list_gaps()), {}
         for image_id in self._changed_ids & self.registers.keys():
             record = encode_record(self.registers[image_id])
@@ -192,6 +200,15 @@ class FileRegisterStore:
             except (CorruptDataError, OSError) as error:
                 logger.error("dropping corrupt register: path=%s offset=%d: %s", self._path, start, error)
                 self._obsolete_offsets.append(start)
+
+    def _load_file_header(self) -> None:
+        self.has_unlogged_votes = False
+        with contextlib.suppress(OSError):
+            header = os.pread(self._descriptor, _HEADER.size, 0)
+            self.has_unlogged_votes = header == _ERASED_HEADER
+            if not header:
+                durable.write_at_offset(self._descriptor, _FILE_HEADER, 0)
+                durable.sync_file(self._descriptor)
 
     def _load_records(self) -> None:
         def get_order(record: tuple[Register, range]) -> tuple[Ballot, Ballot, bool]:

@@ -116,6 +116,7 @@ class MemoryRegisterStore:
     def __init__(self, disk: LedgerDisk) -> None:
         self._disk = disk
         self.registers = dict(disk.registers)
+        self.has_unlogged_votes = False
         self._is_sync_requested = False
 
     @property
@@ -157,6 +158,10 @@ class MemoryDigestLog:
         if self.write_error:
             return self._keys.issuperset(keys)
         self._keys.update(keys)
+        return True
+
+    def clear_keys(self) -> bool:
+        self._keys.clear()
         return True
 
 
