@@ -3,9 +3,13 @@ from types import SimpleNamespace
 import pytest
 
 from polaris_relay.dashboard import estimates
+from polaris_relay.dashboard.collector import Collector
+from polaris_relay.health.cluster import evaluate_health
+from polaris_relay.health.sites import Backlog
 from polaris_relay.model.api import LinkStatus, NodeStatus
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.manifest import Exposure
+from tests.health.test_model import CONFIG, observe_cluster
 
 
 @pytest.mark.parametrize(
@@ -38,3 +42,13 @@ def test_disk_forecast_subtracts_each_relays_share_of_the_backlog():
     ]
     assert estimates.estimate_disk_full_times(SimpleNamespace(nodes=nodes), 200, 20) == {"a": 100, "b": 0}
     assert estimates.estimate_disk_full_times(SimpleNamespace(nodes=nodes), 200, 0) == {}
+
+
+@pytest.mark.parametrize(("is_full", "expected_s"), [(False, 4), (True, None)])
+def test_files_that_a_full_site_forwards_do_not_drain_its_backlog(is_full, expected_s):
+    collector, health = Collector(SimpleNamespace(config=CONFIG)), evaluate_health(CONFIG, observe_cluster())
+    health.sites["main"].backlog, health.sites["main"].status.is_full = Backlog(1, 400, False), is_full
+    for now in range(2):
+        link = LinkStatus("base-main-primary", True, None, None, {"BULK": 100 * now}, "bbr")
+        collector._rates["base"].add_status(SimpleNamespace(nodes=[], links=[link]), now)
+    assert collector._create_snapshot(health).forecasts["main"].drain_s == expected_s

@@ -3,14 +3,10 @@ rule_files: [alerts.yml]
 tests:
   - interval: 1m
     input_series:
-      - {series: 'polaris_commit_latency_seconds_bucket{node="bad", le="60"}', values: "0+1x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="60"}', values: "0+2x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="bad", le="120"}', values: "0+2x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="120"}', values: "0+2x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="bad", le="+Inf"}', values: "0+2x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="+Inf"}', values: "0+2x40"}
-      - {series: 'polaris_deadline_seconds{node="bad"}', values: "60x40"}
-      - {series: 'polaris_deadline_seconds{node="good"}', values: "60x40"}
+      - {series: 'polaris_late_commits_total{node="bad"}', values: "0+1x40"}
+      - {series: 'polaris_late_commits_total{node="good"}', values: "0+0x40"}
+      - {series: 'polaris_commit_latency_seconds_count{node="bad"}', values: "0+2x40"}
+      - {series: 'polaris_commit_latency_seconds_count{node="good"}', values: "0+2x40"}
       - {series: 'up{node="bad", site="bad", job="polaris"}', values: "0+0x40"}
       - {series: 'up{node="good", site="good", job="polaris"}', values: "1x40"}
       - {series: 'process_start_time_seconds{node="bad", job="polaris"}', values: "0+60x40"}
@@ -61,17 +57,13 @@ tests:
       - {series: 'polaris_problems{site="good", kind="disk_not_mounted"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="relays_down"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="relays_down"}', values: "0+0x40"}
-      - {series: 'polaris_problems{site="bad", kind="ledger_majority_lost"}', values: "1x40"}
-      - {series: 'polaris_problems{site="good", kind="ledger_majority_lost"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="files_unavailable"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="files_unavailable"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="disk_refilling"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="disk_refilling"}', values: "0+0x40"}
       # A second ledger, at another site, sees the same late batches and the same image without a batch.
-      - {series: 'polaris_commit_latency_seconds_bucket{node="other", le="60"}', values: "0+1x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="other", le="120"}', values: "0+2x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="other", le="+Inf"}', values: "0+2x40"}
-      - {series: 'polaris_deadline_seconds{node="other"}', values: "60x40"}
+      - {series: 'polaris_late_commits_total{node="other"}', values: "0+1x40"}
+      - {series: 'polaris_commit_latency_seconds_count{node="other"}', values: "0+2x40"}
       - {series: 'polaris_problems{site="other", kind="publication_stalled"}', values: "1x40"}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing", node="good"} or ALERTS{alertstate="firing", link="good"} or ALERTS{alertstate="firing", site="good"}
@@ -106,16 +98,13 @@ tests:
           - {labels: '{alertname="PolarisWatcherDown"}', value: 1}
           - {labels: '{alertname="PolarisDiskNotMounted"}', value: 1}
           - {labels: '{alertname="PolarisRelaysDown"}', value: 1}
-          - {labels: '{alertname="PolarisLedgerMajorityLost"}', value: 1}
           - {labels: '{alertname="PolarisFilesUnavailable"}', value: 1}
           - {labels: '{alertname="PolarisDiskRefilling"}', value: 1}
   # The rules that fire once for the cluster have no label that could name the healthy node.
   - interval: 1m
     input_series:
-      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="60"}', values: "0+2x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="120"}', values: "0+2x40"}
-      - {series: 'polaris_commit_latency_seconds_bucket{node="good", le="+Inf"}', values: "0+2x40"}
-      - {series: 'polaris_deadline_seconds{node="good"}', values: "60x40"}
+      - {series: 'polaris_late_commits_total{node="good"}', values: "0+0x40"}
+      - {series: 'polaris_commit_latency_seconds_count{node="good"}', values: "0+2x40"}
       - {series: 'polaris_problems{site="good", kind="files_lost"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="good", kind="subtraction_failed"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="good", kind="publication_stalled"}', values: "0+0x40"}
@@ -155,3 +144,23 @@ tests:
           - {labels: '{alertname="PolarisLinkDown", link="main-archive"}', value: 1}
           - {labels: '{alertname="PolarisSitePartitioned", site="main"}', value: 1}
           - {labels: '{alertname="PolarisSitePartitioned", site="archive"}', value: 1}
+  # Dead: the ledgers of summit and archive, one ledger of base, and every node of main but its gateway.
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="polaris", site="summit", site_role="source", role="ledger", node="summit-0"}', values: "0+0x40"}
+      - {series: 'up{job="polaris", site="summit", site_role="source", role="relay", node="summit-1"}', values: "1+0x40"}
+      - {series: 'up{job="polaris", site="base", site_role="standby", role="ledger", node="base-0"}', values: "0+0x40"}
+      - {series: 'up{job="polaris", site="base", site_role="standby", role="ledger", node="base-1"}', values: "1+0x40"}
+      - {series: 'up{job="polaris", site="base", site_role="standby", role="ledger", node="base-2"}', values: "1+0x40"}
+      - {series: 'up{job="polaris", site="main", site_role="primary", role="ledger", node="main-0"}', values: "0+0x40"}
+      - {series: 'up{job="polaris", site="main", site_role="primary", role="relay", node="main-1"}', values: "0+0x40"}
+      - {series: 'up{job="polaris", site="main", site_role="primary", role="gateway", node="main-2"}', values: "1+0x40"}
+      - {series: 'up{job="polaris", site="archive", site_role="archive", role="ledger", node="archive-0"}', values: "0+0x40"}
+      - {series: 'up{job="polaris", site="archive", site_role="archive", role="relay", node="archive-1"}', values: "1+0x40"}
+      - {series: 'polaris_problems{site="base", kind="ledger_majority_lost"}', values: "1+0x40"}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing", alertname!="PolarisNodeDown"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="PolarisLedgerMajorityLost", site="summit"}', value: 1}
+          - {labels: '{alertname="PolarisSiteDown", site="main"}', value: 1}

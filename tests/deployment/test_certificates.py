@@ -70,3 +70,10 @@ def test_renewal_with_an_unknown_name_changes_nothing(config):
     with pytest.raises(InvalidInputError, match="unknown certificate holder 'ca'"):
         certificates.issue_certificates(config, ["admin", "ca"])
     assert read_credentials(config) == before
+
+
+async def test_reader_who_is_added_during_a_rotation_is_valid_at_once(config):
+    async with serve_monitoring(config, "main-ledger") as url:
+        certificates.add_authority(config)
+        certificates.add_reader(config, "alice")
+        assert (await fetch_text(f"{url}/healthz", create_client_context(config, "readers/alice")))[0] == 200

@@ -1,5 +1,6 @@
 import json
 import socket
+import ssl
 import time
 from datetime import timedelta
 from email.utils import formatdate
@@ -11,6 +12,7 @@ from msgspec.structs import replace
 
 from polaris_relay.config.file import load_config
 from polaris_relay.deployment import authority
+from polaris_relay.deployment.bundles import write_bundles
 from polaris_relay.deployment.certificates import issue_certificates
 from polaris_relay.deployment.doctor import host_checks
 from polaris_relay.deployment.doctor.runner import run_checks
@@ -93,3 +95,40 @@ async def test_host_limits_are_warnings(config, monkeypatch):
     assert (await describe_check(config, "bbr", "host")).startswith("warning: unavailable")
     assert (await describe_check(config, "open files", "host")).startswith("warning: hard limit 4096")
     assert (await describe_check(config, "disk")).startswith("warning: 0.0 of 1000.0 GB free")
+
+
+def corrupt_signature(path):
+    content = bytearray(ssl.PEM_cert_to_DER_cert(path.read_text()))
+    content[-1] ^= 1
+    path.write_text(ssl.DER_cert_to_PEM_cert(content))
+
+
+@pytest.mark.parametrize(
+    ("file_name", "damage_file"),
+    [
+        (f"{NODE_NAME}.pem", Path.unlink),
+        ("token-signing.pub", Path.unlink),
+        (f"{NODE_NAME}.pem", corrupt_signature),
+    ],
+)
+def test_bundle_with_which_a_node_cannot_run_is_an_error(config, tmp_path, file_name, damage_file):
+    write_bundles(config, tmp_path)
+    bundle = tmp_path / "hosts" / config.nodes[NODE_NAME].host
+    damage_file(bundle / "credentials" / file_name)
+    assert "Errors: 1." in run_polaris("doctor", "--config", bundle / "polaris.toml", expected_status=1)
+
+
+async def test_cluster_without_a_ledger_is_an_error(config):
+    async with serve_monitoring(config, NODE_NAME):
+        errors = {
+            (item.check, item.subject) for item in await run_checks(config, []) if item.severity == "error"
+        }
+    assert ("ledger_majority_lost", "base") in errors
+
+
+@pytest.mark.parametrize("local_nodes", [[], [NODE_NAME]])
+async def test_cluster_that_has_stopped_is_an_error(config, local_nodes):
+    Path(config.nodes[NODE_NAME].data_directory, "images").mkdir(parents=True)
+    assert "site_down" in {
+        item.check for item in await run_checks(config, local_nodes) if item.severity == "error"
+    }

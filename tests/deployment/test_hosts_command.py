@@ -23,12 +23,15 @@ def test_replacement_renews_only_its_host_and_keeps_the_comments(config_path):
     config_path.write_text(text)
     old_keys = {path: path.read_bytes() for path in config_path.parent.glob("credentials/*.key")}
     run_polaris("hosts", "replace", "m.test=m2.test", "--config", config_path)
+    first_generation = load_config(config_path).nodes["main-ledger"].generation
     assert "No other node" in run_polaris("hosts", "replace", "m2.test", "--config", config_path)
 
     config = load_config(config_path)
     expected_names = ["main-gateway-0", "main-ledger", "main-relay-0", "main-relay-1", "main-relay-2"]
     replaced = {name: (node.host, node.generation) for name, node in config.nodes.items() if node.generation}
-    assert replaced == dict.fromkeys(expected_names, ("m2.test", 2))
+    generation = config.nodes["main-ledger"].generation
+    assert generation > first_generation > 0
+    assert replaced == dict.fromkeys(expected_names, ("m2.test", generation))
     assert sorted(path.stem for path, key in old_keys.items() if path.read_bytes() != key) == expected_names
     assert list_outdated_names(config) == []
     assert config_path.read_text().startswith("# Rack plan.")

@@ -2,7 +2,8 @@
 
 import pytest
 
-from polaris_relay.model.outages import get_delivery_outage_name
+from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, reconcile_outages
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope
 from tests.publication.recording import RecordingCluster
 
@@ -29,3 +30,36 @@ def test_pause_of_a_ledger_replica_is_no_outage():
     cluster.ledgers[MAIN].resume_process()
     cluster.scheduler.advance_clock(5)
     assert list_delivery_outages(cluster) == []
+
+
+def test_other_sites_keep_a_copy_of_the_outage():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    for action in ("pause_process", "resume_process"):
+        for gateway in cluster.gateways.values():
+            getattr(gateway, action)()
+        cluster.scheduler.advance_clock(10)
+    (outage,) = list_delivery_outages(cluster)
+    assert all(outage in ledger.machine.outages.list_outages() for ledger in cluster.ledgers.values())
+
+
+def test_outage_ends_when_the_first_replica_sees_a_gateway():
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    for gateway in cluster.gateways.values():
+        gateway.pause_process()
+    cluster.scheduler.advance_clock(6)
+    cluster.ledgers[MAIN].pause_process()
+    for gateway in cluster.gateways.values():
+        gateway.resume_process()
+    cluster.scheduler.advance_clock(30)
+    cluster.ledgers[MAIN].resume_process()
+    cluster.scheduler.advance_clock(5)
+    records = [item for ledger in cluster.ledgers.values() for item in ledger.machine.outages.list_outages()]
+    (outage,) = (item for item in reconcile_outages(records) if item.link == get_delivery_outage_name("main"))
+    assert outage.end_time - outage.start_time == pytest.approx(6, abs=1)
+
+
+def test_outage_of_a_removed_link_ends_at_the_next_start():
+    machine = RecordingCluster(Scope.SYSTEM).ledgers[MAIN].machine
+    machine.outages.open_outage("removed-link", 10)
+    restarted_log = OutageLog(machine.context.config, "main", machine.context.catalog, 20)
+    assert LinkOutage("removed-link", 10, 20) in restarted_log.list_outages()

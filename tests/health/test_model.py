@@ -6,7 +6,9 @@ from msgspec.structs import replace
 from polaris_relay.health.cluster import evaluate_health
 from polaris_relay.health.sites import Backlog, Observation
 from polaris_relay.health.timeliness import compute_timeliness, evaluate_images, format_share
-from polaris_relay.model.api import BatchInputs, BatchSummary, NodeStatus, SiteStatus
+from polaris_relay.model.api import BatchInputs, BatchSummary, LinkStatus, NodeStatus, SiteStatus
+from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.client.test_report import create_summary
@@ -177,3 +179,47 @@ def test_overdue_image_shows_the_wait_that_only_one_replica_knows():
         observation.ledger_statuses[ledger].overdue_count = 1
     observation.ledger_statuses[ledgers[1]].commit_waits = {"image": "its vote log is new"}
     assert any("vote log" in problem.message for problem in evaluate_health(CONFIG, observation).problems)
+
+
+def test_ledger_may_report_nodes_and_links_that_the_operator_has_not_configured():
+    observation = observe_cluster()
+    for name in MAIN_LEDGERS:
+        status = observation.ledger_statuses[name]
+        status.nodes.append(NodeStatus("removed-relay", CONFIG.nodes["main-relay-0"].role, False))
+        status.links.append(LinkStatus("added-link", False, None, None, {}, "bbr"))
+    assert [problem.subject for problem in evaluate_health(CONFIG, observation).problems] == ["added-link"]
+
+
+def test_host_of_a_node_that_answers_is_not_to_be_replaced():
+    observation = observe_cluster()
+    for name in MAIN_LEDGERS:
+        for node in observation.ledger_statuses[name].nodes:
+            node.is_up = node.name != "main-relay-0"
+    problems = evaluate_health(CONFIG, observation).problems
+    assert problems and not any("hosts replace" in problem.action for problem in problems)
+
+
+def test_copied_outage_of_a_silent_site_counts():
+    outages = [LinkOutage(get_delivery_outage_name("main"), 90, 170)]
+    (image,) = evaluate_images(CONFIG, [create_summary("a", 100, 2)], outages, ["main"], wall_time=200)
+    assert image.state == "late"
+
+
+@pytest.mark.parametrize(
+    ("status", "field_name"),
+    [(DetectorStatus.MISSING, "missing_files"), (DetectorStatus.FAILED, "retried_files")],
+)
+def test_repaired_detectors_are_not_counted_as_lost(status, field_name):
+    outcomes = {
+        "image": BatchOutcome(
+            6, 3, (ProblemCount(status, 3, "a", "cause"),), **{field_name: ("a", "b", "c")}
+        ),
+        "image+supp1": BatchOutcome(2, 2, completed_files=("b", "c")),
+    }
+    observation = observe_cluster()
+    for site_status in observation.ledger_statuses.values():
+        site_status.recent_batches = {
+            key: BatchSummary("", 1, "main", 1, outcome=item) for key, item in outcomes.items()
+        }
+    (problem,) = evaluate_health(CONFIG, observation).problems
+    assert "most recently image: 1 " in problem.message

@@ -111,3 +111,18 @@ def test_added_ledgers_wait_for_the_single_ledger_which_then_cannot_go_back(ledg
     assert ledgers.list_waiting_ledgers() == []
     with pytest.raises(ConfigError, match="has been one of three ledgers"):
         ledgers.start_ledgers(CONFIG, "summit-ledger")
+
+
+@pytest.mark.parametrize(
+    ("commands", "started_count", "waiting_count"),
+    [(["b0 b1 b2"], 2, 0), (["b0 b1 b2"], 1, 1), (["b0 b1"], 2, 2), (["b2", "b0 b1"], 2, 2)],
+)
+def test_absent_sibling_is_not_awaited_if_one_command_replaced_both(
+    ledgers, commands, started_count, waiting_count
+):
+    config, names = CONFIG, CONFIG.list_ledgers("base")
+    for hosts in commands:
+        config = replace_hosts(config, {host: host for host in hosts.split()})
+    ledgers.stop_ledgers(*names)
+    ledgers.start_ledgers(config, *names[:started_count])
+    assert len(ledgers.list_waiting_ledgers()) == waiting_count

@@ -56,3 +56,19 @@ async def test_cutouts_fetch_a_reference_that_is_on_another_relay(start_survey):
     assert len(alerts) == 5
     for alert in alerts.values():
         assert (await survey.subscriber.fetch_cutout(alert.alert_id)).startswith(b"SIMPLE")
+
+
+async def test_verification_reports_a_deleted_copy_of_a_file_on_two_hosts(start_survey):
+    survey = await start_survey(scrub_mb_per_s=1e-4)
+    await survey.set_links(OCEAN_LINKS, "down")
+    await survey.ingest_image("image", wait=Milestone.SAVED)
+
+    async def has_second_copy():
+        return (await survey.operator.get_site_status("summit")).second_copy_count
+
+    await poll_until(has_second_copy)
+    (path := list_files(survey, "summit-relay-0", "images/*/image/*")[0]).unlink()
+    report = await survey.operator.verify_site("summit", image_id="image")
+    assert [(item.problem, item.file_names) for item in report.problems if item.subject == "image/image"] == [
+        ("missing", [path.name])
+    ]

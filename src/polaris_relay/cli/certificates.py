@@ -70,8 +70,7 @@ def add_reader(
 ) -> None:
     """Write a bundle with which one person downloads images and subscribes. It is valid at once."""
     config = load_config(config_path)
-    certificates.add_reader(config, name)
-    write_bundles(config, config_path.parent)
+    certificates.add_reader(config, name, lambda: write_bundles(config, config_path.parent))
     typer.echo(f"Give {config_path.parent / 'clients' / READER_PREFIX / name}/ to the reader.")
 
 

@@ -10,7 +10,12 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import load_config
 from polaris_relay.deployment.bundles import group_nodes_by_host, write_bundles
 from polaris_relay.deployment.certificates import create_credentials, read_authority
-from polaris_relay.deployment.membership import grow_site, replace_hosts, update_node_tables
+from polaris_relay.deployment.membership import (
+    grow_site,
+    replace_hosts,
+    restore_generations,
+    update_node_tables,
+)
 
 app = create_app(
     "Replace hosts and add ledgers. Each command updates polaris.toml, certificates and bundles."
@@ -27,7 +32,7 @@ def replace_dead_hosts(
 ) -> None:
     """Hand the names of a host's nodes to an empty host. The cluster then refuses the old host for good."""
     new_hosts = {host: address or host for host, _, address in (text.partition("=") for text in hosts)}
-    config = replace_hosts(load_config(config_path), new_hosts)
+    config = replace_hosts(restore_generations(load_config(config_path)), new_hosts)
     _write_deployment(config, config_path)
     for host in new_hosts.values():
         names = " ".join(group_nodes_by_host(config)[host])
@@ -51,7 +56,7 @@ def grow_to_three_ledgers(
     ] = None,
 ) -> None:
     """Add two ledgers to a site that has one."""
-    config = grow_site(load_config(config_path), site, hosts or [])
+    config = grow_site(restore_generations(load_config(config_path)), site, hosts or [])
     _write_deployment(config, config_path)
     first, *added = config.list_ledgers(site)
     starts = " and ".join(f"{name} on {config.nodes[name].host}" for name in added)
@@ -64,6 +69,6 @@ def grow_to_three_ledgers(
 
 def _write_deployment(config: ClusterConfig, config_path: Path) -> None:
     read_authority(config)  # Raises ConfigError for a bundle's copy of the file, before anything is written.
-    update_node_tables(config, config_path)
     create_credentials(config)
     write_bundles(config, config_path.parent)
+    update_node_tables(config, config_path)  # Last, so that an interrupted command can be repeated.

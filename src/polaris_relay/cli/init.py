@@ -12,6 +12,7 @@ from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.bundles import CONFIG_FILE_NAME, group_nodes_by_host, write_bundles
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.deployment.layout import DEFAULT_DATA_ROOT, LOOPBACK_HOST, HostLayout, create_config
+from polaris_relay.deployment.membership import restore_generations, update_node_tables
 from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 
@@ -74,7 +75,15 @@ def initialize_deployment(
         (hosts, link_addresses, public_hosts, relays_per_site, gateways_per_site, ledgers_per_site, data_root)
     ):
         raise ConflictError(f"{config_path} exists; edit it and run `polaris init` with only --directory")
-    config = load_config(config_path)
+    configured = load_config(config_path)
+    config = restore_generations(configured)
+    if names := [name for name, node in config.nodes.items() if node != configured.nodes[name]]:
+        update_node_tables(config, config_path)
+        typer.echo(
+            f"Warning: restored the generation of {', '.join(names)} from the credentials. "
+            f"Check their addresses in {config_path}, because their hosts have been replaced.",
+            err=True,
+        )
     create_credentials(config)
     write_bundles(config, directory)
     _print_summary(config, directory)

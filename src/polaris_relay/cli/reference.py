@@ -97,6 +97,7 @@ def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> N
                     "total_bytes": reference.total_bytes,
                     "copies": reference.copies,
                     "retired": reference.retired,
+                    "partial": reference.partial,
                 }
                 for reference in listing.objects
             ]
@@ -110,7 +111,7 @@ def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> N
             format_time(reference.exposure.readout_time),
             format_bytes(reference.total_bytes),
             *reference.copies.values(),
-            "retired" if reference.retired else "usable",
+            "retired" if reference.retired else "partial" if reference.partial else "usable",
         )
         for reference in listing.objects
     )

@@ -90,8 +90,8 @@ def add_key(config_path: ConfigOption) -> None:
 @app.command("use-key")
 def use_key(config_path: ConfigOption) -> None:
     """Sign with the added key. Then issue a new token to each subscriber that `list` shows as "old key"."""
-    token_keys.use_key(config := load_config(config_path))
-    write_bundles(config, config_path.parent)
+    config = load_config(config_path)
+    token_keys.use_key(config, lambda: write_bundles(config, config_path.parent))
     typer.echo("New tokens have the new key. Replace the subscribers' tokens and the clients' bundles.")
 
 

@@ -15,7 +15,6 @@ from polaris_relay.model.batch_outcome import get_status_label
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest
-from polaris_relay.model.outages import LinkOutage
 from polaris_relay.model.times import format_time
 
 
@@ -65,7 +64,9 @@ async def fetch_object_details(
     }
     image = None
     if key.kind is ObjectKind.IMAGE:
-        outages = await _fetch_outages(client, [site for site in config.processing_sites if site in statuses])
+        outages = await client.list_cluster_outages(
+            name for site in statuses for name in config.list_ledgers(site)
+        )
         supplements = await _fetch_supplements(client, statuses)
         image, *_ = evaluate_images(config, [summary, *supplements], outages, unreachable_sites, wall_time)
         if summary.batch is None:
@@ -126,13 +127,6 @@ async def _fetch_supplements(
     return summaries
 
 
-async def _fetch_outages(client: AsyncOperatorClient, sites: list[str]) -> list[LinkOutage]:
-    results = await client.query_sites(client.list_outages, sites) if sites else {}
-    return [
-        outage for result in results.values() if not isinstance(result, PolarisError) for outage in result
-    ]
-
-
 def _collect_properties(
     config: ClusterConfig, summary: ObjectSummary, statuses: dict[str, ObjectStatus]
 ) -> dict[str, object]:
@@ -148,6 +142,8 @@ def _collect_properties(
     newest = statuses.get(config.get_site(SiteRole.SOURCE)) or max(
         statuses.values(), key=lambda status: len(status.manifests)
     )
+    sealed_names = {entry.file.name for manifest in manifests for entry in manifest.entries}
+    unsealed_files = [file for file in newest.unsealed_files if file.name not in sealed_names]
     return {
         f"{summary.object_key.kind}_id": summary.object_key.object_id,
         "parent_image_id": first_manifest and first_manifest.parent_image_id,
@@ -155,8 +151,11 @@ def _collect_properties(
         "readout_time": format_time(summary.exposure.readout_time),
         "field": summary.exposure.field,
         "band": summary.exposure.band,
-        "file_count": len({entry.file.name for manifest in manifests for entry in manifest.batch_entries}),
-        "total_bytes": summary.total_bytes,
+        "file_count": len(
+            {entry.file.name for manifest in manifests for entry in manifest.batch_entries}
+            | {file.name for file in unsealed_files}
+        ),
+        "total_bytes": summary.total_bytes + sum(file.size for file in unsealed_files),
         "partial": newest.summary.partial,
         "missing_files": newest.missing_files,
         "abandoned_files": newest.abandoned_files,

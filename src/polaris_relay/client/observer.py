@@ -23,7 +23,6 @@ _FULL_LISTING_INTERVAL_S = 10.0
 
 class _SiteRecords(msgspec.Struct):
     images: dict[ObjectKey, ObjectSummary] = {}
-    outages: list[LinkOutage] = []
     listing_time: float = -math.inf
     """When `images` was last listed for the whole of TIMELINESS_RANGE_S, on the monotonic clock."""
 
@@ -34,15 +33,19 @@ class HealthObserver:
     def __init__(self, client: AsyncOperatorClient) -> None:
         self._client = client
         self._records: dict[str, _SiteRecords] = {}
+        self._outages: list[LinkOutage] = []
 
     async def observe_health(self) -> ClusterHealth:
         observation = await self.observe_nodes()
         ledgers = select_ledgers(observation.ledger_statuses)
-        await asyncio.gather(*(self._update_records(site, ledger) for site, ledger in ledgers.items()))
+        await asyncio.gather(
+            self._update_outages(list(observation.ledger_statuses)),
+            *(self._update_records(site, ledger) for site, ledger in ledgers.items()),
+        )
         self._records = {site: records for site, records in self._records.items() if site in ledgers}
         images = {site: list(records.images.values()) for site, records in self._records.items()}
         observation.images = merge_listings(images, list(self._client.config.sites))
-        observation.outages = [outage for records in self._records.values() for outage in records.outages]
+        observation.outages = self._outages
         observation.time = time.time()
         return evaluate_health(self._client.config, observation)
 
@@ -69,22 +72,24 @@ class HealthObserver:
             if isinstance(error.__cause__, ConnectionRefusedError):
                 observation.stopped_nodes.add(name)
 
+    async def _update_outages(self, ledgers: list[str]) -> None:
+        if ledgers:
+            with contextlib.suppress(PolarisError):
+                self._outages = await self._client.list_cluster_outages(ledgers)
+
     async def _update_records(self, site: str, ledger: str) -> None:
         """A ledger that has just failed keeps its previous records until the next observation names it."""
         client, kind, now = self._client, ObjectKind.IMAGE, time.monotonic()
         with contextlib.suppress(PolarisError):
             records = self._records.get(site, _SiteRecords())
-            newest, outages = await asyncio.gather(
-                client.list_objects(site, kind, limit=NEWEST_IMAGE_COUNT, ledger=ledger),
-                client.list_outages(site, ledger=ledger),
-            )
+            newest = await client.list_objects(site, kind, limit=NEWEST_IMAGE_COUNT, ledger=ledger)
             images = {image.object_key: image for image in newest}
             if now < records.listing_time + _FULL_LISTING_INTERVAL_S:
-                self._records[site] = _SiteRecords(records.images | images, outages, records.listing_time)
+                self._records[site] = _SiteRecords(records.images | images, records.listing_time)
             else:
                 older = await list_site_objects(client, site, kind, time.time() - TIMELINESS_RANGE_S, None)
                 images |= {image.object_key: image for image in older}
-                self._records[site] = _SiteRecords(images, outages, now)
+                self._records[site] = _SiteRecords(images, now)
 
 
 async def fetch_health(client: AsyncOperatorClient) -> ClusterHealth:

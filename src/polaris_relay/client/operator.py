@@ -25,7 +25,7 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.outages import LinkOutage
+from polaris_relay.model.outages import LinkOutage, reconcile_outages
 from polaris_relay.security.credentials import choose_client_name
 
 MAX_LISTED_OBJECTS = 10_000
@@ -154,21 +154,37 @@ class AsyncOperatorClient(AsyncClient):
             site, lambda name: self.connections.request_json(name, request, list[LinkOutage]), ledger=ledger
         )
 
+    async def list_cluster_outages(self, ledgers: Iterable[str]) -> list[LinkOutage]:
+        """Return the reconciled records of those `ledgers` that answer. Raises an error if none does."""
+        request = Request("GET", "/v1/outages", timeout_s=_LISTING_TIMEOUT_S)
+        results: dict[str, list[LinkOutage] | PolarisError] = {}
+
+        async def query_ledger(name: str) -> None:
+            try:
+                results[name] = await self._request_while_healthy(request, list[LinkOutage], name)
+            except PolarisError as error:
+                results[name] = error
+
+        await asyncio.gather(*map(query_ledger, ledgers))
+        return reconcile_outages(outage for reply in select_replies(results).values() for outage in reply)
+
     async def verify_site(
         self, site: str, since: float | None = None, image_id: str | None = None
     ) -> VerifyReport:
         """Have `site` read its copies again and start repairs. Waits as long as its ledger is healthy."""
         selected, body = await self.select_ledger(site), VerifyRequest(since, image_id)
         siblings = [ledger for ledger in self._list_ledgers(site) if ledger != selected]
-        sibling_problems = asyncio.gather(*(self._list_batch_problems(name, body) for name in siblings))
+        sibling_problems = [asyncio.create_task(self._list_batch_problems(name, body)) for name in siblings]
         try:
             request = Request.with_json("POST", "/v1/verify", body, timeout_s=None)
             report = await self._send_slow_request(site, request, VerifyReport, selected)
             known = {(problem.subject, problem.problem) for problem in report.problems}
-            for problems in await sibling_problems:
+            for problems in await asyncio.gather(*sibling_problems):
                 report.problems += [item for item in problems if (item.subject, item.problem) not in known]
         finally:
-            sibling_problems.cancel()
+            for task in sibling_problems:
+                task.cancel()
+            await asyncio.gather(*sibling_problems, return_exceptions=True)
         return report
 
     async def activate_pipeline(self, pipeline_id: str) -> None:

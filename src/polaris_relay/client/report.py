@@ -8,7 +8,7 @@ from collections.abc import Collection
 import msgspec
 
 from polaris_relay.client.listing import Listing, list_cluster_objects
-from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.health.timeliness import AlertState, Timeliness, compute_timeliness, evaluate_images
 from polaris_relay.model.api import CopyState
@@ -54,8 +54,9 @@ class NightReport(msgspec.Struct, kw_only=True):
 async def fetch_report(client: AsyncOperatorClient, since: float, until: float) -> NightReport:
     listing = await list_cluster_objects(client, ObjectKind.IMAGE, since, until)
     reachable_sites = [site for site in client.config.sites if site not in listing.unreachable_sites]
-    outages_by_site = select_replies(await client.query_sites(client.list_outages, reachable_sites))
-    outages = [outage for site_outages in outages_by_site.values() for outage in site_outages]
+    outages = await client.list_cluster_outages(
+        name for site in reachable_sites for name in client.config.list_ledgers(site)
+    )
     return create_report(client.config, listing, outages, since=since, until=until, wall_time=time.time())
 
 

@@ -95,7 +95,9 @@ class Collector:
             for sender in set(link.sites) - {name}
             for priority in (Priority.FRESH, Priority.BULK)
         )
-        incoming_rate = max(stored_rate, received_rate)
+        # A site without space receives the files that it only forwards.
+        is_full = site.status.is_full or site.status.space_shortage
+        incoming_rate = stored_rate if is_full else max(stored_rate, received_rate)
         return SiteForecast(
             drain_s=estimates.estimate_drain_time(site.backlog.size_bytes, incoming_rate, observing_rate),
             incoming_bytes_per_s=incoming_rate,

@@ -1,5 +1,6 @@
 """The dashboard's routes. An expected failure is a reply with an `error` text, which the page shows."""
 
+import asyncio
 import time
 from pathlib import Path
 from typing import cast
@@ -17,6 +18,8 @@ from polaris_relay.model.errors import NotFoundError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
+_ALERT_TIMEOUT_S = 13.0
+"""Below the page's REQUEST_TIMEOUT_MS, after which it reports that this server does not answer."""
 
 
 def _create_reply(value: object) -> web.Response:
@@ -72,7 +75,10 @@ class DashboardRoutes:
     async def _get_alert(self, request: web.Request) -> web.Response:
         alert_id = request.query.get("id", "")
         try:
-            return _create_reply(await self._feed.find_alert(alert_id))
+            async with asyncio.timeout(_ALERT_TIMEOUT_S):
+                return _create_reply(await self._feed.find_alert(alert_id))
+        except TimeoutError:
+            return _create_reply(ErrorBody(f"No gateway has answered within {_ALERT_TIMEOUT_S:g} s."))
         except NotFoundError:
             return _create_reply(ErrorBody(f"Alert {alert_id} not found: no gateway that answers has it."))
         except PolarisError as error:

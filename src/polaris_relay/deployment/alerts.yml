@@ -6,8 +6,8 @@ groups:
     rules:
       - alert: PolarisBatchesLate
         expr: >
-          max(histogram_quantile(0.99, increase(polaris_commit_latency_seconds_bucket[15m]))
-          > polaris_deadline_seconds)
+          max(increase(polaris_late_commits_total[15m])
+          > 0.01 * increase(polaris_commit_latency_seconds_count[15m]))
         labels: {severity: critical}
         annotations:
           summary: "More than 1% of recent batches were committed after the deadline."

@@ -68,6 +68,11 @@ def is_certificate_for(
     return set(map(_create_alternative_name, hosts)) <= set(names)
 
 
+def get_certificate_generation(certificate: x509.Certificate) -> int:
+    attributes = certificate.subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER)
+    return int(attributes[0].value) if attributes else 0
+
+
 def _create_subject(identity: Identity, generation: int) -> x509.Name:
     attributes = [
         x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, identity.role.value),

@@ -9,11 +9,11 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.config.file import write_config
-from polaris_relay.deployment.certificates import list_reader_names
+from polaris_relay.config.file import format_config
+from polaris_relay.deployment.certificates import list_reader_names, validate_generations
 from polaris_relay.deployment.prometheus import RULES_FILE_NAME, format_scrape_config, read_alert_rules
 from polaris_relay.deployment.systemd import WATCHER_UNIT, WATCHER_UNIT_NAME, format_unit
-from polaris_relay.runtime.durable import write_private_file
+from polaris_relay.runtime.durable import write_atomically, write_private_file
 from polaris_relay.security.credentials import (
     SUBSCRIBER_TOKEN_FILE,
     get_credential_path,
@@ -32,11 +32,8 @@ def group_nodes_by_host(config: ClusterConfig) -> dict[str, list[str]]:
 
 def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
     """Write hosts/HOST and clients/{admin,ingest,monitor,reader,readers/NAME} under `output_directory`."""
-    # A node may have moved or been removed since the last run. Only generated copies match these patterns.
-    for pattern in ("credentials/*.key", "credentials/*.pem", "systemd/polaris-*.service"):
-        for path in output_directory.glob(f"hosts/*/{pattern}"):
-            if not path.parent.samefile(config.settings.credentials_directory):
-                path.unlink()
+    validate_generations(config)
+    _delete_outdated_files(config, output_directory)
     for host, node_names in group_nodes_by_host(config).items():
         _write_host_bundle(config, output_directory / "hosts" / host, node_names)
     _write_bundle(config, output_directory / "clients/admin", ["admin"], SUBSCRIBER_TOKEN_FILE)
@@ -45,6 +42,19 @@ def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
     for name in list_reader_names(config):
         _write_reader_bundle(config, output_directory / "clients" / name, name)
     _write_monitor_bundle(config, output_directory / "clients/monitor")
+
+
+def _delete_outdated_files(config: ClusterConfig, output_directory: Path) -> None:
+    """Delete the files of nodes that have moved or been removed. Only generated copies match the patterns."""
+    nodes_by_host = group_nodes_by_host(config)
+    for pattern in ("credentials/*.key", "credentials/*.pem", "systemd/polaris-*.service"):
+        for path in output_directory.glob(f"hosts/*/{pattern}"):
+            names = nodes_by_host.get(path.parents[1].name, [])
+            is_current = any(path.match(pattern.replace("*", name)) for name in names) or (
+                names and path.name in ("ca.pem", *list_public_key_files(config))
+            )
+            if not is_current and not path.parent.samefile(config.settings.credentials_directory):
+                path.unlink()
 
 
 def _write_host_bundle(config: ClusterConfig, directory: Path, node_names: list[str]) -> None:
@@ -91,4 +101,4 @@ def _write_bundle(config: ClusterConfig, directory: Path, holder_names: list[str
             credentials_directory / file_name, get_credential_path(config, file_name).read_bytes()
         )
     settings = replace(config.settings, credentials_directory=credentials_directory.name)
-    write_config(replace(config, settings=settings), directory / CONFIG_FILE_NAME)
+    write_atomically(directory / CONFIG_FILE_NAME, format_config(replace(config, settings=settings)).encode())

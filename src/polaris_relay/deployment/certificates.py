@@ -1,9 +1,11 @@
 """Creates and rotates the files of the credentials directory. security.credentials describes its layout.
 
-ca.pem lists every trusted authority. ca.key is the key of the one that signs new certificates.
+ca.pem lists every trusted authority. ca.key is the key of the one that signs new certificates. An added
+authority signs nothing until the first renewal, because the running nodes may not trust it before.
 """
 
-from collections.abc import Iterable
+import contextlib
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 from cryptography import x509
@@ -17,6 +19,7 @@ from polaris_relay.deployment.authority import (
     CertifiedKey,
     create_authority,
     create_certificate,
+    get_certificate_generation,
     is_certificate_for,
 )
 from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError, NotFoundError
@@ -34,26 +37,52 @@ from polaris_relay.security.credentials import (
     get_credential_path,
     get_key_path,
 )
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.security.tokens import compute_holder_id, issue_token, read_revocations, revoke_token
 
 _PEM = serialization.Encoding.PEM
 _MAX_COMMON_NAME_LENGTH = 64
 """RFC 5280, appendix A."""
+_NEXT_AUTHORITY_KEY_FILE = "ca-next.private"
 
 
 def create_credentials(config: ClusterConfig) -> None:
     """Create the authority, token-signing key, certificates and token that `config` lacks. Idempotent."""
     Path(config.settings.credentials_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
     if not get_ca_path(config).exists():
-        _write_authority(config, create_authority(), [])
+        _write_authority(config, create_authority(), [], get_key_path(config, CA_NAME))
     if not get_credential_path(config, TOKEN_PUBLIC_KEY_FILE).exists():
         write_private_file(
             get_credential_path(config, TOKEN_PUBLIC_KEY_FILE),
             create_token_key(config, TOKEN_PRIVATE_KEY_FILE),
         )
-    issue_certificates(config, list_outdated_names(config))
+    validate_generations(config)
+    for name in list_outdated_names(config):
+        _issue_certificate(config, _get_identity(config, name))
     if not get_credential_path(config, SUBSCRIBER_TOKEN_FILE).exists():
         issue_operator_token(config)
+
+
+def read_issued_generations(config: ClusterConfig) -> dict[str, int]:
+    """Return each node's highest generation in `config`, its certificate and the membership records."""
+    table = GenerationTable(config)
+    generations = {name: table.get_generation(name) for name in config.nodes}
+    for name in generations.keys() & list_installed_names(config):
+        with contextlib.suppress(ConfigError):  # A renewal must be able to replace a damaged certificate.
+            generations[name] = max(
+                generations[name], get_certificate_generation(read_certificates(config, name)[0])
+            )
+    return generations
+
+
+def validate_generations(config: ClusterConfig) -> None:
+    """Raise ConfigError if a certificate or bundle for `config` would lower a node's generation."""
+    for name, generation in read_issued_generations(config).items():
+        if generation > config.nodes[name].generation:
+            raise ConfigError(
+                f"nodes.{name}.generation: expected at least {generation}, which has been issued; "
+                "run `polaris init` to restore it"
+            )
 
 
 def issue_operator_token(config: ClusterConfig) -> None:
@@ -73,7 +102,10 @@ def list_reader_names(config: ClusterConfig) -> list[str]:
     return [name for name in names if compute_holder_id(name) not in revoked_ids]
 
 
-def add_reader(config: ClusterConfig, reader_name: str) -> None:
+def add_reader(
+    config: ClusterConfig, reader_name: str, write_bundles: Callable[[], None] = lambda: None
+) -> None:
+    """The call can be repeated until `write_bundles` has returned."""
     validate_identifier(reader_name, "reader name")
     name = READER_PREFIX + reader_name
     if len(name) > _MAX_COMMON_NAME_LENGTH or reader_name == CredentialRole.READER:
@@ -81,12 +113,17 @@ def add_reader(config: ClusterConfig, reader_name: str) -> None:
         raise InvalidInputError(
             f"invalid reader name {reader_name!r}: expected up to {limit} characters, other than 'reader'"
         )
-    if get_certificate_path(config, name).exists():
+    pending_path = get_credential_path(config, f"{name}.pending")
+    is_pending = pending_path.exists() and name in list_reader_names(config)
+    if get_certificate_path(config, name).exists() and not is_pending:
         raise ConflictError(f"reader {reader_name!r} exists or has been revoked: choose another name")
     read_authority(config)
     get_credential_path(config, READER_PREFIX).mkdir(mode=0o700, exist_ok=True)
+    write_private_file(pending_path, b"")
     issue_reader_token(config, name)
     _issue_certificate(config, Identity(name, CredentialRole.READER))
+    write_bundles()
+    pending_path.unlink()
 
 
 def issue_reader_token(config: ClusterConfig, name: str) -> None:
@@ -115,7 +152,7 @@ def list_installed_names(config: ClusterConfig) -> list[str]:
 
 
 def list_outdated_names(config: ClusterConfig) -> list[str]:
-    """Return the holders whose certificate is absent, or lacks their role, generation or an address."""
+    """Return the holders whose certificate is absent, or lacks their key, role, generation or an address."""
     return [
         name
         for name in list_holder_names(config)
@@ -125,14 +162,23 @@ def list_outdated_names(config: ClusterConfig) -> list[str]:
 
 def is_certificate_current(config: ClusterConfig, name: str) -> bool:
     certificate = read_certificates(config, name)[0]
-    return is_certificate_for(
+    try:
+        private_key = serialization.load_pem_private_key(get_key_path(config, name).read_bytes(), None)
+    except (FileNotFoundError, ValueError):
+        return False
+    return certificate.public_key() == private_key.public_key() and is_certificate_for(
         certificate, _get_identity(config, name), _list_hosts(config, name), _get_generation(config, name)
     )
 
 
 def issue_certificates(config: ClusterConfig, names: Iterable[str]) -> None:
-    """Give each holder in `names` a new key and a certificate from the signing authority."""
-    for identity in [_get_identity(config, name) for name in names]:
+    """Give each holder in `names` a new key and a certificate from the newest authority."""
+    identities = [_get_identity(config, name) for name in names]
+    validate_generations(config)
+    if (next_path := get_credential_path(config, _NEXT_AUTHORITY_KEY_FILE)).exists():
+        write_private_file(get_key_path(config, CA_NAME), next_path.read_bytes())
+        next_path.unlink()
+    for identity in identities:
         _issue_certificate(config, identity)
 
 
@@ -144,14 +190,18 @@ def _issue_certificate(config: ClusterConfig, identity: Identity) -> None:
 
 
 def add_authority(config: ClusterConfig) -> None:
-    """Create a new signing authority. Earlier authorities stay trusted until `retire_authorities`."""
+    """Create the next signing authority. Earlier authorities stay trusted until `retire_authorities`."""
     read_authority(config)
-    _write_authority(config, create_authority(), read_certificates(config, CA_NAME))
+    validate_generations(config)
+    key_path = get_credential_path(config, _NEXT_AUTHORITY_KEY_FILE)
+    _write_authority(config, create_authority(), read_certificates(config, CA_NAME), key_path)
 
 
 def retire_authorities(config: ClusterConfig) -> None:
     """Trust only the signing authority. Raises ConflictError while a certificate depends on another."""
     authority = read_authority(config).certificate
+    if get_credential_path(config, _NEXT_AUTHORITY_KEY_FILE).exists():
+        raise ConflictError("the added authority signs nothing yet: run `polaris certificates renew` first")
     names = [
         name
         for name in list_installed_names(config)
@@ -212,10 +262,12 @@ def read_authority(config: ClusterConfig) -> CertifiedKey:
     raise ConfigError(f"{path} matches no certificate in {get_ca_path(config)}")
 
 
-def _write_authority(config: ClusterConfig, authority: CertifiedKey, trusted: list[x509.Certificate]) -> None:
+def _write_authority(
+    config: ClusterConfig, authority: CertifiedKey, trusted: list[x509.Certificate], key_path: Path
+) -> None:
     # ca.pem is written first, so ca.key matches one of its certificates at every instant of a rotation.
     _write_certificates(get_ca_path(config), [authority.certificate, *trusted])
-    _write_private_key(get_key_path(config, CA_NAME), authority.private_key)
+    _write_private_key(key_path, authority.private_key)
 
 
 def create_token_key(config: ClusterConfig, file_name: str) -> bytes:

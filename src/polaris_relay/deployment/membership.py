@@ -1,5 +1,6 @@
 """Changes a configuration's nodes: replaces hosts, and grows a site to three ledgers."""
 
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path, PurePath
 from typing import Any
@@ -12,16 +13,38 @@ from polaris_relay.config.cluster import ClusterConfig, NodeConfig
 from polaris_relay.config.file import load_config, validate_config
 from polaris_relay.config.toml_tables import suggest_choice
 from polaris_relay.deployment.bundles import group_nodes_by_host
+from polaris_relay.deployment.certificates import read_issued_generations
 from polaris_relay.deployment.layout import FIRST_HTTP_PORT, FIRST_PORT, select_listen_host
 from polaris_relay.deployment.topology import plan_site_nodes
 from polaris_relay.model.errors import ConflictError, InvalidInputError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.generations import MIN_UNIQUE_GENERATION
+
+_GENERATION_EPOCH = 1_577_836_800
+"""2020-01-01 as a Unix time. The seconds since then fit a generation until 2088."""
+
+
+def restore_generations(config: ClusterConfig) -> ClusterConfig:
+    """Raise each node's generation to the highest that the credentials directory has for its name."""
+    generations = read_issued_generations(config)
+    return replace(
+        config,
+        nodes={name: replace(node, generation=generations[name]) for name, node in config.nodes.items()},
+    )
 
 
 def replace_hosts(config: ClusterConfig, new_hosts: Mapping[str, str]) -> ClusterConfig:
-    """Give the nodes of each host in `new_hosts` their next generation, at the address that it maps to."""
+    """Give the nodes of each host in `new_hosts` a new generation, at the address that it maps to.
+
+    The generation follows the clock, so it also exceeds those that a restored `config` does not know.
+    """
     nodes_by_host, nodes = group_nodes_by_host(config), dict(config.nodes)
+    generation = max(
+        int(time.time()) - _GENERATION_EPOCH,
+        MIN_UNIQUE_GENERATION,
+        *(node.generation + 1 for node in nodes.values()),
+    )
     for host, new_host in new_hosts.items():
         if host not in nodes_by_host:
             raise InvalidInputError(f"unknown host {host!r}; {suggest_choice(host, nodes_by_host)}")
@@ -29,7 +52,7 @@ def replace_hosts(config: ClusterConfig, new_hosts: Mapping[str, str]) -> Cluste
         if new_host != host and occupants:
             raise ConflictError(f"host {new_host} already runs {', '.join(occupants)}")
         for name in nodes_by_host[host]:
-            node = replace(nodes[name], generation=nodes[name].generation + 1)
+            node = replace(nodes[name], generation=generation)
             if new_host != host:
                 is_bound = node.listen_host == host or (":" in host) != (":" in new_host)
                 listen_host = select_listen_host(new_host) if is_bound else node.listen_host

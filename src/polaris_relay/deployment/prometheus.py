@@ -14,8 +14,15 @@ _LINKS_WITHOUT_RELAYS = (
 _CUT_LINKS = f"(polaris_neighbor_contact == 0 unless on (link) {_LINKS_WITHOUT_RELAYS})"
 """Every partition that dead relays do not explain separates two neighbors that both have relays."""
 
+_DOWN_SITES = 'max by (site) (up{job="polaris", role!="gateway"}) == 0'
+
 _SCRAPE_RULES = {
-    ProblemKind.SITE_DOWN: ('max by (site) (up{job="polaris"}) == 0', "site"),
+    ProblemKind.SITE_DOWN: (_DOWN_SITES, "site"),
+    ProblemKind.LEDGER_MAJORITY_LOST: (
+        'avg by (site) (up{job="polaris", role="ledger", site_role!="archive"}) <= 0.5 '
+        f"unless on (site) {_DOWN_SITES}",
+        "site",
+    ),
     ProblemKind.NODE_DOWN: ('up{job="polaris"} == 0', "node"),
     ProblemKind.LINK_DOWN: (
         f"min by (link) (polaris_link_up) == 0 unless on (link) {_LINKS_WITHOUT_RELAYS}",
@@ -60,7 +67,8 @@ def format_scrape_config(config: ClusterConfig) -> str:
         host = f"[{node.host}]" if ":" in node.host else node.host
         targets.append(
             f'      - targets: ["{host}:{node.http_port}"]\n'
-            f'        labels: {{site: "{node.site}", node: "{name}", role: "{node.role}"}}\n'
+            f'        labels: {{site: "{node.site}", node: "{name}", role: "{node.role}", '
+            f'site_role: "{config.sites[node.site].role}"}}\n'
         )
     return _HEADER + "".join(targets)
 

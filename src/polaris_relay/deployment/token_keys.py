@@ -3,6 +3,8 @@
 Invariant: if the nodes are restarted after each step, every node trusts the signing key at all times.
 """
 
+from collections.abc import Callable
+
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.deployment import certificates
 from polaris_relay.model.errors import ConflictError
@@ -29,7 +31,7 @@ def add_key(config: ClusterConfig) -> None:
     _write_trusted_keys(config, [certificates.derive_public_key(config, _NEXT_KEY_FILE), *trusted])
 
 
-def use_key(config: ClusterConfig) -> None:
+def use_key(config: ClusterConfig, write_bundles: Callable[[], None] = lambda: None) -> None:
     """Sign with the added key from now on, and sign the revocations and the bundles' tokens again."""
     if (next_path := get_credential_path(config, _NEXT_KEY_FILE)).exists():
         add_key(config)
@@ -40,7 +42,8 @@ def use_key(config: ClusterConfig) -> None:
     for token_id in tokens.read_revocations(config):
         tokens.revoke_token(config, token_id)
     certificates.issue_bundled_tokens(config)
-    next_path.unlink()
+    write_bundles()
+    next_path.unlink()  # Last, so that an interrupted call can be repeated.
 
 
 def retire_keys(config: ClusterConfig) -> None:

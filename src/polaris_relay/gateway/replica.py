@@ -36,6 +36,7 @@ class BatchReplica:
         self._has_events = asyncio.Event()
         self._next_tick_time = 0.0
         self._needs_commit = False
+        self.is_serving = True
         self._deadlines: dict[SequenceNumber, float] = {}
         """Of the fresh batches, on the monotonic clock."""
 
@@ -102,6 +103,7 @@ class BatchReplica:
 
     def _apply_events(self, events: list[Envelope | NetworkView]) -> tuple[GatewayState, list[ServedBatch]]:
         now, replicator = time.monotonic(), self._replicator
+        replicator.set_serving(self.is_serving)
         for event in events:
             if isinstance(event, Envelope):
                 replicator.handle_message(event, now)

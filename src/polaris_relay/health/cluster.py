@@ -119,7 +119,8 @@ def _merge_problems(
             case kind if kind in _OUTAGE_KINDS:
                 return site is None
             case ProblemKind.LINK_DOWN:
-                return stopped_sites.isdisjoint(config.links[problem.subject].sites)
+                link = config.links.get(problem.subject)  # The ledger may have another configuration.
+                return link is None or stopped_sites.isdisjoint(link.sites)
             case ProblemKind.SITE_PARTITIONED if site:
                 connected_sites = _find_connected_sites(config, site, stopped_sites)
                 return not connected_sites.isdisjoint(problem.subject.split(", "))
@@ -155,7 +156,7 @@ def _list_candidate_problems(
     message = "Alerts are not being delivered: no gateway is up"
     yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, "every gateway", message)
     for name, site in sites.items():
-        yield from _find_observed_problems(config, name, site)
+        yield from _find_observed_problems(config, name, site, config.nodes.keys() - observation.node_errors)
     statuses = [site.status for site in sites.values() if site.status]
     # The ledger that knows the most images has the most complete counts.
     for status in sorted(statuses, key=lambda status: -status.image_count):
@@ -180,9 +181,11 @@ def _add_reporting_site(problems: Iterator[HealthProblem], status: SiteStatus) -
     return (msgspec.structs.replace(problem, reporting_site=status.site) for problem in problems)
 
 
-def _find_observed_problems(config: ClusterConfig, name: str, site: SiteHealth) -> Iterator[HealthProblem]:
+def _find_observed_problems(
+    config: ClusterConfig, name: str, site: SiteHealth, answering_nodes: set[str]
+) -> Iterator[HealthProblem]:
     if site.state.is_visible:
-        yield from find_outage_problems(config, name, list_members(site.nodes, site.status))
+        yield from find_outage_problems(config, name, list_members(site.nodes, site.status), answering_nodes)
         for node in site.nodes:
             if node.waiting_reason:
                 yield create_problem(ProblemKind.NODE_WAITING, node.name, node.waiting_reason)

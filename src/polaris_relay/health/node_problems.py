@@ -1,6 +1,6 @@
 """What the dead nodes of a site stop, what still works, and what one more failure would stop."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.problems import HealthProblem, ProblemKind, create_problem, format_count
@@ -25,14 +25,14 @@ def has_live_relay(nodes: Sequence[NodeStatus]) -> bool:
 
 
 def find_outage_problems(
-    config: ClusterConfig, site: str, nodes: Sequence[NodeStatus]
+    config: ClusterConfig, site: str, nodes: Sequence[NodeStatus], answering_nodes: Container[str] = ()
 ) -> Iterator[HealthProblem]:
     """`nodes` has all or none of the site's nodes of each role."""
     for role in NodeRole:
         peers = [node for node in nodes if node.role is role]
         if not (dead_names := [node.name for node in peers if not node.is_up and not node.waiting_reason]):
             continue
-        action, effect = _describe_remedy(config, dead_names), ""
+        action, effect = _describe_remedy(config, dead_names, answering_nodes), ""
         if role is NodeRole.RELAY and not has_live_relay(peers):
             message = (
                 f"Every relay of {site} is down ({', '.join(dead_names)}): the site stores, processes and "
@@ -78,10 +78,16 @@ def _describe_minority(config: ClusterConfig, site: str, ledgers: list[NodeStatu
     )
 
 
-def _describe_remedy(config: ClusterConfig, dead_names: list[str]) -> str:
+def _describe_remedy(config: ClusterConfig, dead_names: list[str], answering_nodes: Container[str]) -> str:
     """Several hosts of a site are replaced in one command, because each new ledger waits for its siblings."""
+    silent_names = [name for name in dead_names if name in config.nodes and name not in answering_nodes]
+    if not silent_names:
+        return (
+            "The node answers, but its site has no contact with it. Check the site's network, and that "
+            "its hosts have the same configuration."
+        )
     command = (
-        f"`polaris hosts replace {' '.join(dict.fromkeys(config.nodes[name].host for name in dead_names))}`"
+        f"`polaris hosts replace {' '.join(dict.fromkeys(config.nodes[name].host for name in silent_names))}`"
     )
     if len(dead_names) == 1:
         return f"Read the node's log, and start it. If its host is gone, run {command}."

@@ -15,7 +15,10 @@ from polaris_relay.health.problems import (
 from polaris_relay.model.api import NodeStatus, SiteStatus
 from polaris_relay.model.batch_outcome import add_problem_counts, format_problem_counts
 from polaris_relay.model.identifiers import NodeRole
-from polaris_relay.model.repairs import find_repaired_statuses, list_later_outcomes, list_remaining_losses
+from polaris_relay.model.repairs import (
+    count_unrepaired_losses,
+    list_later_outcomes,
+)
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.model.times import format_time
 
@@ -76,15 +79,10 @@ def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
         for image_id, outcome in all_outcomes.items()
         if outcome and outcome.detector_count and not is_supplement_id(image_id)
     }
-    # A supplementary image has its parent's readout time, so the two are listed together.
     affected = {
         image_id: losses
         for image_id, outcome in outcomes.items()
-        if (
-            losses := list_remaining_losses(
-                outcome, find_repaired_statuses(image_id, outcome, all_outcomes.get)
-            )
-        )
+        if (losses := count_unrepaired_losses(image_id, outcome, all_outcomes.get))
     }
     if not affected:
         return

@@ -79,12 +79,16 @@ def evaluate_images(
     silent_sites: Container[str],
     wall_time: float,
 ) -> list[ImageHealth]:
-    """`outages` lacks the records of `silent_sites`, so the other processing site's are used."""
+    """`outages` may lack records of `silent_sites`, so the other processing site's count for them too."""
     merged, sites = merge_outages(outages), config.processing_sites
     outages_by_site = {}
     for site, other_site in (sites, sites[::-1]):
-        name = get_delivery_outage_name(other_site if site in silent_sites else site)
-        outages_by_site[site] = [outage for outage in merged if outage.link == name]
+        names = {
+            get_delivery_outage_name(name) for name in (site, other_site if site in silent_sites else site)
+        }
+        outages_by_site[site] = merge_outages(
+            msgspec.structs.replace(outage, link=site) for outage in merged if outage.link in names
+        )
 
     outcomes = {item.object_key.object_id: item.batch.outcome for item in summaries if item.batch}
 

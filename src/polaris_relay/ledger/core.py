@@ -30,6 +30,7 @@ from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.migration import Migration, delete_obsolete_state
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.recent_batches import RecentBatchSelector
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.resolution import PinResolver
 from polaris_relay.ledger.references.selection import ReferenceIndex
@@ -196,6 +197,7 @@ class LedgerCore:
         self._backups = BackupScheduler(context, images, holdings, timeline, self.publisher)
         self.outages = OutageLog(config, site, catalog, get_wall_time())
         self.deliveries = DeliveryMonitor(context, self.outages)
+        self.recent_batches = RecentBatchSelector(batches)
         self._has_caught_up = False
         self._timeline_inventories: list[Inventory] = []
         self.commit_latencies: list[float] = []
@@ -205,7 +207,7 @@ class LedgerCore:
         if not self._senders.is_permitted(envelope):
             return
         source = envelope.source
-        self.deliveries.record_message(source, now)
+        self.deliveries.record_message(envelope, now)
         self._custodian.handle_message(envelope, now)
         match envelope.message:
             case message if self.ingest is not None and isinstance(message, INGEST_MESSAGES):
@@ -243,7 +245,10 @@ class LedgerCore:
         self._reference_losses.handle_tick(now)
         if self.context.role is SiteRole.STANDBY:
             self._backups.handle_tick(self.context.view, now)
-        self.outages.record_view(self.context.view, self.context.get_wall_time())
+        has_majority = self.context.replicas.has_majority(self.context.site)
+        self.outages.record_view(self.context.view, self.context.get_wall_time(), has_majority=has_majority)
+        for site in self.inventories.reachable_sites:
+            self.outages.copy_delivery_outages(site, self.inventories.get_inventory(site).delivery_outages)
         self.deliveries.handle_tick(now)
         self.publisher.handle_tick(now)
 
@@ -334,7 +339,7 @@ class LedgerCore:
                 self._record_commit_latency(key, now)
         self.images.update_states(now)
         self._knowledge.update_state(now)
-        self._inventory_publisher.publish_inventory(self._knowledge, self.pipelines, now)
+        self._inventory_publisher.publish_inventory(self._knowledge, self.pipelines, self.outages, now)
         self.pipelines.merge_peer_activations()
         for image in self.pins.list_outdated_images(now):
             self._resolve_image(image, now)

@@ -9,7 +9,8 @@ from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.model.batch_outcome import LOSS_LABELS, format_problem_counts
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.outages import get_delivery_outage_name
-from polaris_relay.protocol.publication_messages import BatchHeader
+from polaris_relay.protocol.network import Envelope
+from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchHeader
 
 logger = logging.getLogger(__name__)
 
@@ -23,11 +24,18 @@ class DeliveryMonitor:
         """Since when this ledger has been running, with a majority of its site."""
         self.counters = Counter({f"{label}_detectors": 0 for label in LOSS_LABELS.values()})
         self.has_live_gateway = True
+        self.is_writable_by_gateway: dict[str, bool] = {}
 
-    def record_message(self, source: str, now: float) -> None:
+    def record_message(self, envelope: Envelope, now: float) -> None:
         """Every gateway sends heartbeats to the ledgers of both processing sites."""
-        if self._context.config.nodes[source].role is NodeRole.GATEWAY:
-            self._gateway_message_time = now
+        source, message = envelope.source, envelope.message
+        if (
+            isinstance(message, BatchAdvertisement)
+            and self._context.config.nodes[source].role is NodeRole.GATEWAY
+        ):
+            self.is_writable_by_gateway[source] = message.is_writable
+            if message.is_serving:
+                self._gateway_message_time = now
 
     def record_batch(self, header: BatchHeader) -> None:
         if header.summary.outcome is None or not (losses := header.summary.outcome.losses):

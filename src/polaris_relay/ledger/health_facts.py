@@ -72,8 +72,8 @@ def explain_space_shortage(core: LedgerCore, acquisition: Acquisition) -> str | 
     for relay, files in context.placement.assign_files(context.site, entries, reports).items():
         if (file := max(files, key=lambda file: file.size)).size > usable_sizes[relay]:
             return (
-                f"{relay} has space for {max(usable_sizes[relay], 0) / 1e6:,.0f} MB, "
-                f"and {file.name} of {manifest.object_key} needs {file.size / 1e6:,.0f} MB"
+                f"{relay} has space for {max(usable_sizes[relay], 0) / 1e6:,.6g} MB, "
+                f"and {file.name} of {manifest.object_key} needs {file.size / 1e6:,.6g} MB"
             )
     return None
 

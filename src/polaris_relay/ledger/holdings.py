@@ -230,6 +230,9 @@ class SiteHoldings:
         layout, manifest = tuple(placement.list_relays(site)), unify_placement(self._manifests, manifest)
         return placement.assign_shares(site, manifest, layout, self.absent_relays, has_second_copy)[1]
 
+    def find_without_files(self) -> SequenceSet:
+        return self._calculator.find_without_files()
+
     def find_under_replicated(self, references: SequenceSet) -> SequenceSet:
         """Return those of `references` that are held, and of which an answering relay lacks its own copy."""
         found = []

@@ -8,6 +8,7 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
@@ -37,7 +38,7 @@ class InventoryPublisher:
         self._bucket = bucket
 
     def publish_inventory(
-        self, knowledge: ReferenceKnowledge, pipelines: PipelineSelector, now: float
+        self, knowledge: ReferenceKnowledge, pipelines: PipelineSelector, outages: OutageLog, now: float
     ) -> None:
         reports = self._holdings.reports.values()
         pipeline_ids = set.intersection(*(set(report.pipeline_ids) for report in reports)) if reports else ()
@@ -64,6 +65,7 @@ class InventoryPublisher:
             absent_relays=self._holdings.absent_relays,
             in_object_store=self._bucket.held,
             offloaded=self._holdings.offloaded,
+            delivery_outages=outages.shared_intervals,
             bucket_id=format_bucket_id(self._context.config.sites[self._context.site].object_store),
         )
         self._inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)

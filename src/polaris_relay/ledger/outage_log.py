@@ -1,16 +1,26 @@
-"""A ledger's durable history of the outages of its site's links, for the night report."""
+"""A ledger's durable history of the outages of its site's links, for the night report.
+
+The ledger also keeps copies of other ledgers' delivery outages, which decide whether an image was on time.
+"""
+
+from collections.abc import Iterable
 
 import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.model.outages import LinkOutage
+from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
 from polaris_relay.protocol.network import NetworkView
 from polaris_relay.storage.catalog import Catalog
 
 _STATE_PREFIX = "outage/"
 _MAX_OUTAGE_COUNT = 10_000
+_SHARED_OUTAGE_COUNT = 16
 _STARTUP_GRACE_S = 30.0
 """Time after a start in which a link that has not been seen yet does not count as down."""
+
+
+def _format_key(link_name: str, start_time: float) -> str:
+    return f"{_STATE_PREFIX}{start_time:016.3f}/{link_name}"
 
 
 class OutageLog:
@@ -28,16 +38,31 @@ class OutageLog:
         self._open_keys = {
             outage.link: key for key, outage in self._outages.items() if outage.end_time is None
         }
+        self._delivery_name = get_delivery_outage_name(site)
+        self.shared_intervals = self._list_delivery_intervals()
+        """The start and end of this site's newest delivery outages, for the other ledgers."""
+        for name in self._open_keys.keys() - {*self._link_names, self._delivery_name}:
+            self.close_outage(name, wall_time)  # The link has been removed from `config`.
+
+    def copy_delivery_outages(self, site: str, intervals: Iterable[tuple[float, float]]) -> None:
+        for start_time, end_time in intervals:
+            outage = LinkOutage(get_delivery_outage_name(site), start_time, end_time)
+            key = _format_key(outage.link, start_time)
+            is_expired = len(self._outages) >= _MAX_OUTAGE_COUNT and key < next(iter(self._outages))
+            if key not in self._outages and not is_expired:
+                self._store_outage(key, outage)
 
     def list_outages(self) -> list[LinkOutage]:
         return list(self._outages.values())
 
-    def record_view(self, view: NetworkView, wall_time: float) -> None:
+    def record_view(self, view: NetworkView, wall_time: float, *, has_majority: bool = True) -> None:
         """Open and close outages to match `view`. Call this periodically, even if `view` is unchanged."""
         for name in self._link_names:
             if name in view.live_links:
                 self._unseen_links.discard(name)
                 self.close_outage(name, wall_time)
+            elif not has_majority:
+                continue  # An isolated replica sees no link, although its siblings may.
             elif name not in self._unseen_links:
                 self.open_outage(name, wall_time)
             elif wall_time > self._start_time + _STARTUP_GRACE_S:
@@ -51,13 +76,21 @@ class OutageLog:
         """An outage of `link_name` that is already open continues."""
         if link_name in self._open_keys:
             return
-        key = self._open_keys[link_name] = f"{_STATE_PREFIX}{start_time:016.3f}/{link_name}"
+        key = self._open_keys[link_name] = _format_key(link_name, start_time)
         self._store_outage(key, LinkOutage(link_name, start_time, None))
-        if len(self._outages) > _MAX_OUTAGE_COUNT:
-            oldest_key = next(key for key, outage in self._outages.items() if outage.end_time is not None)
-            del self._outages[oldest_key]
-            self._catalog.delete_state(oldest_key)
+
+    def _list_delivery_intervals(self) -> tuple[tuple[float, float], ...]:
+        own = (item for item in self._outages.values() if item.link == self._delivery_name)
+        return tuple((item.start_time, item.end_time) for item in own if item.end_time)[
+            -_SHARED_OUTAGE_COUNT:
+        ]
 
     def _store_outage(self, key: str, outage: LinkOutage) -> None:
         self._outages[key] = outage
         self._catalog.put_state(key, msgspec.json.encode(outage))
+        if outage.link == self._delivery_name:
+            self.shared_intervals = self._list_delivery_intervals()
+        if len(self._outages) > _MAX_OUTAGE_COUNT:
+            oldest_key = next(key for key, outage in self._outages.items() if outage.end_time is not None)
+            del self._outages[oldest_key]
+            self._catalog.delete_state(oldest_key)

@@ -141,6 +141,9 @@ class ReceiptCalculator:
             lambda rule: not rule.owners or (rule.has_two_hosts and self._has_current_hosts(rule))
         )
 
+    def find_without_files(self) -> SequenceSet:
+        return self._join_unanimous(lambda rule: not rule.owners)
+
     def find_with_second_copies(self) -> SequenceSet:
         """Return the objects of which at least some files are stored under a rule with two hosts."""
         claimed = join_sequences(self._join_claims(rule) for rule in self._list_rules() if rule.has_two_hosts)

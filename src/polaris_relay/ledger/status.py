@@ -38,8 +38,6 @@ from polaris_relay.transport.routing import list_neighbors
 _MAX_SUMMED_OBJECTS = 5000
 _MAX_LISTED_LOSSES = 32
 _MAX_LISTED_WAITS = 32
-_RECENT_BATCH_COUNT = 10
-"""A detector problem degrades the cluster's health until this many batches have followed it."""
 
 
 def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[Milestone]:
@@ -98,6 +96,8 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         reason = (
             f"partial: {len(missing_names)} declared files have not arrived, such as {missing_names[0]!r}"
         )
+        if core.ingest and submission and core.ingest.is_waiting_for_space(key, now):
+            reason = f"the disk is full, so the summit refuses uploads; {reason}"
         if core.ingest and (rival_count := core.ingest.count_rival_files(key, missing_names)):
             reason += f"; {rival_count} of them were uploaded under another camera_id or declaration"
     elif contents.is_contested:
@@ -189,7 +189,7 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
     inventory = core.inventories.get_inventory(core.context.site)
     backlog = inventory.manifests - inventory.receipts - inventory.unavailable - inventory.evicted
     backlog -= core.losses.find_discarded()
-    newest_headers = core.batches.list_headers(None, None, _RECENT_BATCH_COUNT)
+    recent_batches = core.recent_batches.get_summaries()
     visible_sites = [core.context.site, *core.inventories.reachable_sites]
     unavailable = health_facts.find_unavailable_images(core)
     return SiteStatus(
@@ -216,13 +216,13 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         backlog_bytes=_estimate_bytes(core, backlog),
         batch_count=len(core.batches.sequences),
         unprocessed_count=len(core.images.without_local_batch),
-        publishing_site=newest_headers[0].summary.processing_site if newest_headers else None,
+        publishing_site=next((summary.processing_site for summary in recent_batches.values()), None),
         pipeline_ids=list(inventory.pipeline_ids),
         active_pipeline_id=core.pipelines.get_active_pipeline()
         if core.context.role is SiteRole.SOURCE
         else None,
         partial_count=len(core.contents.incomplete) + len(_list_stalled_submissions(core, ObjectKind.IMAGE)),
-        overdue_count=health_facts.count_overdue_images(core, now),
+        overdue_count=health_facts.count_overdue_images(core, now) + _count_overdue_submissions(core, now),
         unavailable_count=len(unavailable),
         postponed_count=len(unavailable and unavailable & core.acquirer.find_postponed()),
         at_risk_count=health_facts.count_unsaved_images(core, unavailable),
@@ -230,11 +230,16 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         oldest_needed_time=health_facts.find_oldest_needed_time(core),
         lacking_image_counts=_count_lacking_images(core),
         linked_sites=sorted(
-            {site for name in core.context.view.live_links for site in core.context.config.links[name].sites}
+            {
+                site
+                for name, link in core.context.config.links.items()
+                if name in core.context.view.live_links
+                for site in link.sites
+            }
         ),
         is_full=inventory.is_full,
         lost_files=_list_lost_files(core),
-        second_copy_count=len((inventory.duplicated & core.manifests.images) - core.images.superseded),
+        second_copy_count=_count_second_copies(core, inventory.duplicated),
         object_store_count=len((core.bucket.stored & core.manifests.images) - core.images.superseded)
         if core.context.config.sites[core.context.site].object_store
         else None,
@@ -242,7 +247,7 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         single_host_count=len(core.second_copies.unprotected),
         second_copies_lacking_space=len(core.second_copies.lacking_space),
         has_live_gateway=core.deliveries.has_live_gateway,
-        recent_batches={header.image_id: header.summary for header in newest_headers},
+        recent_batches=recent_batches,
     )
 
 
@@ -286,6 +291,21 @@ def list_partial_images(core: LedgerCore, request: VerifyRequest) -> list[Verify
 def _list_stalled_submissions(core: LedgerCore, kind: ObjectKind) -> list[Submission]:
     submissions = core.ingest.list_stalled_submissions() if core.ingest else []
     return [submission for submission in submissions if submission.object_key.kind is kind]
+
+
+def _count_overdue_submissions(core: LedgerCore, now: float) -> int:
+    return sum(
+        core.context.timeline.estimate_age(item.object_key, item.exposure, now)
+        > core.context.config.settings.deadline_s
+        and core.batches.find_sequence(item.object_key.object_id) is None
+        for item in _list_stalled_submissions(core, ObjectKind.IMAGE)
+    )
+
+
+def _count_second_copies(core: LedgerCore, duplicated: SequenceSet) -> int:
+    """A manifest without files is in `duplicated` at every site."""
+    images = (duplicated & core.manifests.images) - core.images.superseded
+    return len(images - core.holdings.find_without_files())
 
 
 def _count_lacking_images(core: LedgerCore) -> dict[str, int]:
@@ -343,6 +363,8 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
     )
     if name == core.context.replicas.node_name:
         status.is_up, status.counters = True, {**core.publisher.counters, **core.deliveries.counters}
+    elif status.is_up and not core.deliveries.is_writable_by_gateway.get(name, True):
+        status.storage_error = "cannot store batches"
     elif status.role is NodeRole.RELAY:
         status.object_count = health_facts.count_relay_objects(core, name)
         if report := core.holdings.reports.get(name):

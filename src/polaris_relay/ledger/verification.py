@@ -170,6 +170,9 @@ class Verifier:
         verification.file_count += len(manifest.entries)
         if corrupt_names:
             report.problems.append(VerifyProblem(str(manifest.object_key), "corrupt", corrupt_names))
+        deleted_names = {manifest.entries[i].file.name for reply in replies for i in reply.missing}
+        if redundant_names := sorted(deleted_names - set(() if bucket_reply else missing_names)):
+            report.problems.append(VerifyProblem(str(manifest.object_key), "missing", redundant_names))
         if bucket_reply:
             report.problems += _list_bucket_problems(manifest, bucket_reply)
             missing_names = []

@@ -304,7 +304,7 @@ class SiteStatus(msgspec.Struct):
     has_live_gateway: bool = True
     """False at a processing site that has contact with no gateway of any site."""
     recent_batches: dict[str, BatchSummary] = {}
-    """The newest batches by image ID, newest first."""
+    """The newest batches by image ID, newest first. Each is followed by those of its supplements."""
     active_ledger: str | None = None
     """The site's active replica, as the answering ledger sees it."""
     second_copy_count: int = 0

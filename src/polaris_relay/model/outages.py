@@ -1,5 +1,6 @@
 """Link outages, as ledgers record them and the night report shows them."""
 
+import bisect
 import math
 from collections.abc import Iterable
 
@@ -33,3 +34,20 @@ def merge_outages(outages: Iterable[LinkOutage]) -> list[LinkOutage]:
         else:
             merged.append(outage)
     return sorted(merged, key=lambda outage: outage.start_time)
+
+
+def reconcile_outages(outages: Iterable[LinkOutage]) -> list[LinkOutage]:
+    """Merge the records of several ledgers. An outage ends when any of them has seen the link return.
+
+    A ledger that was stopped or paused at that time has recorded a later end, or none.
+    """
+    records = set(outages)
+    ends = sorted({(item.link, item.end_time or math.inf) for item in records})
+    trimmed = []
+    for item in records:
+        index = bisect.bisect_right(ends, (item.link, item.start_time))
+        if index < len(ends) and ends[index] < (item.link, item.end_time or math.inf):
+            trimmed.append(LinkOutage(item.link, item.start_time, ends[index][1]))
+        else:
+            trimmed.append(item)
+    return merge_outages(trimmed)

@@ -3,6 +3,8 @@
 import itertools
 from collections.abc import Callable, Collection
 
+from msgspec.structs import replace
+
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
 from polaris_relay.model.supplements import RETRIED_STATUSES, format_supplement_id, is_supplement_id
@@ -41,6 +43,24 @@ def list_remaining_losses(
     outcome: BatchOutcome | None, repaired_statuses: Collection[DetectorStatus]
 ) -> list[ProblemCount]:
     return [loss for loss in outcome.losses if loss.status not in repaired_statuses] if outcome else []
+
+
+def count_unrepaired_losses(
+    image_id: str, outcome: BatchOutcome, get_outcome: OutcomeLookup
+) -> list[ProblemCount]:
+    """Return the remaining losses, without the repaired detectors of a status that is partly repaired."""
+    completed = {name for item in list_later_outcomes(image_id, get_outcome) for name in item.completed_files}
+    retried, missing = set(outcome.retried_files), set(outcome.missing_files)
+    unnamed_count = min(len(completed - retried - missing), sum(map(is_placeholder, missing)))
+    losses = []
+    for loss in list_remaining_losses(outcome, find_repaired_statuses(image_id, outcome, get_outcome)):
+        count = loss.count
+        if loss.status is DetectorStatus.MISSING:
+            count -= len(completed & missing) + unnamed_count
+        elif loss.status in RETRIED_STATUSES and retried:
+            count = min(count, len(retried - completed))
+        losses.append(replace(loss, count=max(count, 1)))
+    return losses
 
 
 def is_repaired(outcome: BatchOutcome | None, repaired_statuses: Collection[DetectorStatus]) -> bool:

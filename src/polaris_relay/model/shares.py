@@ -133,3 +133,5 @@ class Share(msgspec.Struct, frozen=True):
     corrupt: list[int]
     """Files that this confirmation has read and quarantined."""
     faults: tuple[StorageFault, ...] = ()
+    missing: tuple[int, ...] = ()
+    """Indexed files that this verification did not find on the disk."""

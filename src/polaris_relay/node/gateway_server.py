@@ -92,6 +92,7 @@ async def _replicate_batches(
     revocations, published = backend.revocations, GatewayState()
     status_time = 0.0
     while True:
+        backend.replica.is_serving = any(supervisor.is_responsive for supervisor in supervisors)
         state, fresh_batches = await backend.replica.process_events()
         report_progress()
         has_caught_up = (

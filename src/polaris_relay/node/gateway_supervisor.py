@@ -3,7 +3,9 @@
 import asyncio
 import contextlib
 import logging
+import math
 import socket
+import time
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
@@ -38,7 +40,12 @@ class WorkerSupervisor:
         self._state = GatewayState()
         self._fresh_batches: list[ServedBatch] = []
         self._is_update_due = asyncio.Event()
+        self._reply_time = -math.inf
         self.has_started = False
+
+    @property
+    def is_responsive(self) -> bool:
+        return time.monotonic() < self._reply_time + UPDATE_INTERVAL_S + self._config.settings.link_timeout_s
 
     def publish_state(self, state: GatewayState, fresh_batches: list[ServedBatch]) -> None:
         self._state = state
@@ -82,6 +89,7 @@ class WorkerSupervisor:
             )
             self._backend.counters.update(await _wait_for_reply(asyncio.create_task(update), timeout_s))
             sent_state, self.has_started = state, True
+            self._reply_time = time.monotonic()
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(UPDATE_INTERVAL_S):
                     await self._is_update_due.wait()

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from cryptography import x509
-from prometheus_client import Gauge, Histogram, Info, generate_latest
+from prometheus_client import Counter, Gauge, Histogram, Info, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from polaris_relay import __version__
@@ -26,6 +26,7 @@ _COMMIT_LATENCY = Histogram(
     "Time from readout until this ledger stored the committed batch.",
     buckets=(0.5, 1, 2, 3, 5, 7.5, 10, 15, 30, 60, 120, 600, 3600),
 )
+_LATE_COMMITS = Counter("polaris_late_commits", "Batches that were committed after the deadline.")
 _CHANNEL_GAUGES = {
     "rtt_s": ("rtt_seconds", "Minimum recent round-trip time."),
     "peak_rate": ("rate_bytes_per_second", "Highest rate since traffic last saturated the channel."),
@@ -48,9 +49,10 @@ def record_process_metrics(config: ClusterConfig, node_name: str) -> None:
         _CERTIFICATE_EXPIRY.labels(name).set(certificate.not_valid_after_utc.timestamp())
 
 
-def record_commit_latency(latency_s: float) -> None:
+def record_commit_latency(latency_s: float, deadline_s: float) -> None:
     """Count one batch that was stored `latency_s` after its image's readout. Thread-safe."""
     _COMMIT_LATENCY.observe(latency_s)
+    _LATE_COMMITS.inc(latency_s > deadline_s)
 
 
 def render_metrics(

@@ -6,7 +6,9 @@ ledger until it has been *admitted*, once for each generation.
 Invariants:
 - A ledger answers a request only when it durably refuses every earlier generation that the request names.
 - Both siblings answer. After that, a site that grows no longer has a ledger that votes alone.
-- A ledger that has answered a sibling never runs as a single ledger again.
+  One answer suffices if the other sibling was replaced by the same command as this ledger: every
+  configuration that it can start with has three ledgers and this ledger's generation.
+- A ledger that has answered a sibling, or was admitted by one, never runs as a single ledger again.
 """
 
 import logging
@@ -16,7 +18,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.protocol.membership_messages import AdmissionReply, AdmissionRequest
 from polaris_relay.protocol.network import Envelope, Message
-from polaris_relay.security.generations import GenerationTable
+from polaris_relay.security.generations import MIN_UNIQUE_GENERATION, GenerationTable
 
 _HAS_SIBLINGS_FACT = "has-siblings"
 
@@ -37,6 +39,11 @@ class Admission:
         self._generations = generations
         self._send = send
         self._siblings = [name for name in config.list_ledgers(node.site) if name != node_name]
+        self._informed_siblings = {
+            name
+            for name in self._siblings
+            if config.nodes[name].generation == node.generation >= MIN_UNIQUE_GENERATION
+        }
         self._replies: dict[str, AdmissionReply] = {}
         self._admitted_fact = f"admitted-{node.generation}"
         facts = generations.records.list_facts(node_name)
@@ -51,6 +58,8 @@ class Admission:
         """Return the ledgers whose reply is required and missing."""
         generations = self._generations.get_site_generations(self._site)
         informed = {name for name, reply in self._replies.items() if reply.generations == generations}
+        if informed:
+            informed |= self._informed_siblings
         return [name for name in self._siblings if name not in informed]
 
     def send_requests(self) -> None:
@@ -68,7 +77,8 @@ class Admission:
             self._generations.merge_generations(message.generations)
             self._replies[source] = message
             if not self.list_awaited_ledgers():
-                self._generations.records.store_fact(self._node_name, self._admitted_fact)
+                for fact in (_HAS_SIBLINGS_FACT, self._admitted_fact):
+                    self._generations.records.store_fact(self._node_name, fact)
                 self.is_admitted = True
                 logger.info("ledger admitted: replies=%s", sorted(self._replies))
 

@@ -196,6 +196,7 @@ class ShareReply(Message, frozen=True):
     report: RelayReport
     """The relay's state just after it confirmed the share."""
     faults: tuple[StorageFault, ...] = ()
+    missing: tuple[int, ...] = ()
 
 
 class ReleaseFiles(Message, frozen=True):
@@ -289,6 +290,8 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """Objects with a receipt, of which some file is only in the object store."""
     bucket_id: str | None = None
     """The bucket that `in_object_store` describes. Release 0.5.0 omits it."""
+    delivery_outages: tuple[tuple[float, float], ...] = ()
+    """`OutageLog.shared_intervals`."""
 
 
 class ScrubProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -298,6 +298,8 @@ class BatchAdvertisement(Message, frozen=True):
     """The receiver's monotonic clock, extrapolated from its latest `sender_time`."""
     is_writable: bool = True
     """False while the sender cannot store batches, and therefore fetches only the newest ones."""
+    is_serving: bool = True
+    """False from a gateway none of whose stream workers responds."""
 
     @property
     def is_heartbeat(self) -> bool:

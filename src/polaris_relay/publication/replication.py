@@ -148,6 +148,7 @@ class BatchReplicator:
         self._sources: list[str] = []
         self._followed: str | None = None
         self._has_current_ledger = False
+        self._is_serving = True
         self._recent_fetch, self._backlog_fetch, self._watched_fetch = _Fetch(), _Fetch(), _Fetch()
         self._advertised = self._missing = self._overdue = EMPTY_SEQUENCES
         self._fingerprint = b""
@@ -205,6 +206,11 @@ class BatchReplicator:
     def handle_view(self, view: NetworkView, now: float) -> None:
         self.monitor.update_view(view)
         self.handle_tick(now)
+
+    def set_serving(self, is_serving: bool) -> None:
+        """Set `BatchAdvertisement.is_serving`. The next tick advertises a change."""
+        if is_serving != self._is_serving:
+            self._is_serving, self._heartbeat_time = is_serving, -math.inf
 
     def take_new_batches(self) -> list[NewBatch]:
         """Return the batches stored since the last call."""
@@ -382,6 +388,7 @@ class BatchReplicator:
             sender_time=now,
             receiver_time=None if peer is None or peer.clock_offset_s is None else now + peer.clock_offset_s,
             is_writable=self._batches.is_writable,
+            is_serving=self._is_serving,
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:

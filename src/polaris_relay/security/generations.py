@@ -1,6 +1,6 @@
 """Which holder of each node name is the current one.
 
-A replacement takes over a node's name with the next *generation*, which its certificate states. Whoever has
+A replacement takes over a node's name with a higher *generation*, which its certificate states. Whoever has
 seen a generation of a name refuses every earlier one from then on.
 
 What a host has learned is stored as empty files in the `membership` subdirectory of its credentials
@@ -19,6 +19,8 @@ from polaris_relay.runtime.durable import write_atomically
 from polaris_relay.security.credentials import get_credential_path
 
 MEMBERSHIP_DIRECTORY_NAME = "membership"
+MIN_UNIQUE_GENERATION = 1_000_000
+"""Nodes share a generation of at least this only if one command has replaced them. Release 0.5.0 counted."""
 
 logger = logging.getLogger(__name__)
 

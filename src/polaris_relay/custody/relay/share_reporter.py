@@ -185,7 +185,9 @@ class ShareReporter:
         self._retry_times[query_id] = -math.inf
         if self._is_latest_query(key, query_id):
             self._latest_queries[key] = self._latest_queries[key]._replace(reply_time=now)
-        reply = ShareReply(query_id, share.held, share.corrupt, self._create_report(), share.faults)
+        reply = ShareReply(
+            query_id, share.held, share.corrupt, self._create_report(), share.faults, share.missing
+        )
         self._outbox.send(ledger, reply)
 
     def _send_manifest(self, ledger: str, manifest: Manifest | None, now: float) -> None:

@@ -34,6 +34,10 @@ function renderAlert(view) {
   );
 }
 
-export function renderAlerts({ alerts }) {
-  return alerts.length ? alerts.map(renderAlert) : createElement("p", { class: "empty" }, "No alerts yet.");
+export function renderAlerts({ alerts, health }) {
+  if (alerts.length) return alerts.map(renderAlert);
+  const nodes = Object.values(health.sites).flatMap((site) => site.nodes);
+  const hasGateway = nodes.some((node) => node.role === "gateway" && node.is_up);
+  const text = health.timeliness.alert_count ? "No recent alerts received." : "No alerts yet.";
+  return createElement("p", { class: "empty" }, hasGateway ? text : "Unknown: no gateway answers.");
 }

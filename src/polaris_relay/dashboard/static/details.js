@@ -66,7 +66,7 @@ function renderImage(details) {
     alerts: details.alert_state.replace("_", " "),
     batch: details.batch_description,
     ...details.properties,
-    total_bytes: formatBytes(summary.total_bytes),
+    total_bytes: formatBytes(details.properties.total_bytes),
   };
   const copies = Object.entries(summary.copies).map(([site, state]) => [
     site,

@@ -1,5 +1,7 @@
 """Checks that this host can run its pipelines, and that the running cluster has no problem."""
 
+from pathlib import Path
+
 from polaris_relay.client.observer import HealthObserver
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import ClusterConfig
@@ -36,11 +38,16 @@ async def check_pipelines(config: ClusterConfig, local_nodes: list[str]) -> list
     ]
 
 
-async def check_cluster(config: ClusterConfig) -> list[CheckResult]:
-    """Return the problems that `polaris status` shows, or nothing before any ledger has started."""
+def _is_new_host(config: ClusterConfig, local_nodes: list[str]) -> bool:
+    paths = (path for name in local_nodes for path in Path(config.nodes[name].data_directory).glob("*"))
+    return bool(local_nodes) and all(path.name == "lost+found" for path in paths)
+
+
+async def check_cluster(config: ClusterConfig, local_nodes: list[str]) -> list[CheckResult]:
+    """Return the problems that `polaris status` shows, or nothing before the first start of any node."""
     async with AsyncOperatorClient(config) as client:
         observation = await HealthObserver(client).observe_nodes()
-    if not observation.ledger_statuses:
+    if observation.node_errors.keys() == config.nodes.keys() and _is_new_host(config, local_nodes):
         return []
     results = [
         CheckResult(

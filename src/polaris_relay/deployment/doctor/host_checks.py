@@ -8,12 +8,15 @@ from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
 
+from cryptography.exceptions import InvalidSignature
+
 from polaris_relay.config.cluster import CA_NAME, ClusterConfig, SiteRole
 from polaris_relay.deployment.certificates import is_certificate_current, read_certificates
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.generations import GenerationTable
+from polaris_relay.security.tokens import read_revocation_keys
 from polaris_relay.storage.space import get_reserved_bytes
 from polaris_relay.transport.sockets import is_bbr_available
 
@@ -108,13 +111,26 @@ def check_certificate(config: ClusterConfig, name: str) -> CheckResult:
 
 def _validate_holder(config: ClusterConfig, name: str) -> None:
     create_client_context(config, name)
-    trusted_subjects = [authority.subject for authority in read_certificates(config, CA_NAME)]
-    if read_certificates(config, name)[0].issuer not in trusted_subjects:
+    authorities = {authority.subject: authority for authority in read_certificates(config, CA_NAME)}
+    certificate = read_certificates(config, name)[0]
+    if certificate.issuer not in authorities:
         raise ConfigError("its issuer is not in ca.pem; install the whole bundle again")
+    try:
+        certificate.verify_directly_issued_by(authorities[certificate.issuer])
+    except (InvalidSignature, ValueError) as error:
+        raise ConfigError("its signature is invalid; install the whole bundle again") from error
     if not is_certificate_current(config, name):
         raise ConfigError(
             "it lacks a configured role, generation or address; run `polaris init` and install the bundle"
         )
+
+
+def check_token_keys(config: ClusterConfig) -> CheckResult:
+    try:
+        read_revocation_keys(config)
+    except ConfigError as error:
+        return CheckResult("token keys", "host", Severity.ERROR, f"{error}; install the whole bundle again")
+    return CheckResult("token keys", "host", Severity.OK, "readable")
 
 
 def check_key_permissions(config: ClusterConfig) -> Iterator[CheckResult]:

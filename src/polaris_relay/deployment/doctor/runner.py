@@ -8,15 +8,20 @@ from polaris_relay.config.cluster import CA_NAME, ClusterConfig
 from polaris_relay.deployment.certificates import list_installed_names
 from polaris_relay.deployment.doctor import health_checks, host_checks, network_checks
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
-from polaris_relay.security.credentials import create_client_context
+from polaris_relay.security.credentials import create_client_context, get_certificate_path, get_key_path
 
 
 def list_local_nodes(config: ClusterConfig) -> list[str]:
-    """Return the nodes whose certificate is installed and whose `host` is an address of this machine."""
+    """Return the nodes of each `host` that is an address of this machine and has a credential installed."""
+    hosts = {
+        node.host
+        for name, node in config.nodes.items()
+        if get_certificate_path(config, name).exists() or get_key_path(config, name).exists()
+    }
     return [
         name
-        for name in list_installed_names(config)
-        if name in config.nodes and network_checks.find_bind_error(config.nodes[name].host, 0) is None
+        for name, node in config.nodes.items()
+        if node.host in hosts and network_checks.find_bind_error(node.host, 0) is None
     ]
 
 
@@ -31,6 +36,7 @@ async def run_checks(config: ClusterConfig, local_nodes: list[str]) -> list[Chec
         *host_checks.check_ledger_hosts(config),
         host_checks.check_certificate(config, CA_NAME),
         *holder_results,
+        *([host_checks.check_token_keys(config)] if local_nodes else []),
         *host_checks.check_key_permissions(config),
         *await health_checks.check_pipelines(config, local_nodes),
         *network_checks.check_link_redundancy(config),
@@ -42,7 +48,9 @@ async def run_checks(config: ClusterConfig, local_nodes: list[str]) -> list[Chec
             CheckResult("ports", "host", Severity.ERROR, "not checked: no certificate is usable"),
         ]
     results += await _run_network_checks(config, local_nodes, usable_names[0])
-    return results + (await health_checks.check_cluster(config) if "admin" in usable_names else [])
+    return results + (
+        await health_checks.check_cluster(config, local_nodes) if "admin" in usable_names else []
+    )
 
 
 async def _run_network_checks(

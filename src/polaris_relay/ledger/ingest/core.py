@@ -148,6 +148,9 @@ class IngestCore:
         )
         return [submission for submission in submissions if submission is not None]
 
+    def is_waiting_for_space(self, key: ObjectKey, now: float) -> bool:
+        return self._space_grants.is_waiting(key, self._list_free_bytes(), now)
+
     def predict_reference(self, declaration: Declaration, now: float) -> ReferenceManifest | None:
         """Raises RetryableError instead of returning None while this ledger is catching up."""
         reference = self._pinner.pin_declaration(declaration, ()).reference

@@ -76,6 +76,16 @@ class SpaceGrants:
     def record_file_size(self, file_bytes: float) -> None:
         self.file_bytes = file_bytes
 
+    def is_waiting(self, key: ObjectKey, relay_free_bytes: Collection[int], now: float) -> bool:
+        """Whether the object is queued for a grant, or its missing files exceed the free space."""
+        entry = self._entries.get(key)
+        if entry and not entry.is_granted and now <= entry.activity_time + REQUEST_TIMEOUT_S:
+            return True
+        file_bytes = entry.file_bytes if entry else self.file_bytes
+        if not file_bytes or not relay_free_bytes:
+            return False
+        return self._count_missing_files(key) > sum(size // file_bytes for size in relay_free_bytes)
+
     def check_spare_space(
         self, request: SpaceRequest, relay_free_bytes: Collection[int], missing_count: int
     ) -> None:

@@ -63,6 +63,7 @@ def confirm_share(
 ) -> Share:
     key, files = manifest.object_key, [entry.file for entry in manifest.entries]
     corrupt, faults = [], []
+    missing = tuple(index for index, file in enumerate(files) if verify and _is_missing(store, file))
     presence = store.presence.check_files(files)
     settled_files = presence.absent if verify else presence.absent | presence.held
     for index, file in enumerate(files):
@@ -81,7 +82,18 @@ def confirm_share(
     store.index.commit()
     if faults:
         logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
-    return Share(list(held), corrupt, tuple(faults))
+    return Share(list(held), corrupt, tuple(faults), missing)
+
+
+def _is_missing(store: ChunkStore, file: FileKey) -> bool:
+    """Whether the index lists `file` at a path that does not exist. `_check_file` reports other errors."""
+    with contextlib.suppress(OSError, RetryableError), store.locks.get_lock(file):
+        try:
+            if path := store.complete.get_indexed_path(file):
+                path.stat()
+        except FileNotFoundError:
+            return True
+    return False
 
 
 def _store_manifest(store: ChunkStore, manifest: Manifest) -> StorageFault | None:
