@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from functools import partial
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import msgspec
 import pytest
@@ -204,19 +204,29 @@ async def test_manifest_sealed_with_a_concurrent_clients_bytes_is_a_conflict(cli
         await client.ingest_image(paths, "image-1")
 
 
+async def ingest_until_timeout(client, summit, paths, **options):
+    """Let `timeout_s` expire after the first attempt has failed, however long that takes."""
+    timeout, create_timeout, first_count = asyncio.timeout(None), asyncio.timeout, len(summit.declarations)
+    with patch("asyncio.timeout", lambda delay_s: timeout if delay_s == 1.5 else create_timeout(delay_s)):
+        ingest = asyncio.create_task(client.ingest_image(paths, "image-1", timeout_s=1.5, **options))
+        await wait_until(lambda: len(summit.declarations) >= first_count + 2)
+    timeout.reschedule(0)
+    await ingest
+
+
 async def test_timeout_names_the_last_obstacle(client, summit, paths):
     summit.is_full = True
     with pytest.raises(RetryableError, match="the disk is full"):
-        await client.ingest_image(paths, "image-1", timeout_s=1.5)
+        await ingest_until_timeout(client, summit, paths)
     summit.is_full = False
     with pytest.raises(RetryableError, match="not saved yet: no link is up"):
-        await client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED, timeout_s=1.5)
+        await ingest_until_timeout(client, summit, paths, wait=api.Milestone.SAVED)
 
 
 async def test_timeout_without_an_obstacle_names_only_the_milestone(client, summit, paths):
     summit.waiting_reason = None
     with pytest.raises(RetryableError, match=r"not saved yet$"):
-        await client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED, timeout_s=1.5)
+        await ingest_until_timeout(client, summit, paths, wait=api.Milestone.SAVED)
 
 
 async def test_several_hosts_each_upload_a_subset(client, summit, paths):
@@ -276,8 +286,12 @@ async def test_cancellation_closes_a_connection_that_is_stuck_in_its_handshake(c
 @pytest.mark.parametrize(("second_age_s", "expected_group_count"), [(0, 1), (3600, 2)])
 @pytest.mark.usefixtures("unbatched_uploads")
 async def test_overlapping_images_share_upload_slots_and_one_health_check(
-    client, summit, serve_relay, tmp_path, second_age_s, expected_group_count
+    client, summit, serve_relay, tmp_path, monkeypatch, second_age_s, expected_group_count
 ):
+    # No timer may give up the blocked relay before the requests are counted.
+    monkeypatch.setattr("polaris_relay.client.connections._SUBSTITUTION_DELAY_S", 600.0)
+    monkeypatch.setattr("polaris_relay.client.upload._STALL_TIMEOUT_S", 600.0)
+    msgspec.structs.force_setattr(client.config.settings, "link_timeout_s", 600.0)
     request_counts, is_released = Counter(), asyncio.Event()
 
     async def block_request(method, *_):

@@ -125,6 +125,7 @@ async def test_upload_that_outlasts_the_seal_timeout_is_sealed(start_survey, mon
     async def upload_after_the_timeout(uploader, uploads):
         monkeypatch.undo()
         await upload_files(uploader, uploads[:2])
+        await survey.camera.declare_object(declaration)  # Opens the submission again if it has timed out.
         await survey.wait_for_batch("slow")
         await asyncio.sleep(3.5)
         await upload_files(uploader, uploads[2:])
