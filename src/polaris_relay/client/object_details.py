@@ -15,6 +15,7 @@ from polaris_relay.model.batch_outcome import get_status_label
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.model.times import format_time
 
 
@@ -146,7 +147,7 @@ def _collect_properties(
     unsealed_files = [file for file in newest.unsealed_files if file.name not in sealed_names]
     return {
         f"{summary.object_key.kind}_id": summary.object_key.object_id,
-        "parent_image_id": first_manifest and first_manifest.parent_image_id,
+        "parent_image_id": first_manifest and get_supplemented_id(first_manifest),
         "supplement_ids": max((status.supplement_ids for status in statuses.values()), key=len),
         "readout_time": format_time(summary.exposure.readout_time),
         "field": summary.exposure.field,
@@ -159,6 +160,7 @@ def _collect_properties(
         "partial": newest.summary.partial,
         "missing_files": newest.missing_files,
         "abandoned_files": newest.abandoned_files,
+        "rival_ids": max((status.rival_ids for status in statuses.values()), key=len),
         "rival_files": max((status.rival_files for status in statuses.values()), key=len),
         "pinned_reference_id": first_manifest and first_manifest.reference_id,
         "pipeline_id": first_manifest and first_manifest.pipeline_id,

@@ -13,6 +13,7 @@ from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import SupplementaryManifest
+from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.model.supplements import RETRIED_STATUSES, ReprocessReply, ReprocessRequest, ReprocessState
 
 DEFAULT_TIMEOUT_S = 300.0
@@ -126,7 +127,11 @@ class _Reprocessor:
         if not set(reply.detectors) <= set(detectors):
             return None
         return Reprocessing(
-            committed.parent_image_id, reply.image_id, committed.reference_id, detectors, status.summary.batch
+            get_supplemented_id(committed) or committed.object_id,
+            reply.image_id,
+            committed.reference_id,
+            detectors,
+            status.summary.batch,
         )
 
     async def _prepare_request(self) -> str:
