@@ -6,6 +6,7 @@ import pytest
 
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.network import Priority
+from polaris_relay.transport.capacity import CapacityEstimator
 from polaris_relay.transport.congestion import _SO_MAX_PACING_RATE, CongestionControl
 from polaris_relay.transport.frames import ChunkHeader
 from polaris_relay.transport.sockets import is_bbr_available
@@ -76,16 +77,15 @@ def test_slow_link_keeps_its_streams_and_carries_few_hedges(rate_bytes_per_s, de
     assert run_link(node, channel, 600, rate_bytes_per_s, delay_s=delay_s)
     assert streams == {*channel.data_streams, *channel.retirement.streams} and not node.handler.lost
     hedge_bytes = channel.sent_bytes["duplicate"] + channel.sent_bytes["probe"]
-    doubling_count = 6 if (rate_bytes_per_s, block_count) == (30_000, 16) else 5
-    assert hedge_bytes <= 0.05 * channel.sent_bytes["BULK"] + doubling_count * chunks[0].size
-
-
-@pytest.mark.xfail(strict=True, reason="T3: hedges come in pairs if a chunk takes longer than MAX_TIMEOUT_S")
-def test_slowest_link_carries_at_most_five_hedges():
-    node, channel, chunks = start_backlog(chunk_count=2000, data_stream_count=8, block_count=16)
-    run_link(node, channel, 600, 30_000)
-    hedge_bytes = channel.sent_bytes["duplicate"] + channel.sent_bytes["probe"]
     assert hedge_bytes <= 0.05 * channel.sent_bytes["BULK"] + 5 * chunks[0].size
+
+
+def test_lone_chunk_on_a_slow_link_with_bursty_feedback_gets_one_hedge(monkeypatch):
+    # Between two segments of a short, slow link, the rate over two round trips is zero.
+    monkeypatch.setattr(CapacityEstimator, "recent_rate", property(lambda _: 0.0, lambda *_: None), False)
+    node, channel, (chunk,) = start_backlog(chunk_count=1, data_stream_count=8, block_count=2)
+    assert chunk in run_link(node, channel, 60, 25_000)
+    assert channel.sent_bytes["duplicate"] + channel.sent_bytes["probe"] <= chunk.size
 
 
 def test_batch_leaves_a_stopped_stream_while_chunks_are_throttled():

@@ -54,6 +54,8 @@ _BULK_READ_AHEAD = 2
 _MAX_READ_AHEAD_BYTES = 48 * 1024**2
 _MAX_IDLE_BYTES_PER_S = 16_000
 """Heartbeats and control messages stay below this rate."""
+_MAX_HEDGE_WAIT_FACTOR = 4
+"""A hedge has stopped too if its channel has since delivered this many times the unacknowledged bytes."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
 
@@ -96,6 +98,8 @@ class Channel:
         self._demand = StreamDemand()
         self._throttled_streams: set[Stream] = set()
         self._overdue_streams: set[Stream | None] = set()
+        self._last_hedge = 0.0, 0
+        """The time of the last hedge, and the channel's delivered bytes at that time."""
         self._unwritten_bytes = [0] * len(Priority)
         self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
         self._received_bytes = 0
@@ -308,13 +312,24 @@ class Channel:
             self.transfers.values(), now, is_delivering=is_delivering
         )
         self._overdue_streams = {transfer.stream for transfer in overdue}
+        if overdue and self._is_hedge_progressing(now):
+            return None
         for transfer in overdue if self.data_streams.keys() - self._overdue_streams else ():
             if not (self.is_accepted(transfer.priority) and self.watchdog.acquire_hedge(transfer, now)):
                 continue
+            self._last_hedge = now, self.estimator.delivered_bytes
             if isinstance(transfer.header, ChunkHeader) and not (transfer.is_duplicated or transfer.original):
                 return transfer.create_duplicate(is_hedge=True)
             return Transfer(Padding(), Priority.BULK, transfer.size, bytes(transfer.size), is_hedge=True)
         return None
+
+    def _is_hedge_progressing(self, now: float) -> bool:
+        """Whether a slow link explains why a hedge is unacknowledged. Another would only take its rate."""
+        hedge_time, earlier_bytes = self._last_hedge
+        delivered_bytes = self.estimator.delivered_bytes - earlier_bytes
+        is_busy = _MAX_IDLE_BYTES_PER_S * (now - hedge_time) <= delivered_bytes
+        has_hedge = any(transfer.is_hedge for transfer in self.transfers.values())
+        return has_hedge and is_busy and delivered_bytes < _MAX_HEDGE_WAIT_FACTOR * sum(self.pending_bytes)
 
     def is_slow(self, now: float) -> bool:
         """Return whether a long link has measured slow, or is as slow now while chunks are long overdue."""
