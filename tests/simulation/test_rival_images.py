@@ -5,6 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.ledger.ingest.sealing import Sealer
 from polaris_relay.ledger.status import get_object_status
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.model.api import Milestone
@@ -123,7 +124,10 @@ def test_failed_detectors_of_a_rival_image_are_reprocessed():
 @pytest.mark.parametrize("was_ingested_again", [False, True])
 def test_rival_that_release_0_5_dismissed_becomes_an_image_without_repeated_alerts(was_ingested_again):
     cluster, _, rival, rival_id = seal_rival_at_emptied_summit()
-    with mock.patch.object(SupplementSealer, "handle_tick"):
+    with (
+        mock.patch.object(SupplementSealer, "handle_tick"),
+        mock.patch.object(Sealer, "_repeats_rival", return_value=False),
+    ):
         cluster.cut_links()
         cluster.scheduler.advance_clock(10.0)
         if was_ingested_again:
@@ -145,6 +149,29 @@ def test_rival_that_release_0_5_dismissed_becomes_an_image_without_repeated_aler
     assert list_files(*status.manifests) == sorted(rival.files.values())
     assert len(list_subtracted_files(batch)) == (0 if was_ingested_again else len(NAMES))
     assert not cluster.ledgers[MAIN].machine.context.sets.defeated
+
+
+def test_rival_that_its_camera_submits_again_under_another_id_gets_no_second_alerts():
+    cluster, _, rival, rival_id = seal_rival_at_emptied_summit()
+    cluster.cut_links()
+    wait_for_image(cluster, rival_id)
+    key = ObjectKey(ObjectKind.IMAGE, f"{rival.key.object_id}+2")
+    copy = Submission(key, {name: replace(file, object_key=key) for name, file in rival.files.items()})
+    submit_files(cluster, copy, copy.files, "second")
+    status, batch = wait_for_image(cluster, key.object_id)
+    assert (list_files(*status.manifests), list_subtracted_files(batch)) == (sorted(copy.files.values()), [])
+
+
+def test_rival_whose_camera_compresses_its_files_gets_alerts():
+    cluster, winner, rival = create_exposures()
+    submit_files(cluster, winner, winner.files, "first")
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    rival.files = {f"{name}.fz": replace(rival.files[name], name=f"{name}.fz") for name in NAMES}
+    submit_files(cluster, rival, rival.files, "second")
+    cluster.cut_links()
+    _, batch = wait_for_image(cluster, f"{rival.key.object_id}+rival1")
+    assert [entry.detector for entry in batch.manifest.batch_entries] == list(rival.files)
 
 
 def test_science_files_join_an_image_that_was_sealed_with_only_its_sidecar():

@@ -287,8 +287,10 @@ class ContentsIndex:
             sets.incomplete = sets.incomplete.with_membership(sequence, is_incomplete)
         if contents.has_batch:
             rivals = SequenceSet.from_numbers(rival.sequence for rival in contents.rivals)
-            sets.defeated -= SequenceSet.from_numbers(sequences)
-            sets.defeated |= rivals and rivals - self.find_rival_manifests(contents.sequences[0])
+            complete = rivals and self.find_rival_manifests(contents.sequences[0])
+            examined = SequenceSet.from_numbers(sequences)
+            sets.defeated = (sets.defeated - examined) | (rivals - complete)
+            sets.complete_rivals = (sets.complete_rivals - examined) | complete
 
     def list_unexamined(self) -> SequenceSet:
         return self._manifests.sequences - self._context.sets.examined

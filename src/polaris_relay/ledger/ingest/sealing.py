@@ -10,6 +10,8 @@ Invariants:
 
 import logging
 
+from msgspec.structs import replace
+
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
@@ -21,6 +23,7 @@ from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import ImageManifest, LateFilesManifest, Manifest, ReferenceManifest
 from polaris_relay.model.partner import decode_partner
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +61,9 @@ class Sealer:
         self._step_time = context.start_time
         self._resume_time = context.start_time
         """When this process started or last resumed from a pause."""
+        self._rival_sequences = EMPTY_SEQUENCES
+        self._rival_digests: set[bytes] = set()
+        """Of the science files of `_rival_sequences`."""
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
         """Return the new manifests. Call this in every step."""
@@ -147,6 +153,16 @@ class Sealer:
         is_full = all(report.free_bytes < file_bytes for report in holdings.reports.values())
         return is_full and bool(holdings.stored - self._manifests.references)
 
+    def _repeats_rival(self, submission: Submission) -> bool:
+        """Whether a rival image has every science file. A conflict makes older clients take another ID."""
+        rivals = self._context.sets.complete_rivals
+        if rivals != self._rival_sequences:
+            manifests = filter(None, map(self._manifests.get_manifest, rivals))
+            self._rival_digests = {e.file.digest for item in manifests for e in item.entries if e.detector}
+            self._rival_sequences = rivals
+        files = (file for name, file in submission.files.items() if submission.assignments[name].detector)
+        return bool(rivals) and all(file.digest in self._rival_digests for file in files)
+
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         key, contents = open_object.key, open_object.contents
         new_files = sorted(file for name, file in submission.files.items() if name not in contents.entries)
@@ -154,6 +170,8 @@ class Sealer:
         absent_names = tuple(sorted([*missing_names, *abandoned_names]))
         entries = tuple(submission.assignments[file.name].create_entry(file) for file in new_files)
         is_image = key.kind is ObjectKind.IMAGE
+        if is_image and self._repeats_rival(submission):
+            entries = tuple(replace(entry, detector=None, reference=None) for entry in entries)
         sequence = self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed)
         manifest: Manifest
         if not is_image:

@@ -14,7 +14,13 @@ from msgspec.structs import replace
 from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, FileEntry, ImageManifest, SupplementaryManifest
+from polaris_relay.model.manifest import (
+    BatchManifest,
+    FileEntry,
+    ImageManifest,
+    Provenance,
+    SupplementaryManifest,
+)
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.storage.catalog import Catalog
 
@@ -61,7 +67,11 @@ def create_rival_manifest(
     """A file with one of `published_digests`, or a compressed copy of one of `winner`, is only archived."""
     first, committed = rival.manifests[0], winner.manifests[0]
     assert isinstance(first, ImageManifest) and isinstance(committed, ImageManifest)
-    stems = {_COMPRESSION_SUFFIX_PATTERN.sub("", name) for name in winner.entries}
+    # Names alone do not show a copy, because another camera may compress its files.
+    is_same_exposure = first.exposure.readout_time == committed.exposure.readout_time or (
+        first.provenance is not None and first.provenance.continues(committed.provenance or Provenance())
+    )
+    stems = {_COMPRESSION_SUFFIX_PATTERN.sub("", name) for name in winner.entries if is_same_exposure}
 
     def has_alerts(entry: FileEntry) -> bool:
         name = entry.file.name
