@@ -15,7 +15,7 @@ from polaris_relay.dashboard import routes
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.cluster_config import ClusterOptions
-from tests.dashboard.browser import open_dashboard
+from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
 from tests.gateway.session import list_processes
 from tests.health.displays import retry_assertions
 from tests.health.observatory import MARKS, run_observatory
