@@ -115,3 +115,18 @@ def test_sealed_image_changes_its_pipeline_only_if_no_site_has_it(cluster, sites
     assert wait_for_pipeline_id(cluster, manifest) == expected_id
     problems = wait_for_batch(cluster, manifest).decode_batch().results[0].problems
     assert any("builtin-1" in problem.reason for problem in problems) == (expected_id == "survey-1")
+
+
+def test_upgrade_keeps_the_pipeline_that_release_0_5_took_from_the_newest_image(cluster):
+    activate_pipeline(cluster, "survey-1")
+    cluster.publish_image()
+    for (
+        ledger
+    ) in cluster.ledgers.values():  # That release had no record after the summit's disk was replaced.
+        ledger.crash_process()
+        ledger.disk.state = {key: value for key, value in ledger.disk.state.items() if "pipeline" not in key}
+    cluster.advance_past_failover()
+    for ledger in cluster.ledgers.values():
+        ledger.start_process()
+    cluster.advance_past_failover()
+    assert wait_for_pipeline_id(cluster, seal_image(cluster)) == "survey-1"

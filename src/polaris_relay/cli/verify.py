@@ -49,7 +49,9 @@ def _print_verification(verification: ClusterVerification) -> None:
         typer.echo(
             "\nNo site has the files that a partial image lacks. Ingest them, or run `polaris abandon`."
         )
-    if kinds - {"partial"}:
+    if "differs" in kinds:
+        typer.echo("\nSites hold different batches for one image. Subscribers may have received either.")
+    if kinds - {"partial", "differs"}:
         typer.echo(
             "\nReachable sites are fetching their missing and corrupt copies. Run verify again to confirm."
         )

@@ -11,7 +11,8 @@ import msgspec
 from polaris_relay.client.listing import generate_object_pages
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
 from polaris_relay.config.cluster import SiteRole
-from polaris_relay.model.api import VerifyProblem, VerifyReport, VerifyRequest
+from polaris_relay.model.api import BatchSummary, ObjectSummary, VerifyProblem, VerifyReport, VerifyRequest
+from polaris_relay.model.batch_comparison import find_differing_batches
 from polaris_relay.model.errors import NotFoundError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
@@ -23,19 +24,28 @@ class ClusterVerification(msgspec.Struct):
     unreachable_sites: dict[str, str]
 
 
-async def _list_object_sizes(
-    client: AsyncOperatorClient, request: VerifyRequest, site: str
-) -> dict[ObjectKey, int]:
-    """Return the bytes that `site` knows of for each object that `request` selects."""
+class _SiteListing(msgspec.Struct):
+    sizes: dict[ObjectKey, int] = {}
+    """The bytes that the site knows of for each object."""
+    batches: dict[str, BatchSummary] = {}
+
+    def add_summaries(self, summaries: list[ObjectSummary]) -> None:
+        self.sizes |= {summary.object_key: summary.total_bytes for summary in summaries}
+        self.batches |= {
+            summary.object_key.object_id: summary.batch for summary in summaries if summary.batch
+        }
+
+
+async def _list_objects(client: AsyncOperatorClient, request: VerifyRequest, site: str) -> _SiteListing:
+    listing = _SiteListing()
     if request.image_id is not None:
         key = ObjectKey(ObjectKind.IMAGE, request.image_id)
-        return {key: (await client.get_object_status(site, key)).summary.total_bytes}
-    return {
-        summary.object_key: summary.total_bytes
-        for kind in ObjectKind
-        async for page in generate_object_pages(client, site, kind, request.since, None)
-        for summary in page
-    }
+        listing.add_summaries([(await client.get_object_status(site, key)).summary])
+        return listing
+    for kind in ObjectKind:
+        async for page in generate_object_pages(client, site, kind, request.since, None):
+            listing.add_summaries(page)
+    return listing
 
 
 def _list_unknown_objects(site: str, sizes_by_site: dict[str, dict[ObjectKey, int]]) -> list[ObjectKey]:
@@ -58,10 +68,12 @@ async def verify_cluster(
     on_progress: Callable[[int, int], None] = lambda finished_count, site_count: None,
 ) -> ClusterVerification:
     """Verify `sites`, by default all. Raises NotFoundError if no site knows `request.image_id`."""
-    listings = await client.query_sites(partial(_list_object_sizes, client, request))
+    listings = await client.query_sites(partial(_list_objects, client, request))
     if request.image_id is not None:
         select_replies(listings)
-    sizes_by_site = {site: sizes for site, sizes in listings.items() if not isinstance(sizes, PolarisError)}
+    replies = {site: item for site, item in listings.items() if not isinstance(item, PolarisError)}
+    sizes_by_site = {site: listing.sizes for site, listing in replies.items()}
+    differing_batches = find_differing_batches({site: listing.batches for site, listing in replies.items()})
     unlisted_sites = list_unreachable_sites(listings)
     finished_sites = []
 
@@ -73,6 +85,11 @@ async def verify_cluster(
             reported = {problem.subject for problem in report.problems}
             subjects = map(str, _list_unknown_objects(site, sizes_by_site))
             report.problems += [VerifyProblem(name, "missing") for name in subjects if name not in reported]
+            report.problems += [
+                VerifyProblem(f"batch/{image_id}", "differs")
+                for image_id, holders in differing_batches.items()
+                if site in holders
+            ]
             return report
         except NotFoundError:
             return VerifyReport(site, problems=[VerifyProblem(f"image/{request.image_id}", "missing")])

@@ -30,6 +30,7 @@ from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.migration import Migration, delete_obsolete_state
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.readout_records import ReadoutRecords
 from polaris_relay.ledger.recent_batches import RecentBatchSelector
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.references.resolution import PinResolver
@@ -85,6 +86,7 @@ class LedgerCore:
         get_wall_time: Callable[[], float],
         now: float,
     ) -> None:
+        start_wall_time = get_wall_time()
         delete_obsolete_state(catalog)
         incarnation = rng.randbytes(16)
         site = config.nodes[node_name].site
@@ -97,6 +99,7 @@ class LedgerCore:
             config, node_name, catalog, outbox, self.publisher.replicas, timeline, rng, get_wall_time, now
         )
         self._is_processing_site = site in config.processing_sites
+        self._readout_records = ReadoutRecords(context, start_wall_time)
         self._senders = SenderFilter(config, node_name)
 
         # What this site and the others hold.
@@ -339,7 +342,12 @@ class LedgerCore:
                 self._record_commit_latency(key, now)
         self.images.update_states(now)
         self._knowledge.update_state(now)
-        self._inventory_publisher.publish_inventory(self._knowledge, self.pipelines, self.outages, now)
+        if self.context.role is SiteRole.STANDBY:
+            may_seal = self.context.replicas.is_active and not self.offers.find_unmerged_references()
+            self.references.order.order_new_references(self.sequences, may_seal=may_seal)
+        self._inventory_publisher.publish_inventory(
+            self._knowledge, self.pipelines, self.outages, self.references.order.unordered, now
+        )
         self.pipelines.merge_peer_activations()
         for image in self.pins.list_outdated_images(now):
             self._resolve_image(image, now)
@@ -385,6 +393,7 @@ class LedgerCore:
             self.ingest.handle_manifest(manifest)
         if not isinstance(manifest, BatchManifest):
             return
+        self._readout_records.store_readout(manifest, self.batches.decided | self.images.superseded, now)
         match self.images.admit_manifest(manifest, now):
             case ImageState.FRESH:
                 self._resolve_image(self.images.open_images[manifest.sequence], now)

@@ -38,7 +38,12 @@ class InventoryPublisher:
         self._bucket = bucket
 
     def publish_inventory(
-        self, knowledge: ReferenceKnowledge, pipelines: PipelineSelector, outages: OutageLog, now: float
+        self,
+        knowledge: ReferenceKnowledge,
+        pipelines: PipelineSelector,
+        outages: OutageLog,
+        unordered_references: SequenceSet,
+        now: float,
     ) -> None:
         reports = self._holdings.reports.values()
         pipeline_ids = set.intersection(*(set(report.pipeline_ids) for report in reports)) if reports else ()
@@ -54,7 +59,7 @@ class InventoryPublisher:
             pipeline_activation=pipelines.activation,
             has_all_relays=self._holdings.has_no_pending_relays,
             lost=self._losses.lost,
-            under_replicated=self._find_under_replicated(),
+            under_replicated=self._find_under_replicated() | unordered_references,
             is_full=self._holdings.compute_shortage_bytes(BULK_SPACE_MULTIPLE) > 0,
             references=self._manifests.references,
             has_reference_history=knowledge.has_complete_history,

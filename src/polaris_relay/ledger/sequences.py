@@ -16,7 +16,7 @@ class SequenceAllocator:
         """Only manifests that yield a batch share an epoch, which keeps subscribers' cursors free of gaps."""
 
     def create_sequence(self, *, needs_batch: bool) -> SequenceNumber:
-        """Sequence order selects the newest reference, so a new one follows the known ones on any clock."""
+        """Sequence order breaks ties between references, so a new one follows the known ones."""
         number = self._next_numbers.get(needs_batch)
         if number is None or (
             not needs_batch and number.epoch < max(self._manifests.references.epochs, default=0)

@@ -345,7 +345,7 @@ class VerifyProblem(msgspec.Struct, frozen=True):
     subject: str
     """One of image/ID, reference/ID, batch/ID and site/NAME."""
     problem: str
-    """partial, missing, corrupt, storage_error or unreachable."""
+    """partial, missing, corrupt, differs, storage_error or unreachable."""
     file_names: list[str] = []
     cause: str | None = None
     """The node that has the problem and, for a storage_error, the error's text, which names the path."""

@@ -213,6 +213,8 @@ class SupplementaryManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="
 class ReferenceManifest(_BaseManifest, frozen=True, kw_only=True, tag="reference"):
     preceding_images: SequenceSet = EMPTY_SEQUENCES
     """The images that had no batch yet when this reference was sealed. They keep their reference."""
+    replaced_ids: tuple[str, ...] | None = None
+    """The references of the same field and band that precede this one. None before release 0.6.0."""
     provenance: Provenance | None = None
 
 
@@ -252,6 +254,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     reference_selection: ReferenceSelection | None = None
     reference_problem: str | None = None
     preceding_images: SequenceSet = EMPTY_SEQUENCES
+    replaced_ids: tuple[str, ...] | None = None
     parent_image_id: str | None = None
     parent_entries: Entries = ()
     retried_extensions: dict[str, tuple[str, ...]] = {}

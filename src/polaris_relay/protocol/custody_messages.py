@@ -277,7 +277,7 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     lost_references: SequenceSet = EMPTY_SEQUENCES
     """From the source site: references that it had seen distributed before it lost its disks."""
     under_replicated: SequenceSet = EMPTY_SEQUENCES
-    """New references that have a receipt, and of which a file still waits for its second copy."""
+    """New references that still wait for the second copy of a file, or for their order."""
     lost: SequenceSet = EMPTY_SEQUENCES
     """Objects that lack a file which the site has searched for at every neighbor."""
     duplicated: SequenceSet = EMPTY_SEQUENCES

@@ -22,7 +22,7 @@ from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
 _REBUILD_PAGE_SIZE = 4096
-"""Adding this many decisions delays the ledger's other work by about 10 ms."""
+"""Limits how long each step of a rebuild delays the ledger's other work."""
 
 
 def _format_entry(partner: Partner, image_id: str) -> str:

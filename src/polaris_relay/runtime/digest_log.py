@@ -25,6 +25,7 @@ _HEADER = struct.Struct("<8sQQ")
 _MARKER = b"PLRSET\x00\x01"
 """Ends with the format version."""
 _DIGEST_BYTES = 8
+_BUCKET_COUNT = 4096
 _PREALLOCATED_BYTES = 256 * 1024
 
 
@@ -51,8 +52,8 @@ class FileDigestLog:
     def __init__(self, path: Path) -> None:
         self.write_error: str | None = None
         self._path = path
-        self._buckets = [bytearray() for _ in range(256)]
-        """The digests by their first byte. A set would take ten times the memory."""
+        self._buckets = [bytearray() for _ in range(_BUCKET_COUNT)]
+        """The digests by their first bytes. A set would take ten times the memory."""
         self._size_bytes, self._checksum = 0, self._compute_checksum(b"")
         try:
             self._index_digests(self._read_digests())
@@ -92,7 +93,10 @@ class FileDigestLog:
         return True
 
     def _has_digest(self, digest: bytes) -> bool:
-        return digest in self._buckets[digest[0]]
+        return digest in self._get_bucket(digest)
+
+    def _get_bucket(self, digest: bytes) -> bytearray:
+        return self._buckets[(digest[0] << 8 | digest[1]) % _BUCKET_COUNT]
 
     def _compute_checksum(self, digests: bytes) -> int:
         return zlib.crc32(digests, zlib.crc32(self._path.name.encode()))
@@ -102,7 +106,8 @@ class FileDigestLog:
 
     def _index_digests(self, digests: bytes) -> None:
         for offset in range(0, len(digests), _DIGEST_BYTES):
-            self._buckets[digests[offset]] += digests[offset : offset + _DIGEST_BYTES]
+            digest = digests[offset : offset + _DIGEST_BYTES]
+            self._get_bucket(digest).extend(digest)
         self._size_bytes += len(digests)
         self._checksum = zlib.crc32(digests, self._checksum)
 

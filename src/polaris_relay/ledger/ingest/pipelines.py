@@ -5,14 +5,24 @@ repeats it in its inventory. One site may lose its disks, so a ledger relies on 
 merged that of another voting site.
 """
 
+import logging
 import math
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.model.errors import ConflictError
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.manifest import BatchManifest
 
 ACTIVE_PIPELINE_KEY = "active-pipeline"
 _TIME_KEY = "pipeline-activation-time"
+_MIGRATION_KEY = "has-migrated-pipeline"
+_RECENT_IMAGE_COUNT = 100
+_MIGRATED_ACTIVATION_TIME = -1.0
+"""Precedes every recorded activation."""
+
+logger = logging.getLogger(__name__)
 
 
 class PipelineSelector:
@@ -27,6 +37,9 @@ class PipelineSelector:
             # Release 0.3.0 stored no time.
             activation_time = float(context.catalog.list_state(_TIME_KEY).get(_TIME_KEY, 0))
             self.activation = activation_time, stored[ACTIVE_PIPELINE_KEY].decode()
+        elif context.role is SiteRole.SOURCE and not context.catalog.list_state(_MIGRATION_KEY):
+            self._migrate_activation()
+            context.catalog.put_state(_MIGRATION_KEY, b"1")
 
     @property
     def is_distributed(self) -> bool:
@@ -73,3 +86,16 @@ class PipelineSelector:
         self.is_current = self.is_current or any(
             site in inventories.reachable_sites for site in inventories.list_other_voting_sites()
         )
+
+    def _migrate_activation(self) -> None:
+        """Without a record, releases before 0.6.0 used the newest image's version. An upgrade keeps it."""
+        catalog = self._context.catalog
+        for row in catalog.list_objects(ObjectKind.IMAGE, None, None, _RECENT_IMAGE_COUNT):
+            manifest = catalog.get_manifest(row.sequence)
+            if isinstance(manifest, BatchManifest) and manifest.pipeline_id:
+                if manifest.pipeline_id != self._context.config.settings.pipeline_id:
+                    logger.warning(
+                        "activating the newest image's pipeline: pipeline_id=%s", manifest.pipeline_id
+                    )
+                    self.merge_activation((_MIGRATED_ACTIVATION_TIME, manifest.pipeline_id))
+                return

@@ -19,6 +19,7 @@ from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
+from polaris_relay.ledger.references.order import list_replaced_ids, list_versions
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import ImageManifest, LateFilesManifest, Manifest, ReferenceManifest
@@ -181,6 +182,9 @@ class Sealer:
                 exposure=submission.exposure,
                 entries=entries,
                 preceding_images=self._images.without_local_batch,
+                replaced_ids=list_replaced_ids(
+                    list_versions(self._context, self._manifests, submission.exposure)
+                ),
                 provenance=submission.provenance,
             )
         elif contents.is_sealed:

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.references.order import ReferenceOrder
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -26,6 +27,7 @@ class ReferenceIndex:
         self._context = context
         self._manifests = manifests
         self._inventories = inventories
+        self.order = ReferenceOrder(context, manifests)
 
     def list_manifests(self, reference_id: str) -> list[Manifest]:
         return self._manifests.list_manifests(ObjectKey(ObjectKind.REFERENCE, reference_id))
@@ -88,6 +90,7 @@ class ReferenceIndex:
 
     def _iterate_references(self, exposure: Exposure) -> Iterator[ReferenceManifest]:
         """Yield the references of the field and band, newest first, including retired ones."""
-        for row in self._context.catalog.find_references(exposure.field, exposure.band):
-            if isinstance(manifest := self._manifests.get_manifest(row.sequence), ReferenceManifest):
-                yield manifest
+        for version in self.order.list_versions(exposure):
+            for manifest in map(self._manifests.get_manifest, reversed(version.sequences)):
+                if isinstance(manifest, ReferenceManifest):
+                    yield manifest

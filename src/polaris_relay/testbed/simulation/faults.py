@@ -385,7 +385,7 @@ class FaultInjector:
             self._end_fault(repairs)
             repairs.extend(self._isolate_partner(first))
             ledgers = [cluster.processes[name] for name in cluster.config.list_ledgers("summit")]
-            chosen = self._rng.sample(ledgers, self._rng.randint(1, len(ledgers)))
+            chosen = self._rng.sample(ledgers, max(self._rng.randint(1, len(ledgers)) for _ in range(3)))
             if restarts := self._lose_disks(chosen, is_rollback=self._rng.random() < 0.5):
                 self.counts["rival_after_summit_loss"] += 1
                 self._end_fault(restarts)
