@@ -7,6 +7,7 @@ import os
 import shutil
 import sys
 
+import msgspec
 import numpy as np
 import pytest
 from astropy.io import fits
@@ -235,7 +236,7 @@ def test_copies_and_versions_are_recognized_after_a_change_of_the_keywords(watch
     watch.start(keywords=keywords if is_added else COMMON_KEYWORDS)
     os.renames(compress_tiles(path), watch.directory / "done/a.fits.fz")
     fits.setval(shutil.copy(path, watch.directory / "edited.fits"), "AIRMASS", value=1.2)
-    assert watch.plan_changes().keys() == watch.archive_only_ids == {"done", "edited"}
+    assert (watch.plan_changes() | watch.plan_after(0)).keys() == watch.archive_only_ids == {"done", "edited"}
     shutil.copy(path, watch.directory / "copy.fits")
     assert watch.plan_changes() == {}
 
@@ -244,3 +245,65 @@ def test_suffix_of_a_rival_image_is_replaced_in_an_image_id(watch):
     watch.write("a+rival1.fits")
     watch.start()
     assert watch.plan_after(2) == {"a_rival1": ["a+rival1.fits"]}
+
+
+def rename_and_compress(path):
+    return compress_tiles(path.rename(path.with_name(".b.fits"))).rename(path.with_name("b.fits.fz"))
+
+
+def copy_and_edit_tiles(path):
+    fits.setval(shutil.copy(path, path.with_name("b.fits.fz")), "AIRMASS", value=1.2, ext=1)
+
+
+def rename_and_add_time(path):
+    fits.setval(path.rename(path.with_name("b.fits")), "MJD-OBS", value=61413.12501)
+
+
+@pytest.mark.parametrize("cards", [{}, {"CCDNUM": 1}])
+@pytest.mark.parametrize(
+    ("name", "change_file"),
+    [("a.fits", rename_and_compress), ("a.fits.fz", copy_and_edit_tiles), ("a.fits", rename_and_add_time)],
+)
+def test_version_under_another_name_is_not_processed(watch, name, change_file, cards):
+    path = watch.write(
+        f"E/{name}", 1, watch.generator.normal(1000, 10, (20, 300)).astype(np.float32), **cards
+    )
+    watch.start()
+    assert watch.plan_after(2) == {"E": [name]}
+    change_file(path)
+    assert watch.plan_changes().keys() == watch.archive_only_ids == {"E_b"}
+
+
+@pytest.mark.parametrize("name", ["one/a.fits", "one/a.fits.fz", "two/a.fits"])
+def test_date_without_a_time_of_day_does_not_make_new_pixels_a_version(watch, name):
+    first_pixels, second_pixels = watch.generator.integers(0, 1000, (2, 60, 60), dtype=np.int16)
+    first_pixels[30] = second_pixels[30] = 0  # The sample is constant.
+    path = watch.write("one/a.fits", None, first_pixels, **{"DATE-OBS": "2027-01-08"})
+    watch.start()
+    assert watch.plan_after(2) == {"one": ["a.fits"]}
+    compress_tiles(path)
+    assert watch.plan_changes() == {"one_a": ["a.fits.fz"]}
+    watch.write(name, None, second_pixels, **{"DATE-OBS": "2027-01-08"})
+    assert watch.plan_changes()
+    assert watch.archive_only_ids == {"one_a"}
+
+
+def test_header_edit_of_quantized_tiles_with_a_record_of_release_0_5_is_not_processed(watch):
+    path = watch.write("a.fits.fz", 0, watch.generator.normal(1000, 10, (20, 300)).astype(np.float32))
+    watch.start()
+    assert watch.plan_after(2) == {"a": ["a.fits.fz"]}
+    with watch.journal._open_transaction() as database:
+        record = msgspec.msgpack.decode(database.execute("SELECT record FROM fits_records").fetchone()[0])
+        del record["has_digest"], record["header"]["time_s"]
+        del record["pixels"]["sample"], record["pixels"]["is_lossy"]
+        database.execute("UPDATE fits_records SET record = ?", (msgspec.msgpack.encode(record),))
+    fits.setval(path, "AIRMASS", value=1.2, ext=1)
+    assert watch.plan_changes().keys() == watch.archive_only_ids == {"a+2"}
+
+
+def test_partial_image_does_not_claim_to_have_every_file(watch):
+    """The summit would let such a declaration inherit the files of another camera."""
+    watch.write("E/a.fits", 0)
+    watch.start(NAMES)
+    assert watch.plan_after(45) == {"E": ["a.fits"]}
+    assert not watch.declarations[0].is_single_host

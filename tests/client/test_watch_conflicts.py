@@ -8,9 +8,15 @@ import pytest
 from astropy.io import fits
 
 from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.watch.identity import read_header_identity, read_pixel_identity
+from polaris_relay.client.watch.journal import FitsRecord
 from polaris_relay.client.watch.planner import WatchOptions
+from polaris_relay.client.watch.recovery import LookupKeys
 from polaris_relay.client.watch.watcher import DirectoryWatcher
+from polaris_relay.fits.keywords import COMMON_KEYWORDS
 from polaris_relay.model.errors import ConflictError
+from polaris_relay.model.manifest import ImageManifest, Provenance
+from polaris_relay.model.watchers import format_camera_id
 from polaris_relay.runtime.local_files import compute_file_key
 from tests.client.test_watch_planner import Watch
 
@@ -27,13 +33,14 @@ def watch(tmp_path, monkeypatch):
     watch.journal.close()
 
 
-def refuse_submission(watch, image, **status_fields):
+def refuse_submission(watch, image, camera_id=None, **status_fields):
     client = AsyncMock(journal=MagicMock(path=watch.directory.with_name("journal.sqlite")))
     client.submit_object.side_effect = client.declare_object.side_effect = ConflictError("refused")
     paths = [*watch.directory.parent.glob("*.fits"), *watch.directory.glob("E/*.json")]
     entries = [MagicMock(file=compute_file_key(image.declaration.object_key, path)) for path in paths]
     client.get_object_status.return_value = MagicMock(
-        manifests=[MagicMock(batch_entries=entries)], **status_fields
+        manifests=[MagicMock(ImageManifest, batch_entries=entries, provenance=Provenance(camera_id))],
+        **status_fields,
     )
     watcher = DirectoryWatcher(client, watch.directory, WatchOptions(), create_declaration)
     watch.planner._refused_files = watcher._refused_files
@@ -69,14 +76,26 @@ def test_new_exposure_with_an_old_id_and_an_equal_sidecar_is_processed(watch, na
 
 
 @pytest.mark.parametrize("status_field", ["missing_files", "abandoned_files"])
-def test_refused_file_that_the_image_lacks_joins_it(watch, status_field):
+@pytest.mark.parametrize(
+    ("second", "has_keys", "image_id"), [(1, True, "E"), (36, True, "E+2"), (1, False, "E+2")]
+)
+def test_refused_file_that_the_image_lacks_joins_it_only_with_its_time(
+    watch, status_field, second, has_keys, image_id
+):
+    path = watch.directory / "E/A.fits"
+    record = FitsRecord(
+        b"", bytes(path), read_header_identity(path, COMMON_KEYWORDS), read_pixel_identity(path)
+    )
+    camera_id = format_camera_id(
+        "other", LookupKeys([record], watch.directory).list_declared_keys() * has_keys
+    )
     for path in list(watch.directory.glob("E/*.fits")):
         path.unlink()
-    watch.write("E/C.fits", 1, DETECTOR="C")
+    watch.write("E/C.fits", second, DETECTOR="C")
     (watch.directory / "E" / "camera.json").write_text("{}")
     assert watch.plan_changes() == {"E": ["C.fits", "camera.json"]}
-    refuse_submission(watch, watch.pending[-1], **{status_field: ["C.fits"]})
-    assert watch.plan_after(2) == {"E": ["C.fits"]}
+    refuse_submission(watch, watch.pending[-1], camera_id, **{status_field: ["C.fits"]})
+    assert watch.plan_after(2) == {image_id: ["C.fits"]}
 
 
 def test_refused_file_of_a_dead_detector_is_not_skipped_as_a_copy(watch):

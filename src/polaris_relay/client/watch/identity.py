@@ -18,6 +18,8 @@ _TIME_KEYWORD_PATTERN = re.compile(
     r"(DATE|MJD|JD|TIME|UTC?)[-_]?(OBS|BEG|AVG|MID)|OBS[-_]?(MJD|JD)|MJD|JD|UTC?|EXPSTART"
 )
 """The cards of `time_cards`. Journals are indexed by that text, so the set cannot change."""
+MAX_TIME_ERROR_S = 0.5
+"""Between two cards for one instant, such as a date and an MJD with five decimals."""
 
 
 class HeaderIdentity(msgspec.Struct, frozen=True):
@@ -38,6 +40,15 @@ class HeaderIdentity(msgspec.Struct, frozen=True):
     @property
     def time_key(self) -> str:
         return self.time_cards or str(self.time_s or "")
+
+    @property
+    def has_time_of_day(self) -> bool:
+        return self.time_s is not None or bool(re.search(r"\d[:.]\d", self.time_cards))
+
+    def has_similar_time(self, other: "HeaderIdentity") -> bool:
+        if self.time_s is None or other.time_s is None:
+            return False
+        return abs(self.time_s - other.time_s) <= MAX_TIME_ERROR_S
 
     def has_same_time(self, other: "HeaderIdentity") -> bool:
         return any(

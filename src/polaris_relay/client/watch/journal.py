@@ -15,7 +15,7 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.client.journal import IngestJournal
-from polaris_relay.client.watch.identity import HeaderIdentity, PixelIdentity, get_stem_path
+from polaris_relay.client.watch.identity import MAX_TIME_ERROR_S, HeaderIdentity, PixelIdentity, get_stem_path
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError
@@ -38,6 +38,8 @@ CREATE TABLE IF NOT EXISTS saved_contents (
     digest BLOB, modification_time_ns TEXT, image_id TEXT, PRIMARY KEY (digest, modification_time_ns)
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS exposure_times (submission_id TEXT PRIMARY KEY, time_s REAL) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS record_times (
+    time_s REAL, detector_names BLOB, fingerprint BLOB, PRIMARY KEY (time_s, fingerprint)) WITHOUT ROWID;
 """
 _MAX_QUERY_PARAMETERS = 999
 """The limit of SQLite before version 3.32."""
@@ -105,33 +107,44 @@ class FitsRecord(msgspec.Struct, frozen=True):
 
     @property
     def lookup_keys(self) -> tuple[bytes, bytes, bytes | None]:
-        """Every record of the same exposure shares at least one of these."""
+        """A record of the same exposure shares one of these, or else the time and the detector."""
         return self.stem_path, self.pixels.digest, self.dated_name
 
-    def has_same_name_and_time(self, other: "FitsRecord") -> bool:
+    def has_same_name_and_date(self, other: "FitsRecord") -> bool:
         has_same_name = os.path.basename(self.stem_path) == os.path.basename(other.stem_path)
         return has_same_name and self.dated_name is not None and self.header.has_same_time(other.header)
 
-    def has_same_exposure(self, other: "FitsRecord") -> bool:
-        """Whether `other` is this file under another name, or after a header edit or a compression.
+    def has_same_name_and_time(self, other: "FitsRecord") -> bool:
+        has_times = self.header.has_time_of_day and other.header.has_time_of_day
+        return has_times and self.has_same_name_and_date(other)
+
+    def has_same_exposure(self, other: "FitsRecord", is_latest_of_path: bool = True) -> bool:
+        """Whether this file is `other` under another name, or after a header edit or a compression.
 
         Tile compression changes the data, and may even quantize it, so a sample of the pixels is compared.
+        `is_latest_of_path` is false if `other` has a successor under its stem.
         """
         header, pixels = self.header, self.pixels
-        has_same_path, has_same_time = self.stem_path == other.stem_path, header.has_same_time(other.header)
-        has_same_header = has_same_time and header.has_same_detector(other.header)
         has_same_format = pixels.is_tile_compressed == other.pixels.is_tile_compressed
-        if has_same_format and pixels.digest == other.pixels.digest:
-            return has_same_path or has_same_header or pixels.has_same_content(other.pixels)
-        if has_same_format and not (pixels.is_lossy and other.pixels.is_lossy):
+        has_same_data = has_same_format and pixels.digest == other.pixels.digest
+        # Release 0.5 did not record `is_lossy`.
+        is_lossy = pixels.is_lossy and (other.pixels.is_lossy or not other.has_digest)
+        if has_same_format and not (has_same_data or is_lossy):
             return False
         samples = pixels.sample, other.pixels.sample
         is_match = samples[0].matches(samples[1]) if samples[0] and samples[1] else None
+        if is_match and header.has_similar_time(other.header) and header.has_same_detector(other.header):
+            return True
+        has_same_path, has_same_time = self.stem_path == other.stem_path, header.has_same_time(other.header)
+        has_same_header = has_same_time and header.has_same_detector(other.header)
+        if has_same_data:
+            return has_same_path or has_same_header or pixels.has_same_content(other.pixels)
         if is_match is not None:
-            return is_match and (has_same_path or self.has_same_name_and_time(other))
+            return is_match and (has_same_path or self.has_same_name_and_date(other))
         if has_same_format:
-            return header.time_s is not None and has_same_header and self.has_same_name_and_time(other)
-        return self.has_same_name_and_time(other) or (has_same_path and has_same_time)
+            return has_same_header and self.has_same_name_and_time(other)
+        is_compressed_in_place = pixels.is_tile_compressed and has_same_path and is_latest_of_path
+        return self.has_same_name_and_time(other) or (is_compressed_in_place and has_same_time)
 
 
 class SubmittedImage(msgspec.Struct):
@@ -146,6 +159,11 @@ def _insert_records(database: sqlite3.Connection, submission_id: str, records: l
         keys = (record.fingerprint, submission_id, *record.lookup_keys)
         row = (*keys, msgspec.msgpack.encode(record))
         database.execute("REPLACE INTO fits_records VALUES (?, ?, ?, ?, ?, ?)", row)
+        if (time_s := record.header.time_s) is not None:
+            detector_names = msgspec.msgpack.encode(record.header.detector_names)
+            database.execute(
+                "REPLACE INTO record_times VALUES (?, ?, ?)", (time_s, detector_names, record.fingerprint)
+            )
 
 
 def _decode_record(encoded: bytes) -> FitsRecord:
@@ -247,15 +265,24 @@ class WatchJournal(IngestJournal):
         """Return the submission ID and the record of each earlier version of the file `record`."""
         query = (
             "SELECT submission_id, record FROM fits_records "
-            "WHERE stem_path = ? OR pixel_digest = ? OR dated_name IN (?, ?)"
+            "WHERE stem_path = ? OR pixel_digest = ? OR dated_name IN (?, ?) OR fingerprint IN "
+            "(SELECT fingerprint FROM record_times WHERE time_s BETWEEN ? AND ? AND detector_names = ?) "
+            "ORDER BY +rowid"  # The operator keeps SQLite from scanning the table in that order.
+        )
+        time_s = record.header.time_s or 0.0
+        parameters = (
+            *(*record.lookup_keys, record.format_dated_name(record.header)),
+            *(time_s - MAX_TIME_ERROR_S, time_s + MAX_TIME_ERROR_S),
+            msgspec.msgpack.encode(record.header.detector_names),
         )
         with self._open_transaction() as database:
-            rows = database.execute(
-                query, (*record.lookup_keys, record.format_dated_name(record.header))
-            ).fetchall()
+            rows = database.execute(query, parameters).fetchall()
         candidates = [(submission_id, _decode_record(encoded)) for submission_id, encoded in rows]
+        latest = next(
+            (other for _, other in reversed(candidates) if other.stem_path == record.stem_path), None
+        )
         return [
-            (submission_id, other) for submission_id, other in candidates if other.has_same_exposure(record)
+            (item, other) for item, other in candidates if record.has_same_exposure(other, other is latest)
         ]
 
     def add_image(

@@ -207,7 +207,7 @@ class ImagePlanner:
             if keys and is_new and (restored := self._restore_image(source_path, exposure, members, keys)):
                 yield restored
                 continue
-            is_one_of_many = has_siblings or bool(exposure.images and nearest)
+            is_one_of_many = has_siblings or bool(exposure.images and nearest and nearest.records)
             is_in_directory = exposure.files[0].path.parent != self._directory
             name = name_exposure(exposure, self._directory) if is_in_directory and is_one_of_many else ""
             image_id = (
@@ -411,7 +411,7 @@ class ImagePlanner:
             declaration,
             files=declared_files,
             camera_id=format_camera_id(submission_id, lookup_keys),
-            is_single_host=True,
+            is_single_host=len(pending_files) == len(declared_files) >= file_count,
             adds_files=adds_files,
             file_count=file_count if file_count > len(declared_files) else None,
         )

@@ -1,7 +1,7 @@
 """Recognizes an exposure that the cluster has and the journal lacks, and restores its journal entries.
 
 Each declaration carries lookup keys that survive a rename, a header edit or a compression of the files. A
-false match would drop alerts, so every key depends on pixels that a dead detector alone cannot repeat.
+false match would drop alerts, so every queried key depends on pixels that a dead detector cannot repeat.
 """
 
 import itertools
@@ -24,8 +24,8 @@ from polaris_relay.model.unnamed_files import is_placeholder
 from polaris_relay.model.watchers import parse_camera_id
 
 _KEY_BYTES = 8
-_DECLARED_FILE_KEY_COUNT = 6
-"""With the three keys of the whole exposure, this fills the 200 characters of a camera ID."""
+_DECLARED_FILE_KEY_COUNT = 5
+"""With the four keys of the whole exposure, this fills the 200 characters of a camera ID."""
 _QUERIED_FILE_KEY_COUNT = 64
 _QUERIED_EXTREME_COUNT = 3
 """Quantization can change the order of the nearly lowest or highest pixels of a sample."""
@@ -58,13 +58,15 @@ class LookupKeys:
         ]
         self._exposure_keys = [_hash_key(sorted(map(_hash_record, records))), _hash_key(sorted(paths))]
         """The first survives a rename, and the second an edit of the time."""
+        times_s = [record.header.time_s for record in records if record.header.time_s is not None]
+        self._time_key = _hash_key(min(times_s) if times_s else self._exposure_keys)
         dated = [record for record in records if _rank_sample_indexes(record)]
         self._file_keys = sorted(set(map(_hash_record, dated)))
         """These survive the deletion or the addition of other files."""
         self._first_record = min(dated, key=lambda record: record.stem_path, default=None)
 
     def list_declared_keys(self) -> list[str]:
-        keys = self._exposure_keys + self._file_keys[:_DECLARED_FILE_KEY_COUNT]
+        keys = [self._time_key, *self._exposure_keys, *self._file_keys[:_DECLARED_FILE_KEY_COUNT]]
         if record := self._first_record:
             keys += _list_sample_keys(record, record.pixels.is_tile_compressed, 1)
         return keys
@@ -75,7 +77,7 @@ class LookupKeys:
     def matches(self, declared_keys: list[str]) -> bool:
         """Whether the image with `declared_keys` is this exposure."""
         shared_count = len(set(self._file_keys).intersection(declared_keys))
-        comparable_count = min(len(self._file_keys), len(declared_keys) - len(self._exposure_keys) - 1)
+        comparable_count = min(len(self._file_keys), len(declared_keys) - len(self._exposure_keys) - 2)
         has_majority = 2 * shared_count > max(comparable_count, 0)
         return has_majority or not set(self._list_decisive_keys()).isdisjoint(declared_keys)
 
@@ -104,6 +106,13 @@ def _list_sample_keys(record: FitsRecord, has_tiles: bool, extreme_count: int) -
 def get_provenance(status: ObjectStatus) -> Provenance:
     first = next(iter(status.manifests), None)
     return (first.provenance if isinstance(first, ImageManifest) else None) or Provenance()
+
+
+def has_same_time(image: PendingImage, status: ObjectStatus) -> bool:
+    """Whether the sealed image `status` is that of `image`, or another watcher's with the same time."""
+    own_id, own_keys = parse_camera_id(image.declaration.camera_id)
+    sealed_id, sealed_keys = parse_camera_id(get_provenance(status).camera_id)
+    return image.declaration.adds_files or own_id == sealed_id or own_keys[:1] == sealed_keys[:1] != []
 
 
 def _pair_files(
@@ -170,7 +179,7 @@ def restore_image(
         *(first.object_key, first.exposure, declared_files),
         reference_id=first.reference_id if first.reference_selection is ReferenceSelection.NAMED else None,
         camera_id=provenance.camera_id,
-        is_single_host=True,
+        is_single_host=len(pending_files) == file_count,
         file_count=file_count if file_count > len(declared_files) else None,
     )
     return PendingImage(parse_camera_id(provenance.camera_id)[0], declaration, pending_files), records

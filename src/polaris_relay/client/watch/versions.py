@@ -54,11 +54,11 @@ class VersionSelector:
         copies: dict[WatchedFile, Inspection] = {}
 
         def select_record(record: FitsRecord) -> None:
-            for key in filter(None, record.lookup_keys):
+            for key in _list_keys(record):
                 selected.setdefault(key, []).append(record)
 
         def is_selected(record: FitsRecord) -> bool:
-            others = (other for key in filter(None, record.lookup_keys) for other in selected.get(key, ()))
+            others = (other for key in _list_keys(record) for other in selected.get(key, ()))
             return record.stem_path in selected or any(map(record.has_same_exposure, others))
 
         for file in sorted(inspections, key=lambda file: (len(file.path.name), file.path)):
@@ -142,6 +142,14 @@ class VersionSelector:
             return file.path.name in self._get_reference_files(file)
         except (RetryableError, InvalidInputError, OSError):
             return True  # Planning the exposure fails in the same way, and reports it.
+
+
+def _list_keys(record: FitsRecord) -> list[bytes]:
+    """Return the keys by which the versions of a file within one scan find each other."""
+    header, keys = record.header, list(filter(None, record.lookup_keys))
+    if header.time_s is not None and any(header.detector_names):
+        keys.append(msgspec.msgpack.encode((header.time_s, header.detector_names)))
+    return keys
 
 
 def _is_same_file(record: FitsRecord, earlier: FitsRecord) -> bool:

@@ -31,7 +31,7 @@ from polaris_relay.client.watch.heartbeat import send_heartbeats
 from polaris_relay.client.watch.inspector import RETRY_DELAY_S, report_vanished_file
 from polaris_relay.client.watch.journal import PendingFile, PendingImage, WatchJournal
 from polaris_relay.client.watch.planner import ImagePlanner, WatchOptions
-from polaris_relay.client.watch.recovery import get_provenance
+from polaris_relay.client.watch.recovery import get_provenance, has_same_time
 from polaris_relay.client.watch.saved_notices import verify_files
 from polaris_relay.client.watch.scanner import has_fingerprint
 from polaris_relay.client.watch.slots import ImageSlots, get_upload_order
@@ -418,7 +418,10 @@ class DirectoryWatcher:
             outcome += ", without alerts" if is_version else ""
         logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
         declared_names = frozenset(file.name for file in image.declaration.files)
-        image.refused_names = declared_names.difference(status.missing_files, status.abandoned_files)
+        absent_names = (
+            [*status.missing_files, *status.abandoned_files] if has_same_time(image, status) else []
+        )
+        image.refused_names = declared_names.difference(absent_names)
         await self._remove_files(image, refused)
 
     async def _remove_lost_files(
@@ -436,7 +439,7 @@ class DirectoryWatcher:
         declaration, lost_files = image.declaration, [file for file in vanished if file.name in names]
         for file in lost_files:
             report_vanished_file(file.local_path)
-        if not delivery.is_declared:
+        if not delivery.is_declared or (status and status.manifests and not has_same_time(image, status)):
             image.refused_names |= names  # An image with this ID at the summit is that of another exposure.
         if not delivery.is_declared and len(lost_files) < len(image.files):
             # A later version may have another name, so a placeholder stands for each detector.
@@ -445,7 +448,10 @@ class DirectoryWatcher:
             file_count = (declaration.file_count or len(declaration.files)) - sidecar_count
             has_placeholders = file_count > len(files) and not declaration.adds_files
             image.declaration = msgspec.structs.replace(
-                declaration, files=files, file_count=file_count if has_placeholders else None
+                declaration,
+                files=files,
+                file_count=file_count if has_placeholders else None,
+                is_single_host=False,
             )
         await self._remove_files(image, lost_files)
         delivery.poll_delay_s = _MIN_POLL_DELAY_S
