@@ -7,7 +7,14 @@ from polaris_relay.ledger.status import get_object_status, get_site_status
 from polaris_relay.model.partner import Partner, decode_partner, encode_token
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.protocol.custody_messages import ProcessResults
-from polaris_relay.protocol.publication_messages import AcceptRequest, Ballot, BatchTransfer, Register
+from polaris_relay.protocol.publication_messages import (
+    AcceptReply,
+    AcceptRequest,
+    Ballot,
+    BatchTransfer,
+    Register,
+)
+from polaris_relay.publication.membership import Membership
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -212,7 +219,6 @@ def test_register_of_an_earlier_release_opens(stamp_fields):
     assert decode_record(record, Register) == Register("image-0", ballot)
 
 
-@pytest.mark.xfail(strict=True, reason="K63: an image waits for its partner although another path is up")
 def test_backlog_that_names_base_commits_with_main_when_only_the_bypass_returns():
     cluster = RecordingCluster(Scope.SYSTEM, has_bypass=True)
     cluster.cut_links("summit-base", "summit-main")
@@ -221,3 +227,38 @@ def test_backlog_that_names_base_commits_with_main_when_only_the_bypass_returns(
     submit_images(cluster)
     cluster.cut_links()
     cluster.wait_until(lambda: len(cluster.checker.published) == 3, "the batches", timeout_s=50.0)
+
+
+@pytest.mark.parametrize("is_summit_restarted", [False, True])
+@pytest.mark.parametrize(("partner", "ledger"), [(Partner.STANDBY, BASE), (Partner.PRIMARY, MAIN)])
+def test_other_site_finishes_the_ballot_of_a_dead_partner(partner, ledger, is_summit_restarted):
+    cluster = RecordingCluster()
+    cluster.network.add_filter(AcceptReply, destination=ledger)
+    image_id = cluster.submit_image_once(partner).key.object_id
+    cluster.advance_past_failover()
+    expected_header = cluster.ledgers[SUMMIT].disk.registers[image_id].accepted.header
+    cluster.ledgers[ledger].crash_process()
+    if is_summit_restarted:  # Its disk may have been rolled back, so only the partner knows its last vote.
+        cluster.restart_ledger(SUMMIT)
+        cluster.scheduler.advance_clock(30.0)
+        assert not cluster.checker.published
+        cluster.ledgers[ledger].start_process()
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=20.0)
+    assert cluster.checker.published == {image_id: expected_header}
+
+
+def test_no_site_replaces_the_partner_while_the_summit_runs_a_release_without_a_vote_log(monkeypatch):
+    create_origin = Membership.create_origin
+
+    def create_old_summit_origin(membership):
+        origin = create_origin(membership)
+        return msgspec.structs.replace(origin, supports_vote_log=origin.ledger != SUMMIT)
+
+    monkeypatch.setattr(Membership, "create_origin", create_old_summit_origin)
+    cluster = RecordingCluster()
+    cluster.ledgers[BASE].crash_process()
+    cluster.submit_image_once(Partner.STANDBY)
+    cluster.scheduler.advance_clock(30.0)
+    assert not cluster.checker.published
+    monkeypatch.undo()
+    cluster.wait_for_commit()

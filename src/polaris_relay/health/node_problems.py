@@ -9,8 +9,8 @@ from polaris_relay.model.identifiers import NodeRole
 
 _EFFECTS_OF_LOST_MAJORITY = {
     SiteRole.SOURCE: "no image gets its batch",
-    SiteRole.STANDBY: "images that name {site} as their partner wait, and new images need {primary}",
-    SiteRole.PRIMARY: "images that name {site} as their partner wait, and new images need {standby}",
+    SiteRole.STANDBY: "images that name {site} move to {primary}, and new images need {primary}",
+    SiteRole.PRIMARY: "images that name {site} move to {standby}, and new images need {standby}",
 }
 """Each image commits with the votes of the summit and of its partner. The archive has no vote."""
 

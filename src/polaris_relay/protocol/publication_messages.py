@@ -124,6 +124,8 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     """The number of ledgers at its site."""
     generations: dict[str, int]
     """The generation of each voter that it knows to have been replaced."""
+    supports_vote_log: bool = False
+    """False from a release before 0.6.0, whose summit ledgers can forget a vote with the other partner."""
 
 
 class PrepareRequest(Message, frozen=True):

@@ -57,7 +57,8 @@ class Membership:
 
     def create_origin(self) -> Origin:
         known = {name: self._generations.get_generation(name) for name in self.voters}
-        return Origin(*self._origin, {name: generation for name, generation in known.items() if generation})
+        generations = {name: generation for name, generation in known.items() if generation}
+        return Origin(*self._origin, generations, supports_vote_log=True)
 
     def accept_origin(self, origin: Origin) -> bool:
         """Record the generations in `origin`, and return whether its message may be handled."""

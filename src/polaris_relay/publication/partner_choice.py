@@ -1,16 +1,20 @@
-"""How a summit ledger chooses the partner of a new image. A wrong choice delays a batch, and is never unsafe.
+"""How the partner of a ballot is chosen. A wrong choice delays a batch, and is never unsafe.
 
-It probes the ledgers of the standby site, and those of the primary site only while the standby is silent.
+A summit ledger probes the standby site, and the primary site only while the standby is silent.
 """
 
 import math
 
-from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.network import Outbox
 from polaris_relay.protocol.publication_messages import ContactProbe, ContactReply
 from polaris_relay.publication.membership import is_majority
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT
+from polaris_relay.publication.replicas import ReplicaMonitor
+
+_FALLBACK_TIMEOUT_MULTIPLE = 4
+"""In link timeouts. It outlasts a restart, because an ID that has had both partners may later need both."""
 
 
 class PartnerChooser:
@@ -55,3 +59,24 @@ class PartnerChooser:
     def _has_answered(self, ledgers: list[str], start_time: float) -> bool:
         replies = filter(None, map(self._replies.get, ledgers))
         return is_majority([reply.site_size for reply in replies if reply.probe_time >= start_time])
+
+
+class FallbackPolicy:
+    """Decides when a processing site proposes the images that name the other one as their partner."""
+
+    def __init__(self, config: ClusterConfig, replicas: ReplicaMonitor) -> None:
+        self.partner = Partner(config.sites[replicas.site].role)
+        self._replicas = replicas
+        self._summit_site = config.get_site(SiteRole.SOURCE)
+        (self._other_site,) = set(config.processing_sites) - {replicas.site}
+        self._timeout_s = _FALLBACK_TIMEOUT_MULTIPLE * config.settings.link_timeout_s
+        self._start_time = math.inf
+        """Since when the summit has had a live majority, and the other site has not."""
+
+    def handle_tick(self, now: float) -> None:
+        has_majority = self._replicas.has_majority
+        is_absent = has_majority(self._summit_site) and not has_majority(self._other_site)
+        self._start_time = min(self._start_time, now) if is_absent else math.inf
+
+    def is_due(self, now: float) -> bool:
+        return now >= self._start_time + self._timeout_s

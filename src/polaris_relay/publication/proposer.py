@@ -101,6 +101,8 @@ class Proposer:
         is_withdrawn: Callable[[BatchManifest], bool],
     ) -> None:
         self.partner = partner
+        self.is_fallback = False
+        """Whether the image names the other partner. Only the summit's vote logs make such a ballot safe."""
         self.candidate: Value | None = None
         """The result of the other processing site."""
         self.offer: Offer | None = None
@@ -155,6 +157,8 @@ class Proposer:
             return None
         if attempt is None or not attempt.poll.has_sent(reply.number):
             return None
+        if self.is_fallback and not reply.origin.supports_vote_log:
+            return None
         if isinstance(reply, PrepareReply):
             self._count_promise(attempt, reply)
             return None
@@ -194,7 +198,8 @@ class Proposer:
         """Without a value, only the active ledger prepares, only once, and not for a late image."""
         replicas = self._replicas
         if not (register.value or self.candidate or self.offer):
-            return replicas.is_active and not self._ballot_count and priority is not Priority.BULK
+            is_first_ballot = not (self._ballot_count or self.is_fallback)
+            return replicas.is_active and is_first_ballot and priority is not Priority.BULK
         self._value_time = now if self._value_time is None else self._value_time
         wait_time, start_time = self._preemption_time, self._retry_time
         if rank := replicas.list_live_ledgers(replicas.site).index(replicas.node_name):

@@ -53,7 +53,7 @@ from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.context import VoterContext
 from polaris_relay.publication.decisions import DecisionCopier
 from polaris_relay.publication.membership import Membership
-from polaris_relay.publication.partner_choice import PartnerChooser
+from polaris_relay.publication.partner_choice import FallbackPolicy, PartnerChooser
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
     get_proposing_site,
@@ -71,11 +71,13 @@ from polaris_relay.storage.register_store import RegisterStore
 
 @dataclasses.dataclass
 class _OpenCommit:
-    """The work on an undecided image. Only manifests with different partners give it both roles."""
+    """The work on an undecided image. Rivals, or the absence of its partner, give it both roles."""
 
     readout_monotonic: float | None = None
     offer: Offer | None = None
     proposer: Proposer | None = None
+    names_other_site: bool = False
+    """Whether a manifest names the other processing site as the partner."""
     sender: CandidateSender | None = None
     sibling_value: Value | None = None
     """The candidate that a sibling has sent to the proposing site."""
@@ -130,6 +132,9 @@ class Voter:
         self.is_withdrawn: Callable[[BatchManifest], bool] = lambda manifest: False
         self._commits: dict[str, _OpenCommit] = {}
         self._resolution_time = self._sync_time = -math.inf
+        self._fallback = (
+            FallbackPolicy(config, replicas) if replicas.site in config.processing_sites else None
+        )
 
     def issue_token(self, now: float) -> bytes:
         """Name no partner while a quorum of release 0.4 could still commit the image without it."""
@@ -241,6 +246,10 @@ class Voter:
         self._advance_catch_ups(now)
         if self._chooser:
             self._chooser.handle_tick(now)
+        if self._fallback:
+            self._fallback.handle_tick(now)
+            if self._fallback.is_due(now):
+                self._take_over_images(self._fallback.partner)
         if now >= self._resolution_time:
             self._resolution_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
@@ -257,16 +266,29 @@ class Voter:
         commit = self._commits.setdefault(manifest.object_id, _OpenCommit())
         previous, partner = commit.proposer, manifest.partner
         is_better = previous is None or (previous.partner is None and partner is not None)
-        if is_better and get_proposing_site(self._config, partner) == self._replicas.site:
-            commit.proposer = Proposer(self._context, manifest.object_id, partner, self.is_withdrawn)
-            commit.proposer.offer = commit.offer
-            commit.proposer.candidate = previous.candidate if previous else None
+        if get_proposing_site(self._config, partner) != self._replicas.site:
+            commit.names_other_site |= partner is not None
+        elif is_better:
+            self._create_proposer(commit, manifest.object_id, partner)
         return commit
+
+    def _create_proposer(self, commit: _OpenCommit, image_id: str, partner: Partner | None) -> Proposer:
+        proposer = Proposer(self._context, image_id, partner, self.is_withdrawn)
+        proposer.offer = commit.offer
+        proposer.candidate = commit.proposer.candidate if commit.proposer else None
+        commit.proposer = proposer
+        return proposer
+
+    def _take_over_images(self, partner: Partner) -> None:
+        """Propose the images of the absent site, with this site as the partner of their ballots."""
+        for image_id, commit in self._commits.items():
+            if commit.names_other_site and not (commit.proposer and commit.proposer.partner):
+                self._create_proposer(commit, image_id, partner).is_fallback = True
 
     def _resume_accepted_value(self, image_id: str) -> None:
         """The proposer of an accepted value may fail, and the value may be the only copy of its manifest."""
         batch = self._acceptor.get_register(image_id).value
-        if batch and get_proposing_site(self._config, batch.manifest.partner) == self._replicas.site:
+        if batch and self._replicas.site != self._summit_site:
             self._open_commit(batch.manifest)
 
     def _advance_image(self, image_id: str, now: float) -> None:

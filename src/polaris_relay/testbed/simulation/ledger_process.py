@@ -10,6 +10,7 @@ from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import Envelope, Outgoing
+from polaris_relay.protocol.publication_messages import VoteRequest
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.simulation.commit_core import CommitCore
@@ -78,6 +79,8 @@ class LedgerProcess(BatchHolderProcess):
         self.membership_records = MemoryMembershipRecords()
         self.first_recovery_times: dict[str, float] = {}
         """By site, when the ledger first recovered from it with its present vote log."""
+        self.requested_votes: set[tuple[str, str]] = set()
+        """The proposing site and the image ID of each ballot with a partner that has reached this host."""
 
     def erase_vote_log(self) -> None:
         """Call this only while the process is down."""
@@ -129,6 +132,9 @@ class LedgerProcess(BatchHolderProcess):
             self._scrub_batches()
 
     def _handle_message(self, envelope: Envelope) -> None:
+        if isinstance(request := envelope.message, VoteRequest) and request.partner:
+            site = self._environment.config.nodes[request.origin.ledger].site
+            self.requested_votes.add((site, request.image_id))
         if envelope.source in self.running_config.nodes:
             super()._handle_message(envelope)
 

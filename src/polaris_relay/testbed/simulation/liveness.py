@@ -1,7 +1,7 @@
 """Judges the liveness of the commit by P4 and by the table of waits in docs/commit.md.
 
 It calls no production logic. After the random faults, one site stays unavailable. Every new image must then
-be on time at the other processing site, and so must every earlier image that only ever named that site.
+be on time at the other processing site, and so must every earlier image that has a partner.
 """
 
 import enum
@@ -89,12 +89,16 @@ def _has_files(cluster: SimulatedCluster, submission: Submission, sites: set[str
 def _has_summit_majority(cluster: SimulatedCluster, submission: Submission, site: str) -> bool:
     """Whether most summit ledgers can tell if they have voted on the image with the site other than `site`.
 
-    A ledger can if it has recovered from that site since its start, or with its log and before the image.
+    A ledger can if it has recovered from that site since its start. Otherwise it must have done so with its
+    log and before the image, and must never have been asked for such a vote.
     """
     absent_site = "main" if site == "base" else "base"
     ledgers = [ledger for ledger in cluster.camera.ledgers if ledger.name not in cluster.added_ledgers]
     voter_count = sum(
-        ledger.first_recovery_times.get(absent_site, math.inf) <= submission.start_time
+        (
+            ledger.first_recovery_times.get(absent_site, math.inf) <= submission.start_time
+            and (absent_site, submission.key.object_id) not in ledger.requested_votes
+        )
         or absent_site not in ledger.machine.publisher.unrecovered_sites
         for ledger in ledgers
         if not ledger.is_destroyed
@@ -110,12 +114,13 @@ def _is_batch_unreachable(cluster: SimulatedCluster, submission: Submission, sit
 
 
 def _must_commit(cluster: SimulatedCluster, submission: Submission, site: str, file_sites: set[str]) -> bool:
-    """An image may wait for another partner, for a third site if it had none, or for unreachable bytes."""
+    """An image may wait for the vote logs, for a third site if it had no partner, or for its bytes."""
     partners = set(map(get_token_partner, submission.sent_tokens))
     ledger_sites = file_sites - {"base"} if site == "main" else file_sites
-    return (
+    return bool(
         submission.key.kind is ObjectKind.IMAGE
-        and partners == {site}
+        and partners
+        and None not in partners
         and _has_summit_majority(cluster, submission, site)
         and _has_files(cluster, submission, file_sites)
         and not _is_batch_unreachable(cluster, submission, ledger_sites)
