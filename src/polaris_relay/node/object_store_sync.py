@@ -22,7 +22,7 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.protocol.object_store_messages import RecordKind
-from polaris_relay.storage.bucket import RECORDS_PER_GROUP, Bucket, Group, Record
+from polaris_relay.storage.bucket import RECORDS_PER_GROUP, Bucket, Group, Record, UnreadableObjectError
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +31,7 @@ LISTING_INTERVAL_S = 2.0
 GROUP_LISTING_INTERVAL_S = 60.0
 IDLE_INTERVAL_S = 0.2
 RETRY_INTERVAL_S = 1.0
+UNREADABLE_RETRY_INTERVAL_S = 5.0
 MAX_MANIFESTS_PER_STEP = 16
 MAX_BATCHES_PER_STEP = 4
 _THREAD_COUNT = 4
@@ -54,7 +55,8 @@ def _expand_group(group: Group) -> SequenceSet:
     return SequenceSet({group[0]: RangeSet.from_range(start, start + RECORDS_PER_GROUP)})
 
 
-def _plan_transfers(core: LedgerCore, now: float) -> list[_Transfer]:
+def _plan_transfers(deferred: dict[RecordKind, SequenceSet], core: LedgerCore, now: float) -> list[_Transfer]:
+    """The records in `deferred` are not read in this step."""
     batches, contents = core.batches, core.bucket
     transfers = [
         _Transfer(RecordKind.DAMAGE, sequence, True)
@@ -77,9 +79,9 @@ def _plan_transfers(core: LedgerCore, now: float) -> list[_Transfer]:
     if not core.context.replicas.is_active:
         return transfers
     # A manifest waits for its batch, because a processing site would otherwise process the image again.
-    absent_batches = listed_batches - batches.sequences
+    absent_batches = listed_batches - batches.sequences - deferred[RecordKind.BATCH]
     absent_manifests = contents.get_records(RecordKind.MANIFEST) - core.manifests.sequences
-    absent_manifests -= contents.unreadable[RecordKind.MANIFEST]
+    absent_manifests -= contents.unreadable[RecordKind.MANIFEST] | deferred[RecordKind.MANIFEST]
     for kind, absent, limit in (
         (RecordKind.BATCH, absent_batches, MAX_BATCHES_PER_STEP * batches.is_writable),
         (RecordKind.MANIFEST, absent_manifests - absent_batches, MAX_MANIFESTS_PER_STEP),
@@ -133,6 +135,9 @@ class ObjectStoreSync:
         """The rest of the current pass, which takes the newest group first."""
         self._next_listing_time = self._next_group_listing_time = 0.0
         self._last_error: str | None = None
+        self._deferred = dict.fromkeys(RecordKind, EMPTY_SEQUENCES)
+        """Records that the service did not return. They are read again from `_deferral_end_time` on."""
+        self._deferral_end_time = 0.0
 
     async def run_forever(self) -> None:
         try:
@@ -146,7 +151,9 @@ class ObjectStoreSync:
         try:
             if time.monotonic() >= self._next_listing_time:
                 await self._list_next_group()
-            transfers = await self._driver.call_core(_plan_transfers)
+            transfers = await self._driver.call_core(partial(_plan_transfers, self._deferred))
+            if not transfers and time.monotonic() >= self._deferral_end_time:
+                self._deferred = dict.fromkeys(RecordKind, EMPTY_SEQUENCES)
             for outcome in await asyncio.gather(*map(self._run_transfer, transfers), return_exceptions=True):
                 if outcome is not None:
                     raise outcome
@@ -202,6 +209,12 @@ class ObjectStoreSync:
             try:
                 record, commit_time = await self._call_bucket(bucket.read_record, kind, sequence)
                 transfer = transfer._replace(record=record, commit_time=commit_time)
+            except UnreadableObjectError as error:
+                self._deferred[kind] = self._deferred[kind].with_number(sequence)
+                self._deferral_end_time = time.monotonic() + UNREADABLE_RETRY_INTERVAL_S
+                raise RetryableError(
+                    f"cannot restore a record yet: {kind=!s} {sequence=!s}: {error}"
+                ) from error
             except (NotFoundError, CorruptDataError) as error:
                 logger.error("cannot restore a record: kind=%s sequence=%s: %s", kind, sequence, error)
         await self._driver.call_core(partial(_finish_transfer, transfer))

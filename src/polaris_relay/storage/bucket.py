@@ -3,7 +3,8 @@
 Invariants:
 - An object becomes visible only if the bytes that were sent match the file's digest.
 - No file replaces another of the same name, and no reader gets all the bytes of a file that has changed.
-- An object that the service keeps failing to return, while it lists the bucket, is corrupt.
+- An object that the service keeps failing to return, while it lists the bucket, counts as no copy. It may
+  still be intact, so only the same bytes replace it.
 """
 
 import base64
@@ -68,6 +69,10 @@ class ServiceError(RetryableError):
     """The service took a request and failed it. MinIO answers so for an object that has rotted."""
 
 
+class UnreadableObjectError(CorruptDataError):
+    """The service keeps failing to return an object. It may have rotted, or be intact and throttled."""
+
+
 class _KeyExistsError(RetryableError):
     """A conditional write found its key taken."""
 
@@ -104,7 +109,11 @@ class Bucket:
     def read_file(self, file: FileKey) -> Generator[bytes, None, None]:
         """Yield the file in parts. Raises CorruptDataError before the last if the digest differs."""
         primary_key, alternate_key = self._format_file_keys(file)
-        reply = self._find_object("get_object", primary_key)
+        try:
+            reply = self._find_object("get_object", primary_key)
+        except ServiceError:
+            if (reply := self._find_object("get_object", alternate_key)) is None:
+                raise
         if reply is None or reply["Metadata"].get(_DIGEST_METADATA) != file.digest.hex():
             alternate = self._find_object("get_object", alternate_key)
             if reply and (alternate or self._is_other_file(reply, file)):
@@ -135,8 +144,9 @@ class Bucket:
         condition = {"IfNoneMatch": "*"}
         try:
             existing = self._retry_read(lambda: self._find_object("head_object", key))
-        except CorruptDataError:
+        except UnreadableObjectError:
             existing, condition = None, {}
+            key = alternate_key if self._lists_other_bytes(key, file, path) else key
         if existing:
             with contextlib.suppress(NotFoundError, CorruptDataError):
                 return self.verify_file(file)
@@ -147,6 +157,17 @@ class Bucket:
             if file.size <= UPLOAD_PART_BYTES:
                 return self._put_object(key, next(parts), Metadata=metadata, **condition)
             return self._put_parts(key, parts, metadata, condition)
+
+    def _lists_other_bytes(self, key: str, file: FileKey, path: Path) -> bool:
+        """Return whether `key` is listed with another ETag than an upload of `file` gets."""
+        listing = self._send_request("list_objects_v2", Prefix=key, MaxKeys=1).get("Contents", ())
+        with path.open("rb") as source:
+            parts = _read_verified_parts(file, source, UPLOAD_PART_BYTES)
+            digests = [hashlib.md5(part, usedforsecurity=False).digest() for part in parts]
+        etag = digests[0].hex()
+        if len(digests) > 1:
+            etag = f"{hashlib.md5(b''.join(digests), usedforsecurity=False).hexdigest()}-{len(digests)}"
+        return any(item["Key"] == key and item.get("ETag", "").strip('"') != etag for item in listing)
 
     def write_record(
         self,
@@ -164,7 +185,7 @@ class Bucket:
         return self._retry_read(lambda: self._read_record(kind, sequence))
 
     def _retry_read(self, read_object: Callable[[], T]) -> T:
-        """Raises CorruptDataError if every attempt fails, and a listing succeeds after each."""
+        """Raises UnreadableObjectError if every attempt fails, and a listing succeeds after each."""
         for attempt_index in range(MAX_READ_ATTEMPTS):
             time.sleep(attempt_index * READ_RETRY_DELAY_S)
             try:
@@ -172,7 +193,7 @@ class Bucket:
             except ServiceError as error:
                 cause = str(error)
                 self._send_request("list_objects_v2", Prefix=f"{self._prefix}{RecordKind.DAMAGE}/", MaxKeys=1)
-        raise CorruptDataError(f"the object is unreadable: attempt_count={MAX_READ_ATTEMPTS}: {cause}")
+        raise UnreadableObjectError(f"the object is unreadable: attempt_count={MAX_READ_ATTEMPTS}: {cause}")
 
     def _read_record(self, kind: RecordKind, sequence: SequenceNumber) -> tuple[Record, float | None]:
         key = self._format_record_key(kind, sequence)

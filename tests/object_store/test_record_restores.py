@@ -1,0 +1,39 @@
+"""A ledger restores its records from a bucket whose reads fail for a time."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest.mock import MagicMock
+
+from polaris_relay.config.cluster import ObjectStoreConfig
+from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.node.object_store_sync import ObjectStoreSync
+from polaris_relay.storage.bucket import Bucket, ServiceError
+from tests.polling import wait_until
+
+
+async def test_manifest_is_restored_after_server_errors(monkeypatch):
+    listed, manifest = SequenceSet.from_numbers([SequenceNumber(1, 1)]), object()
+    sets = SimpleNamespace(
+        bucket_manifests=listed, bucket_batches=EMPTY_SEQUENCES, bucket_damage=EMPTY_SEQUENCES
+    )
+    core = MagicMock(bucket=BucketContents(sets, 0.0))
+    core.batches = MagicMock(durable=EMPTY_SEQUENCES, sequences=EMPTY_SEQUENCES, is_writable=True)
+    core.manifests.sequences = EMPTY_SEQUENCES
+    core.manifests.add_manifest.side_effect = lambda _: setattr(core.manifests, "sequences", listed)
+
+    async def call_core(function):
+        return function(core, 0.0)
+
+    monkeypatch.setattr(Bucket, "_send_request", MagicMock())
+    monkeypatch.setattr(
+        Bucket, "_read_record", MagicMock(side_effect=[ServiceError("")] * 3 + [(manifest, None)])
+    )
+    config = ObjectStoreConfig("survey", endpoint_url="http://127.0.0.1:1")
+    sync = ObjectStoreSync(config, MagicMock(call_core=call_core))
+    sync._next_listing_time = float("inf")
+    task = asyncio.create_task(sync.run_forever())
+    await wait_until(lambda: core.manifests.sequences or core.bucket.stored != listed or task.done())
+    task.cancel()
+    core.manifests.add_manifest.assert_called_once_with(manifest)
+    assert core.bucket.stored == listed
