@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.ledger.ingest.sealing import Sealer
+from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.ledger.status import get_object_status
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.model.api import Milestone
@@ -20,6 +21,7 @@ from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from polaris_relay.testbed.simulation.network import MessageFilter
 from tests.simulation.test_declarations import declare_again, seal_rivals_at_two_replicas
+from tests.simulation.test_own_files import abandon_files
 from tests.simulation.test_rival_sidecar import (
     NAMES,
     SIDECAR_NAME,
@@ -29,6 +31,7 @@ from tests.simulation.test_rival_sidecar import (
     wait_for_batch,
 )
 from tests.simulation.test_sealing import (
+    RELAY,
     create_cluster,
     create_rival,
     get_status,
@@ -172,6 +175,30 @@ def test_rival_whose_camera_compresses_its_files_gets_alerts():
     cluster.cut_links()
     _, batch = wait_for_image(cluster, f"{rival.key.object_id}+rival1")
     assert [entry.detector for entry in batch.manifest.batch_entries] == list(rival.files)
+
+
+def test_rival_image_names_its_abandoned_files_and_takes_them_later():
+    cluster, winner, rival = create_exposures()
+    submit_files(cluster, winner, winner.files, "first")
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    submit_files(cluster, rival, rival.files, "second", stalled=NAMES[2:])
+    abandon_files(cluster, rival)
+    cluster.scheduler.advance_clock(5.0)
+    cluster.cut_links()
+    status, _ = wait_for_image(cluster, rival_id := f"{rival.key.object_id}+rival1")
+    assert sorted(status.detector_problems) == NAMES[2:]
+    cluster.scheduler.advance_clock(5.0)
+    relay = cluster.relays[RELAY]
+    for number, name in enumerate(NAMES[2:], 1):
+        upload = next(item for item in declare_again(cluster, rival, SUMMIT).uploads if item.is_needed)
+        relay.run_event(relay.store_upload, rival.files[name], decode_ticket(upload.ticket))
+        cluster.scheduler.advance_clock(0.5)
+        assert name == NAMES[-1] or get_status(cluster, rival).milestones == []
+        _, batch = wait_for_image(cluster, f"{rival_id}+supp{number}")
+        assert list_subtracted_files(batch) == [rival.files[name]]
+    assert list_files(*wait_for_image(cluster, rival_id)[0].manifests) == sorted(rival.files.values())
+    assert list_files(*get_status(cluster, winner).manifests) == sorted(winner.files.values())
 
 
 def test_science_files_join_an_image_that_was_sealed_with_only_its_sidecar():

@@ -44,8 +44,9 @@ from polaris_relay.model.api import (
     UploadPlan,
 )
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
-from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import ImageManifest, scale_retry_interval
+from polaris_relay.model.rival_ids import create_rival_error
 from polaris_relay.model.watchers import IMAGE_LOOKUPS_PATH, ImageLookup
 from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.security.credentials import choose_client_name
@@ -317,11 +318,19 @@ class AsyncIngestClient(AsyncClient):
             stored_files = {upload.stored for upload in plan.uploads if upload.stored}
             own.check_digests(stored_files)
             if unsealed := (own.uploaded_files | stored_files) - list_sealed_files(status):
+                await self._check_rival_images(status, unsealed)
                 raise _MilestonePendingError(f"no manifest lists the file {min(unsealed).name!r} yet")
             own.check_exposure(status)
             return status
 
         return await _retry_operation(attempt_wait, object_key, timeout_s)
+
+    async def _check_rival_images(self, status: ObjectStatus, files: set[FileKey]) -> None:
+        """Raise ConflictError if a saved rival image of `status` has all of `files`."""
+        for rival_id in status.rival_ids:
+            rival = await self.get_object_status(ObjectKey(ObjectKind.IMAGE, rival_id))
+            if rival.summary.saved and files <= list_sealed_files(rival):
+                raise create_rival_error(status.summary.object_key, rival_id)
 
     async def abandon_files(
         self, image_id: str, file_names: Iterable[str] | None = None, *, timeout_s: float | None = None

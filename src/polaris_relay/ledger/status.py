@@ -42,11 +42,12 @@ _MAX_LISTED_WAITS = 32
 
 def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[Milestone]:
     if core.ingest and sequences:
-        if sequences[0] in core.ingest.find_extended_manifests():
-            return []
         # The camera of a sealed rival waits for the same ID.
         if rivals := core.contents.find_rival_manifests(sequences[0]):
             sequences = [*sequences, *(rivals - core.losses.find_lost())]
+        extended = core.ingest.find_extended_manifests()
+        if any(sequence in extended for sequence in sequences):
+            return []
     conditions: dict[Milestone, Callable[[SequenceNumber], bool]] = {
         Milestone.HELD: lambda sequence: (
             sequence in core.holdings.receipts or core.inventories.was_saved(sequence)

@@ -71,7 +71,7 @@ def list_detector_problems(manifest: BatchManifest, batch: Batch) -> dict[str, l
 
 def _list_missing_files(manifest: BatchManifest) -> tuple[str, ...]:
     if isinstance(manifest, SupplementaryManifest):
-        return ()
+        return manifest.absent_detectors or ()
     return manifest.missing_files or tuple(
         sorted(fit_placeholders(set(), len(manifest.absent_detectors or ())))
     )

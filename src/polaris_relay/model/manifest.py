@@ -204,6 +204,8 @@ class SupplementaryManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="
     """The parent's files that this image processes."""
     retried_extensions: dict[str, tuple[str, ...]] = {}
     """By detector, the only extensions that this image publishes. The others have their alerts."""
+    absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Of a rival image: the declared files that had not arrived."""
 
     @property
     def batch_entries(self) -> tuple[FileEntry, ...]:

@@ -2,6 +2,8 @@
 
 import re
 
+from polaris_relay.model.errors import ConflictError
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest, get_parent_id
 from polaris_relay.model.supplements import is_supplement_id, shorten_image_id
 
@@ -28,3 +30,10 @@ def get_supplemented_id(manifest: Manifest) -> str | None:
         return None
     prefix = manifest.object_id.rpartition("+")[0]
     return prefix if is_rival_id(prefix) else parent_id
+
+
+def create_rival_error(key: ObjectKey, rival_id: str) -> ConflictError:
+    return ConflictError(
+        f"{key} names another exposure: the uploaded files are saved and published as image {rival_id}, "
+        "so do not submit them again"
+    )

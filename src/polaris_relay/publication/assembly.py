@@ -119,7 +119,9 @@ def assemble_batch(
     if manifest.reference_problem:
         warning = Problem(DetectorStatus.OK, manifest.reference_problem)
         results = [replace(result, problems=(*result.problems, warning)) for result in results]
-    for name in manifest.missing_files if isinstance(manifest, ImageManifest) else ():
+    for name in (
+        manifest.missing_files if isinstance(manifest, ImageManifest) else (manifest.absent_detectors or ())
+    ):
         results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
     for detector in (manifest.absent_detectors or ()) if isinstance(manifest, ImageManifest) else ():
         reason = f"the image was resubmitted without this detector of reference {manifest.reference_id}"

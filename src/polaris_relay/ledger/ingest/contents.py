@@ -57,8 +57,7 @@ class ObjectContents:
 
     @property
     def provenance(self) -> Provenance | None:
-        first = next(iter(self.manifests), None)
-        return first.provenance if isinstance(first, SubmittedManifest) else None
+        return next((item.provenance for item in self.manifests if isinstance(item, SubmittedManifest)), None)
 
     @property
     def sequences(self) -> list[SequenceNumber]:

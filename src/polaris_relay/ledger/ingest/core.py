@@ -50,7 +50,7 @@ from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest, ReferenceManifest
-from polaris_relay.model.rival_ids import is_rival_id
+from polaris_relay.model.rival_ids import create_rival_error, is_rival_id
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.protocol.ingest_messages import (
@@ -169,6 +169,13 @@ class IngestCore:
         own = find_own_exposure(declaration, contents) if contents.rivals else None
         if own and own.entries.keys() >= set(names) and (own is not contents or contents.is_contested):
             return self._plan_sealed_rival(names, own, contents, now)
+        if own and own is not contents:  # Its absent files go to the rival image.
+            if (rival_id := self._contents.find_rival_id(own)) is None:
+                raise RetryableError(
+                    f"{declaration.object_key} has two exposures, which are not published yet"
+                )
+            declaration = replace(declaration, object_key=ObjectKey(ObjectKind.IMAGE, rival_id))
+            contents = self._contents.get_contents(declaration.object_key)
         try:
             if not own and self._is_other_camera(declaration, contents) and not self._is_decided(contents):
                 raise ConflictError(f"{declaration.object_key} has the files of another camera")
@@ -231,7 +238,8 @@ class IngestCore:
                 self._open_objects.recover_submissions(envelope.source, records, now)
 
     def handle_manifest(self, manifest: Manifest) -> None:
-        self._open_objects.refresh_contents(manifest.object_key)
+        for open_object in self._open_objects.list_objects(manifest.object_key):
+            self._open_objects.refresh_contents(open_object.key)
         if manifest.entries:
             self._space_grants.record_file_size(manifest.total_bytes / len(manifest.entries))
 
@@ -263,9 +271,9 @@ class IngestCore:
     ) -> UploadConfirmation | None:
         """Return None while the submission has all its files, and another may still be sealed first."""
         key = file.object_key
-        open_object = self._open_objects.objects.get(key)
-        submission = open_object.submissions.get(submission_id) if open_object else None
-        contents = self._contents.get_contents(key)
+        submissions = (item.submissions.get(submission_id) for item in self._open_objects.list_objects(key))
+        submission = next(filter(None, submissions), None)
+        contents = self._contents.get_contents(submission.object_key if submission else key)
         if submission and submission.extends(contents) and submission.files.get(file.name) == file:
             is_due = len(submission.files) == len(submission.assignments) > len(contents.entries)
             return None if is_due else UploadConfirmation(request_id, True)
@@ -322,10 +330,7 @@ class IngestCore:
             and self._inventories.is_saved(*own.sequences)
             and (rival_id := self._contents.find_rival_id(own))
         ):
-            raise ConflictError(
-                f"{own.manifests[0].object_key} names another exposure: these files are saved and "
-                f"published as image {rival_id}, so do not submit them again"
-            )
+            raise create_rival_error(own.manifests[0].object_key, rival_id)
         uploads = self._create_upload_plan(names, convert_contents(own), own, now).uploads
         # The batch may choose either camera, so neither learns of other digests before it exists.
         return UploadPlan([replace(item, stored=None) if contents.is_contested else item for item in uploads])
@@ -510,7 +515,14 @@ class IngestCore:
             ranking = self._context.placement.rank_relays(self._context.site, assignment.placement_index)
             ranking.sort(key=lambda relay: relay not in relays)
             ticket = Ticket(
-                *(key, name, assignment, submission.pipeline_id, submission.exposure, age_s),
+                *(
+                    submission.storage_key,
+                    name,
+                    assignment,
+                    submission.pipeline_id,
+                    submission.exposure,
+                    age_s,
+                ),
                 submission_id=submission.submission_id,
                 digest=stored.digest if stored else None,
             )

@@ -58,6 +58,10 @@ class OpenObject:
     due_time: float | None = None
     """Since when a manifest has been due."""
 
+    @property
+    def storage_key(self) -> ObjectKey:
+        return next((item.storage_key for item in self.submissions.values()), self.key)
+
     def list_extending_submissions(self) -> list[Submission]:
         """Return the submissions that have every sealed file, those with the most files first.
 
@@ -131,6 +135,8 @@ class OpenObjects:
         self._relays = context.config.list_nodes(context.site, NodeRole.RELAY)
         self._live_peers: frozenset[str] = frozenset()
         self.objects: dict[ObjectKey, OpenObject] = {}
+        self._rival_images: dict[ObjectKey, OpenObject] = {}
+        """Those of `objects` whose files are stored under another key."""
         self.conflicts: FIFOCache[tuple[ObjectKey, bytes], FileKey] = FIFOCache(MAX_OPEN_OBJECTS)
         """By object and declaration digest, a file of each recent submission that lost to other bytes."""
         self.sealed_submissions: FIFOCache[tuple[ObjectKey, bytes], None] = FIFOCache(MAX_OPEN_OBJECTS)
@@ -156,21 +162,29 @@ class OpenObjects:
             smallest = min(submissions.values(), key=lambda other: len(other.files))
             self._context.catalog.delete_state(_get_state_key(submissions.pop(smallest.submission_id)))
         submissions[submission.submission_id] = submission
+        if submission.storage_key != key:
+            self._rival_images[key] = open_object
         open_object.inherit_sealed_files()
         self._context.catalog.put_state(_get_state_key(submission), msgspec.msgpack.encode(submission))
         open_object.query_time = open_object.check_time = -math.inf
         return open_object
 
+    def list_objects(self, storage_key: ObjectKey) -> list[OpenObject]:
+        """Return the open objects whose files are stored under `storage_key`."""
+        rival_images = [item for item in self._rival_images.values() if item.storage_key == storage_key]
+        return [self.objects[storage_key], *rival_images] if storage_key in self.objects else rival_images
+
     def close_object(self, open_object: OpenObject) -> None:
         del self.objects[open_object.key]
+        self._rival_images.pop(open_object.key, None)
         for relay in self._relays:
-            self._context.outbox.send(relay, ObjectClosed(open_object.key))
+            self._context.outbox.send(relay, ObjectClosed(open_object.storage_key))
         for submission in open_object.submissions.values():
             self._context.catalog.delete_state(_get_state_key(submission))
             if file := find_conflict(open_object.contents.entries, submission.files.values()):
                 self.conflicts[open_object.key, submission.declaration_digest] = file
             elif submission.files and submission.files.keys() == open_object.contents.entries.keys():
-                self.sealed_submissions[open_object.key, submission.submission_id] = None
+                self.sealed_submissions[open_object.storage_key, submission.submission_id] = None
 
     def close_idle_object(self) -> bool:
         """Close the least recently active object whose manifests hold all of its progress, if there is one.
@@ -199,8 +213,10 @@ class OpenObjects:
         return True
 
     def handle_report(self, relay: str, report: UploadReport, now: float) -> None:
-        if (open_object := self.objects.get(report.object_key)) is None:
-            return
+        for open_object in self.list_objects(report.object_key):
+            self._apply_report(open_object, relay, report, now)
+
+    def _apply_report(self, open_object: OpenObject, relay: str, report: UploadReport, now: float) -> None:
         if report.has_write_errors:
             open_object.progress_time = now
         if report.is_complete:
@@ -233,7 +249,7 @@ class OpenObjects:
             if open_object is None or stored.submission_id not in open_object.submissions:
                 self._adopt_submission(stored, now)
             if stored.object_key not in self.objects:
-                self._context.outbox.send(relay, ObjectClosed(stored.object_key))
+                self._context.outbox.send(relay, ObjectClosed(stored.storage_key))
 
     def list_unsealed_keys(self, relay: str) -> list[ObjectKey] | None:
         """Return the objects of which `relay` may hold a file that no manifest lists, or None if unknown."""
@@ -259,7 +275,8 @@ class OpenObjects:
         key = submission.object_key
         probe = OpenObject(key, self._contents.get_contents(key), progress_time, {b"": submission})
         probe.inherit_sealed_files()
-        if probe.has_unsealed_files():
+        # A rival image is never sealed from a submission, so its manifest must be known first.
+        if probe.has_unsealed_files() and (submission.storage_key == key or probe.contents.entries):
             self.add_submission(submission, progress_time)
 
     def send_queries(self, now: float) -> None:
@@ -282,7 +299,9 @@ class OpenObjects:
         records = {key: msgspec.msgpack.encode(item) for key, item in open_object.submissions.items()}
         for relay in self._relays:
             if relay in self._context.view.live_peers:
-                query = UploadQuery(open_object.key, (), tuple(records.items()), confirms_uploads=True)
+                query = UploadQuery(
+                    open_object.storage_key, (), tuple(records.items()), confirms_uploads=True
+                )
                 self._context.outbox.send(relay, query)
             else:
                 open_object.files_by_relay.pop(relay, None)

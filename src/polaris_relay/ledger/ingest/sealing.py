@@ -171,7 +171,7 @@ class Sealer:
         absent_names = tuple(sorted([*missing_names, *abandoned_names]))
         entries = tuple(submission.assignments[file.name].create_entry(file) for file in new_files)
         is_image = key.kind is ObjectKind.IMAGE
-        if is_image and self._repeats_rival(submission):
+        if is_image and key == submission.storage_key and self._repeats_rival(submission):
             entries = tuple(replace(entry, detector=None, reference=None) for entry in entries)
         sequence = self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed)
         manifest: Manifest
@@ -190,7 +190,7 @@ class Sealer:
         elif contents.is_sealed:
             manifest = LateFilesManifest(
                 sequence=sequence,
-                object_key=key,
+                object_key=submission.storage_key,
                 exposure=submission.exposure,
                 entries=entries,
                 missing_files=absent_names,

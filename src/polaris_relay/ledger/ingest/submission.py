@@ -19,7 +19,7 @@ from polaris_relay.ledger.ingest.pairing import Assignment
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, ImageManifest, Provenance, ReferenceSelection
+from polaris_relay.model.manifest import BatchManifest, Exposure, Provenance, ReferenceSelection
 from polaris_relay.model.unnamed_files import fit_placeholders
 
 _ID_BYTES = 16
@@ -49,6 +49,11 @@ class Submission(msgspec.Struct):
     provenance: Provenance | None = None
     file_count: int = 0
     """`Declaration.file_count`, or 0."""
+
+    @property
+    def storage_key(self) -> ObjectKey:
+        """The object of the files. It differs from `object_key` for the late files of a rival image."""
+        return next((file.object_key for file in self.files.values()), self.object_key)
 
     def extends(self, contents: ObjectContents) -> bool:
         """Whether every sealed file of the object is also a file of this submission."""
@@ -109,7 +114,7 @@ def convert_contents(contents: ObjectContents) -> Submission:
         files={name: entry.file for name, entry in contents.entries.items()},
         provenance=contents.provenance,
     )
-    if isinstance(manifest, ImageManifest):
+    if isinstance(manifest, BatchManifest):
         sealed.reference_id, sealed.reference_selection = manifest.reference_id, manifest.reference_selection
         sealed.pipeline_id = manifest.pipeline_id
     return derive_submission(sealed, b"")

@@ -9,6 +9,7 @@ ID has a write-once register. Each exposure therefore gets one rival image.
 
 import re
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.ledger.ingest.contents import ObjectContents
@@ -90,5 +91,6 @@ def create_rival_manifest(
         parent_entries=tuple(
             replace(entry, detector=None, reference=None) if has_alerts(entry) else entry for entry in entries
         ),
+        absent_detectors=tuple(sorted(rival.absent_names)) or UNSET,
         partner=committed.partner,  # The same at every ledger, whichever exposure it seals.
     )
