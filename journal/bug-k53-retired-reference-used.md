@@ -14,3 +14,5 @@ asks every ledger, and names the images with such a value. If a ledger of a proc
 `tests/references/test_cluster_references.py`.
 
 **Cost.** `retire` waits for the request timeout of a silent ledger.
+
+**A fault of the first fix.** A waiting image of release 0.3.0 was never resolved again, so its withdrawn result had no successor. It now gets an empty batch, which `reprocess` can complete.

@@ -56,3 +56,11 @@ def test_resubmitted_image_commits_in_an_ocean_outage():
     cluster.cut_links(*OCEAN_LINKS)
     cluster.camera.resubmit_object(cluster.camera.create_submission())
     cluster.wait_for_commit()
+
+
+@expect_violation("K63: the other site proposes only if the heartbeats of the partner stop")
+def test_image_commits_if_its_partner_receives_nothing_from_the_summit():
+    cluster = RecordingCluster()
+    cluster.network.add_filter(source=SUMMIT, destination=BASE)
+    cluster.submit_image_once(Partner.STANDBY)
+    cluster.wait_for_commit()

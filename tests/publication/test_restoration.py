@@ -5,6 +5,8 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.model.api import VerifyReport
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
@@ -137,3 +139,13 @@ def test_rebuilt_catalog_has_the_committed_manifest():
         ledger.start_process()
     cluster.wait_for_convergence()
     assert all(item.disk.manifests[predicted.sequence] == batch.manifest for item in cluster.ledgers.values())
+
+
+def test_verification_counts_a_batch_once_although_its_image_has_two_manifests():
+    cluster, report = RecordingCluster(Scope.SYSTEM), VerifyReport("base")
+    cluster.publish_image()
+    core = cluster.ledgers[BASE].machine
+    (manifest,) = core.manifests.list_manifests(cluster.camera.submissions[-1].key)
+    for sequence in (manifest.sequence, SequenceNumber(1, 0)):
+        core._check_batch(replace(manifest, sequence=sequence), report)
+    assert (report.batch_count, report.problems) == (1, [])

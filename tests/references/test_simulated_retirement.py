@@ -1,5 +1,6 @@
 """A retirement while images wait for their batches. All times are virtual."""
 
+from polaris_relay.ledger.ingest.pinning import Pinner
 from polaris_relay.model.supplements import ReprocessRequest
 from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.protocol.publication_messages import AcceptRequest, PrepareRequest
@@ -85,4 +86,17 @@ def test_reprocessing_with_a_named_reference_uses_no_other(monkeypatch):
     base.run_event(base.machine.supplements.reprocess_image, image_id, ReprocessRequest(mistaken_id))
     retire_reference(cluster, mistaken_id)
     manifest = wait_for_supplement(cluster, cluster.camera.submissions[-1])
+    assert wait_for_reference_ids(cluster, manifest) == set()
+
+
+def test_image_of_an_earlier_release_gets_an_empty_batch_if_its_reference_is_retired(monkeypatch):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    pin_declaration = Pinner.pin_declaration
+    monkeypatch.setattr(
+        Pinner, "pin_declaration", lambda *arguments: pin_declaration(*arguments)._replace(selection=None)
+    )
+    results = cluster.network.add_filter(ProcessResults)
+    manifest = seal_image(cluster)
+    retire_reference(cluster, FIRST_ID)
+    cluster.network.filters.remove(results)
     assert wait_for_reference_ids(cluster, manifest) == set()

@@ -7,6 +7,7 @@ import msgspec
 from polaris_relay.client.connections import Request
 from polaris_relay.client.migration import read_late_detectors
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch_outcome import ProblemCount
@@ -18,7 +19,6 @@ from polaris_relay.model.supplements import RETRIED_STATUSES, ReprocessReply, Re
 
 DEFAULT_TIMEOUT_S = 300.0
 _POLL_INTERVAL_S = 0.2
-_DURABLE_SITE_COUNT = 2
 
 
 class Reprocessing(msgspec.Struct, frozen=True):
@@ -42,18 +42,7 @@ async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> li
 
     The other sites learn of it when they can be reached. Raises RetryableError unless two sites have.
     """
-    key = ObjectKey(ObjectKind.REFERENCE, reference_id)
-    request = Request("POST", f"/v1/objects/{key}/retirement")
-
-    async def retire_at_site(site: str) -> bytes:
-        return await client.call_ledger(site, lambda ledger: client.connections.send_request(ledger, request))
-
-    results = await client.query_sites(retire_at_site)
-    sites = list(select_replies(results))
-    if len(sites) < _DURABLE_SITE_COUNT:
-        errors = "; ".join(str(result) for result in results.values() if isinstance(result, PolarisError))
-        raise RetryableError(f"only site {sites[0]} has retired {key}, so repeat the command: {errors}")
-    return sites
+    return (await request_retirement(client, reference_id)).sites
 
 
 async def reprocess_image(

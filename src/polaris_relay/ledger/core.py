@@ -428,5 +428,5 @@ class LedgerCore:
             report.problems.append(VerifyProblem(f"batch/{manifest.object_id}", "missing"))
         elif not self.batches.verify_batch(sequence):
             report.problems.append(VerifyProblem(f"batch/{manifest.object_id}", "corrupt"))
-        else:
+        elif sequence == manifest.sequence:
             report.batch_count += 1

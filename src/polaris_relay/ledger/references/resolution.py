@@ -118,7 +118,7 @@ class PinResolver:
             for reference in (item for item in candidates if isinstance(item, ReferenceManifest)):
                 restored = _check_band(self._apply_reference(manifest, reference), reference)
                 if get_batch_inputs(restored) == inputs:
-                    return restored
+                    return _name_absent_detectors(restored, reference)
         return None
 
     def list_outdated_images(self, now: float) -> list[OpenImage]:
@@ -169,7 +169,7 @@ class PinResolver:
         """The sealer of a supplementary image had the history, so only a retirement changes its choice."""
         if manifest.reference_id is None:
             return False
-        return manifest.reference_selection is ReferenceSelection.NAMED or (
+        return manifest.reference_selection is not ReferenceSelection.NEWEST or (
             isinstance(manifest, SupplementaryManifest)
             and not self._references.is_retired(manifest.reference_id)
         )
@@ -191,7 +191,8 @@ class PinResolver:
 
     def _select_inputs(self, manifest: BatchManifest) -> BatchManifest:
         reference_id, is_fixed = manifest.reference_id, self._is_reference_fixed(manifest)
-        if manifest.reference_selection is None:
+        # Release 0.3.0 did not record whether the camera named the reference, so it counts as named.
+        if manifest.reference_selection is None and not self._references.uses_retired_reference(manifest):
             return manifest
         if reference_id is None or not is_fixed:
             reference = self._references.find_newest_reference(manifest.exposure, manifest)
