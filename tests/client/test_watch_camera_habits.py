@@ -188,13 +188,14 @@ def test_detector_file_with_only_its_primary_header_is_unfinished(watch):
     assert watch.plan_changes() == {"E": NAMES}
 
 
-def test_dead_detector_that_is_written_first_into_a_reused_path_stays_in_its_image(watch):
-    watch.start(NAMES)
+@pytest.mark.parametrize("prefix", ["", "reference-"])
+def test_dead_detector_that_is_written_first_into_a_reused_path_stays_in_its_image(watch, prefix):
+    watch.start([prefix + name for name in NAMES])
     for second in (0, 35):
-        paths = [watch.write("E/a.fits", second, np.zeros_like(PIXELS))]
+        paths = [watch.write("E/a.fits", second, np.zeros_like(PIXELS), CCDNAME="a")]
         os.utime(paths[0], (second, second))
         assert watch.plan_changes() == {}
-        paths += [watch.write(f"E/{name}", second + 0.01) for name in NAMES[1:]]
+        paths += [watch.write(f"E/{name}", second + 0.01, CCDNAME=name[0]) for name in NAMES[1:]]
         assert list(watch.plan_changes().values()) == [NAMES]
         for path in paths:
             path.unlink()
@@ -307,3 +308,34 @@ def test_partial_image_does_not_claim_to_have_every_file(watch):
     watch.start(NAMES)
     assert watch.plan_after(45) == {"E": ["a.fits"]}
     assert not watch.declarations[0].is_single_host
+
+
+@pytest.mark.parametrize(
+    ("late_name", "expected_name"),
+    [("E/c.fits.gz", "c.fits"), ("E-done/c.fits", "c.fits"), ("E/meta.json", "meta.json")],
+)
+def test_late_file_completes_its_image_if_it_is_compressed_moved_or_a_sidecar(
+    watch, late_name, expected_name
+):
+    is_sidecar, watch.pending = late_name.endswith(".json"), []
+    for name in NAMES[:2]:
+        watch.write(f"E/{name}", 0)
+    watch.start(NAMES[: 3 - is_sidecar], file_count=3)
+    assert watch.plan_after(45) == {"E": NAMES[:2]}
+    watch.held_ids = {watch.pending[0].submission_id}
+    (watch.directory / "E").rename((path := watch.directory / late_name).parent)
+    if is_sidecar:
+        path.write_text("{}")
+    else:
+        watch.write(late_name, 0)
+    assert watch.plan_changes() == {"E": [expected_name]}
+    assert [file.name for file in watch.declarations[1].files] == [expected_name]
+
+
+def test_late_sidecar_does_not_stand_for_an_absent_detector(watch):
+    for name in NAMES[:2]:
+        watch.write(f"E/renamed-{name}", 0)
+    watch.start(NAMES, file_count=3)
+    assert watch.plan_after(45)
+    (watch.directory / "E/log.txt").write_text("clear")
+    assert watch.plan_changes() | watch.plan_after(45) == {"E+2": ["log.txt"]}

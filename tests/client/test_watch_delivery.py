@@ -446,12 +446,17 @@ def replace_by_tiles(path):
     return compressed_path
 
 
-async def change_files_without_journal(camera, cards, change_file):
+async def change_files_without_journal(camera, cards, change_file, late_names=()):
     """Save the image E, whose first detector is dead. Then lose the journal, and change each file."""
     for name, noise in (("a.fits", 0), ("b.fits", 10), ("c.fits", 10)):
         pixels = camera.generator.normal(1000, noise, (20, 300)).astype(np.float32)
         write_fits(camera.root / "staging" / name, pixels, **cards)
-    paths = sorted((camera.root / "staging").rename(camera.directory / "E").iterdir())
+    late_paths = [(camera.root / "staging" / name).rename(camera.root / name) for name in late_names]
+    directory = (camera.root / "staging").rename(camera.directory / "E")
+    await wait_until(lambda: "E" in camera.held_ids)
+    for path in late_paths:
+        shutil.move(path, directory)
+    paths = sorted(directory.iterdir())
     await wait_until(lambda: all(map(camera.has_notice, paths)))
     await camera.stop_watchers()
     shutil.rmtree(camera.root / "saved")
@@ -497,3 +502,8 @@ async def test_watcher_without_its_journal_processes_new_pixels_beside_a_dead_de
     await change_files_without_journal(camera, cards, write_new_pixels)
     assert list(camera.list_processed_files()) == ["E", "E+2"]
     assert {"b.fits", "c.fits"} <= set(camera.list_processed_files()["E+2"])
+
+
+async def test_watcher_without_its_journal_recognizes_a_compressed_image_with_a_late_file(camera):
+    await change_files_without_journal(camera, TIME_CARDS, replace_by_tiles, late_names=["b.fits"])
+    assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}

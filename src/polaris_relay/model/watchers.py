@@ -23,7 +23,7 @@ class ImageLookup(msgspec.Struct, frozen=True):
     """Asks for the IDs of the images whose camera ID has one of `keys`."""
 
     keys: Annotated[
-        list[Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]], msgspec.Meta(max_length=128)
+        list[Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]], msgspec.Meta(max_length=256)
     ]
 
 

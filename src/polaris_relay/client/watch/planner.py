@@ -22,6 +22,8 @@ from cachetools import TTLCache
 
 from polaris_relay.client.watch.exposures import (
     ExposureFiles,
+    find_source,
+    get_stem,
     name_exposure,
     split_exposures,
 )
@@ -43,6 +45,7 @@ from polaris_relay.client.watch.recovery import LookupKeys, get_provenance, rest
 from polaris_relay.client.watch.scanner import FileState, WatchedFile
 from polaris_relay.client.watch.versions import ReportSavedFiles, VersionSelector
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
 from polaris_relay.model.api import Declaration, DeclaredFile, ObjectStatus
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -76,6 +79,19 @@ class WatchOptions(msgspec.Struct, frozen=True):
     resubmit: bool = False
 
 
+def _use_missing_names(declaration: Declaration, missing_names: list[str]) -> Declaration:
+    """Give each late FITS file that has been compressed the name under which its image is waiting for it."""
+    unused_names = set(missing_names).difference(file.name for file in declaration.files)
+    by_stem = {get_stem(name): name for name in unused_names if FITS_SUFFIX_PATTERN.search(name)}
+    files = [
+        msgspec.structs.replace(file, name=by_stem.pop(get_stem(file.name), file.name))
+        if file.is_image and file.name not in missing_names
+        else file
+        for file in declaration.files
+    ]
+    return msgspec.structs.replace(declaration, files=files)
+
+
 class ImagePlanner:
     def __init__(
         self,
@@ -105,9 +121,12 @@ class ImagePlanner:
         self._describe_files = describe_files
         self._list_reference_files = list_reference_files
         self._exposure_timeout_s = DEADLINE_FRACTION * config.settings.deadline_s
+        self._moved_files = {} if moved_files is None else moved_files
+        self._earlier_sources: dict[Path, str] = {}
+        """By directory, the source from which pending files have moved there."""
         self._inspector = FileInspector(
             *(directory, options.settle_s, self._id_pattern, config.keywords, journal),
-            {} if moved_files is None else moved_files,
+            self._moved_files,
         )
         self._versions = VersionSelector(
             journal, self._inspector, self._get_reference_files, report_saved_files, self._exposure_timeout_s
@@ -140,6 +159,15 @@ class ImagePlanner:
             for image in pending
             if image.submission_id in held_ids and len(image.files) < len(image.declaration.files)
             for name in image.missing_names - image.refused_names
+        }
+        self._earlier_sources = {
+            moved.local_path.parent: find_source(
+                file.local_path.relative_to(self._directory).parts, self._id_pattern
+            )
+            for image in (pending if inspections else ())
+            for file in image.files[:1]
+            if (moved := self._moved_files.get(file.fingerprint))
+            and file.local_path.is_relative_to(self._directory)
         }
         sources: dict[tuple[str, bool], dict[WatchedFile, Inspection]] = {}
         for file, is_version in self._versions.select_files(inspections, pending, published_ids, now):
@@ -192,9 +220,7 @@ class ImagePlanner:
         exposures.reverse()  # The newest goes first.
         for exposure in sorted(exposures, key=lambda exposure: not exposure.images):
             nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
-            parent = (
-                nearest if nearest and is_new and self._can_join(exposure, nearest, missing_files) else None
-            )
+            parent = self._find_parent(exposure, nearest, missing_files) if is_new else None
             submitted_count = parent.file_count if parent else 0
             if (parent and parent.submission_ids & unheld_ids) or self._may_have_unread_files(exposure):
                 continue
@@ -216,6 +242,7 @@ class ImagePlanner:
             image = self._create_image(
                 *(image_id, exposure, members, keys.list_declared_keys() if keys else []),
                 is_version=is_version,
+                missing_names=[name for key, name in missing_files if key == image_id] if parent else [],
                 adds_files=parent is not None,
                 expects_all_detectors=is_new and parent is None,
             )
@@ -288,6 +315,35 @@ class ImagePlanner:
         is_whole = 1 < self._options.file_count <= len(exposure.files)
         return takes_id and not is_whole and time.time() - first_time < self._config.settings.seal_timeout_s
 
+    def _find_parent(
+        self,
+        exposure: ExposureFiles,
+        nearest: SubmittedImage | None,
+        missing_files: dict[tuple[str, str], Exposure],
+    ) -> SubmittedImage | None:
+        """Return the image that `exposure` joins: `nearest`, or one whose files have moved beside it."""
+        candidates = [nearest]
+        if source := self._earlier_sources.get(exposure.files[0].path.parent):
+            candidates.append(
+                self._journal.find_nearest_image(self._directory / source, exposure.first_header)
+            )
+        return next(
+            (item for item in candidates if item and self._can_join(exposure, item, missing_files)), None
+        )
+
+    def _awaits_sidecars(
+        self, image: SubmittedImage, sidecars: list[WatchedFile], first: WatchedFile
+    ) -> bool:
+        """Whether `image`, which has the file `first`, has every detector and still lacks counted files."""
+        is_own = all(
+            re.fullmatch(rf"{re.escape(create_image_id(file.source))}(\+\d+)?", image.image_id)
+            or first.path.name.startswith(get_stem(file.path.name))
+            for file in sidecars
+        )
+        if not (is_own and image.file_count < self._options.file_count and first.path.exists()):
+            return False
+        return len(image.records) >= len(self._get_reference_files(first))
+
     def _can_join(
         self, exposure: ExposureFiles, image: SubmittedImage, missing_files: dict[tuple[str, str], Exposure]
     ) -> bool:
@@ -309,8 +365,10 @@ class ImagePlanner:
             for record in image.records
         }
         earlier_names = {file.path.name for file in earlier}
-        if not exposure.images or any(file.path.name in earlier_names for file in exposure.files):
+        if any(file.path.name in earlier_names for file in exposure.files):
             return False
+        if not exposure.images:
+            return self._awaits_sidecars(image, exposure.sidecars, next(iter(earlier)))
         reference_names = self._get_reference_files(next(iter(exposure.images)))
         headers = {**earlier, **exposure.images}
         if not all(record.has_digest for record in image.records):  # Release 0.5 did not parse the times.
@@ -374,6 +432,7 @@ class ImagePlanner:
         lookup_keys: list[str],
         *,
         is_version: bool,
+        missing_names: list[str],
         adds_files: bool,
         expects_all_detectors: bool,
     ) -> PendingImage:
@@ -383,6 +442,7 @@ class ImagePlanner:
         ]
         readout_time = min(file.readout_time for file in files)
         declaration = self._declare_files(ObjectKey(ObjectKind.IMAGE, image_id), files, readout_time)
+        declaration = _use_missing_names(declaration, missing_names)
         pending_files = [
             members[file].describe_file(file, declared.name)
             for declared, file in zip(declaration.files, files, strict=True)

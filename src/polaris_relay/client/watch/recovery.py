@@ -27,6 +27,8 @@ _KEY_BYTES = 8
 _DECLARED_FILE_KEY_COUNT = 5
 """With the four keys of the whole exposure, this fills the 200 characters of a camera ID."""
 _QUERIED_FILE_KEY_COUNT = 64
+_QUERIED_SAMPLE_COUNT = 8
+"""The declaration had only the files that were on time, so its sample may be of another file."""
 _QUERIED_EXTREME_COUNT = 3
 """Quantization can change the order of the nearly lowest or highest pixels of a sample."""
 
@@ -63,11 +65,12 @@ class LookupKeys:
         dated = [record for record in records if _rank_sample_indexes(record)]
         self._file_keys = sorted(set(map(_hash_record, dated)))
         """These survive the deletion or the addition of other files."""
-        self._first_record = min(dated, key=lambda record: record.stem_path, default=None)
+        dated.sort(key=lambda record: _hash_key(os.path.basename(record.stem_path)))
+        self._sampled_records = dated[:_QUERIED_SAMPLE_COUNT]
 
     def list_declared_keys(self) -> list[str]:
         keys = [self._time_key, *self._exposure_keys, *self._file_keys[:_DECLARED_FILE_KEY_COUNT]]
-        if record := self._first_record:
+        for record in self._sampled_records[:1]:
             keys += _list_sample_keys(record, record.pixels.is_tile_compressed, 1)
         return keys
 
@@ -87,7 +90,7 @@ class LookupKeys:
 
     def _list_decisive_keys(self) -> list[str]:
         keys = self._exposure_keys.copy()
-        if record := self._first_record:
+        for record in self._sampled_records:
             for has_tiles in (False, True):
                 if has_tiles != record.pixels.is_tile_compressed or record.pixels.is_lossy:
                     keys += _list_sample_keys(record, has_tiles, _QUERIED_EXTREME_COUNT)

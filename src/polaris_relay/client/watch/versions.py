@@ -84,7 +84,7 @@ class VersionSelector:
             may_be_dead_detector = (
                 record.stem_path not in selected
                 and not any(_is_same_file(record, other) for _, other in versions)
-                and self._is_named_detector(file)
+                and self._is_named_detector(file, _has_new_time(record, [other for _, other in versions]))
             )
             if may_be_dead_detector and (
                 file.path in missing_paths or _joins_new_files(file, record, new_files.get(file.path.parent))
@@ -137,9 +137,11 @@ class VersionSelector:
             records = [record for copy in reported if (record := files[copies[copy]].record)]
             self._journal.add_saved_aliases([copy.fingerprint for copy in reported], records)
 
-    def _is_named_detector(self, file: WatchedFile) -> bool:
+    def _is_named_detector(self, file: WatchedFile, has_new_time: bool) -> bool:
+        """A file with `has_new_time` is no copy, so it may be a detector of a mosaic under any name."""
         try:
-            return file.path.name in self._get_reference_files(file)
+            names = self._get_reference_files(file)
+            return file.path.name in names or (has_new_time and len(names) > 1)
         except (RetryableError, InvalidInputError, OSError):
             return True  # Planning the exposure fails in the same way, and reports it.
 
@@ -150,6 +152,13 @@ def _list_keys(record: FitsRecord) -> list[bytes]:
     if header.time_s is not None and any(header.detector_names):
         keys.append(msgspec.msgpack.encode((header.time_s, header.detector_names)))
     return keys
+
+
+def _has_new_time(record: FitsRecord, versions: list[FitsRecord]) -> bool:
+    header = record.header
+    return header.time_s is not None and not any(
+        header.has_same_time(other.header) or header.has_similar_time(other.header) for other in versions
+    )
 
 
 def _is_same_file(record: FitsRecord, earlier: FitsRecord) -> bool:
