@@ -3,10 +3,13 @@ import contextlib
 import msgspec
 import pytest
 
+from polaris_relay.model.batch import Batch
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
+from polaris_relay.testbed.gateway_batches import create_committed_batch
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.samples import create_batch
@@ -218,3 +221,39 @@ def test_gateway_fetches_the_backlog_that_its_full_ledger_cannot_store():
     restore_ocean_links(cluster)
     cluster.scheduler.advance_clock(10.0)
     assert len(cluster.gateways[MAIN_GATEWAY].batches.sequences) == 13
+
+
+def test_new_batch_overtakes_the_backlog_although_supplements_have_a_later_epoch(tmp_path):
+    cluster, outboxes = RecordingCluster(), {BASE: Outbox(), MAIN: Outbox()}
+    view, requested = cluster.gateways[MAIN_GATEWAY].machine.monitor.view, set()
+
+    def store_batches(*sequences):
+        """Only the advertisements arrive, so the first requests stay outstanding."""
+        for sequence in sequences:
+            batch = create_committed_batch(Batch(image_id=f"image-{sequence}", results=()), sequence, 0.0)
+            replicators[BASE].add_batch(batch, None, 0.0)
+        for name in (BASE, MAIN):
+            replicators[name].handle_view(view, 0.0)
+            for outgoing in outboxes[name].take_messages():
+                if isinstance(outgoing.message, BatchRequest):
+                    requested.update(outgoing.message.sequences)
+                elif outgoing.destination in replicators:
+                    replicators[outgoing.destination].handle_message(
+                        Envelope(name, outgoing.message, 0.0), 0.0
+                    )
+
+    with contextlib.ExitStack() as stack:
+        replicators = {}
+        for name, outbox in outboxes.items():
+            (tmp_path / name).mkdir()
+            store = stack.enter_context(contextlib.closing(FileBatchStore(tmp_path / name)))
+            replicators[name] = BatchReplicator(cluster.config, name, store, outbox)
+        for counter in range(2):
+            batch = Batch(image_id=f"old+supp{counter + 1}", results=())
+            for replicator in replicators.values():
+                replicator.add_batch(
+                    create_committed_batch(batch, SequenceNumber(2, counter), 0.0), None, 0.0
+                )
+        store_batches()
+        store_batches(*(SequenceNumber(1, counter) for counter in range(20)))
+    assert SequenceNumber(1, 0) in requested and SequenceNumber(1, 19) in requested

@@ -85,6 +85,8 @@ class _Peer(msgspec.Struct):
     """Until its deadline a pushed batch counts as in transit, and a request for it is ignored."""
     notices: dict[SequenceNumber, CommitNotice] = {}
     """For the batches in transit as previews, which the peer cannot publish without the notice."""
+    latest_epoch: int = -1
+    """The epoch that grew last. Supplementary images can have a higher one than the summit's images."""
     unfetched: SequenceSet = EMPTY_SEQUENCES
     evidence_time: float = -math.inf
     """Each batch that was committed before it is in `sequences`, in `unfetched` or in this node's store."""
@@ -110,9 +112,16 @@ def _update_peer_sequences(peer: _Peer, advertised: SequenceSet, fingerprint: by
     """Apply `advertised` as a whole set or as additions, whichever yields `fingerprint`."""
     for candidate in (advertised, peer.sequences | advertised):
         if _compute_fingerprint(candidate) == fingerprint:
+            peer.latest_epoch = max((candidate - peer.sequences).epochs, default=peer.latest_epoch)
             peer.sequences, peer.fingerprint = candidate, fingerprint
             return
     peer.sequences, peer.fingerprint = candidate, _UNKNOWN_FINGERPRINT
+
+
+def _find_newest_sequences(peer: _Peer) -> SequenceSet:
+    candidates = peer.sequences, peer.sequences.select_epochs([peer.latest_epoch])
+    newest = (itertools.islice(reversed(sequences), _RECENT_BATCH_COUNT) for sequences in candidates)
+    return SequenceSet.from_numbers(itertools.chain.from_iterable(newest))
 
 
 class BatchReplicator:
@@ -483,8 +492,7 @@ class BatchReplicator:
                 missing &= self._overdue
             if not missing:
                 continue
-            newest = itertools.islice(reversed(self._peers[source].sequences), _RECENT_BATCH_COUNT)
-            recent = missing & SequenceSet.from_numbers(newest)
+            recent = missing & _find_newest_sequences(self._peers[source])
             nearer = self._sources[:index]
             is_watched = self._followed in nearer  # The other site, which the gateway does not follow.
             self._request_batches(
