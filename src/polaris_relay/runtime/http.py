@@ -30,6 +30,10 @@ def create_error_middleware(default_status: int) -> Middleware:
             return await handler(request)
         except PolarisError as error:
             status, message = get_error_status(error, default_status), str(error)
+        except ConnectionResetError as error:
+            if request.transport is not None:
+                raise
+            status, message = default_status, str(error)  # The client has disconnected.
         except web.HTTPError as error:
             status, message = error.status, error.text or error.reason
         return create_json_response(ErrorBody(message), status, _ERROR_HEADERS.get(status))
