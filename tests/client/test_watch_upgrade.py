@@ -3,13 +3,10 @@
 import contextlib
 import sqlite3
 
-import pytest
-
 from polaris_relay.client.watch import scanner
 from tests.client.test_watch_planner import Watch
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K164: the saved files are declared as missing")
 def test_late_file_declares_no_saved_file_as_missing(tmp_path, monkeypatch):
     watch = Watch(tmp_path, monkeypatch)
     path = watch.write("one/a.fits", 0, DETECTOR="A")

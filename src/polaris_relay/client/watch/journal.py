@@ -285,6 +285,16 @@ class WatchJournal(IngestJournal):
             (item, other) for item, other in candidates if record.has_same_exposure(other, other is latest)
         ]
 
+    def list_earlier_release_records(self, time_s: float) -> list[FitsRecord]:
+        """Return the files of about `time_s` that an earlier release saved, and that have no submission."""
+        query = (
+            "SELECT record FROM record_times CROSS JOIN fits_records USING (fingerprint) "
+            "WHERE time_s BETWEEN ? AND ? AND submission_id = ''"
+        )
+        with self._open_transaction() as database:
+            rows = database.execute(query, (time_s - MAX_TIME_ERROR_S, time_s + MAX_TIME_ERROR_S)).fetchall()
+        return [record for (encoded,) in rows if not (record := _decode_record(encoded)).has_digest]
+
     def add_image(
         self, image: PendingImage, source: Path, header: HeaderIdentity, records: list[FitsRecord]
     ) -> None:

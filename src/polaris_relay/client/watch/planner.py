@@ -244,7 +244,7 @@ class ImagePlanner:
                 is_version=is_version,
                 missing_names=[name for key, name in missing_files if key == image_id] if parent else [],
                 adds_files=parent is not None,
-                expects_all_detectors=is_new and parent is None,
+                expects_all_detectors=is_new and not (parent or self._completes_saved_files(exposure)),
             )
             self._journal.add_image(image, source_path, exposure.first_header, records)
             yield image
@@ -329,6 +329,14 @@ class ImagePlanner:
             )
         return next(
             (item for item in candidates if item and self._can_join(exposure, item, missing_files)), None
+        )
+
+    def _completes_saved_files(self, exposure: ExposureFiles) -> bool:
+        """Whether release 0.3.0, which journaled no image IDs, has saved other files of `exposure`."""
+        time_s = exposure.first_header.time_s
+        records = self._journal.list_earlier_release_records(time_s) if time_s else []
+        return bool(records) and self._can_join(
+            exposure, SubmittedImage("", set(), len(records), records), {}
         )
 
     def _awaits_sidecars(
