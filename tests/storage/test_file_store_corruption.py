@@ -17,6 +17,7 @@ from polaris_relay.model.shares import Share
 from polaris_relay.runtime import durable
 from polaris_relay.storage.database import Database
 from polaris_relay.storage.files.digests import is_chunk_valid
+from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout
 from tests.polling import wait_until
 from tests.storage.samples import (
@@ -307,6 +308,37 @@ async def test_corrupt_file_is_not_claimed_while_its_quarantine_fails(open_store
         assert not await list_held_blocks(store, samples[1]) and store.faults
     await store.write_chunk(*samples[1].create_chunk())
     assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [])
+
+
+@pytest.mark.parametrize(
+    "is_read_only",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K35: a read-only file system records no mismatch"
+            ),
+        ),
+    ],
+    ids=["full", "read-only"],
+)
+async def test_corrupt_file_is_not_claimed_after_a_restart_without_a_catalog_commit(
+    open_store, monkeypatch, is_read_only
+):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    flip_bit(await store.get_path(samples[1].key), 70_000)
+    error = OSError(errno.EROFS if is_read_only else errno.ENOSPC, "write failed")
+    with monkeypatch.context() as patch:
+        patch.setattr(durable, "quarantine_file", Mock(side_effect=error))
+        patch.setattr(FileIndex, "_commit_changes", Mock(side_effect=error))
+        for function_name in ("utime", "unlink") if is_read_only else ():
+            patch.setattr(os, function_name, Mock(side_effect=error))
+        assert (await store.confirm_share(manifest, True, {})).held == [0, 2]
+        store = await open_store()
+    assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
+    assert list_claimed_indexes(store, manifest) == [0, 2]
 
 
 @pytest.mark.parametrize("is_transfer", [False, True], ids=["verification", "transfer"])

@@ -34,6 +34,8 @@ _DIGEST_CACHE_BYTES = 32 * 1024**2
 _MIN_DIGEST_CACHE_ENTRY_BYTES = 16 * 1024
 """Limits the cache to 2,048 files. The digests of small files are cheap to compute again."""
 _MAX_KNOWN_DIRECTORIES = 256
+_MTIME_INCREMENT_NS = 2 * 10**9
+"""The coarsest timestamp resolution of a file system."""
 
 
 class VerifiedFile(NamedTuple):
@@ -63,7 +65,11 @@ class CompleteFiles:
         try:
             yield
         except OSError:
-            self._index.invalidate_file(file)
+            for entry in self._index.invalidate_file(file):
+                # If the catalog is unwritable, a restart loads `entry` again, so its mtime must not match.
+                with contextlib.suppress(OSError):
+                    path = self._layout.get_file_path(file, entry.is_alternate)
+                    os.utime(path, ns=(entry.mtime_ns, entry.mtime_ns + _MTIME_INCREMENT_NS))
             raise
 
     def find_path(self, file: FileKey) -> Path | None:

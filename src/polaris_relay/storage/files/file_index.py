@@ -150,17 +150,22 @@ class FileIndex:
                 self.summary = replace(self.summary, used_bytes=self.summary.used_bytes - entry.size)
                 self._revoke_row(row)
 
-    def invalidate_file(self, file: FileKey) -> None:
-        """Revoke the claims on `file` durably. It cannot be claimed until `add_entry` is called again."""
-        revocation_count = self._revocation_count
+    def invalidate_file(self, file: FileKey) -> list[IndexEntry]:
+        """Revoke the claims on `file` durably. It cannot be claimed until `add_entry` is called again.
+
+        Returns the entries that this call has invalidated, with their previous `mtime_ns`.
+        """
+        revocation_count, invalidated_entries = self._revocation_count, []
         with self._lock_row(file.object_key) as row:
             for entry_key in (_get_entry_key(file, is_alternate) for is_alternate in (False, True)):
                 entry = row.entries.get(entry_key)
                 if entry and entry.digest == file.digest and entry.mtime_ns != _INVALID_MTIME_NS:
                     row.entries[entry_key] = replace(entry, mtime_ns=_INVALID_MTIME_NS)
                     self._revoke_row(row)
+                    invalidated_entries.append(entry)
         if self._revocation_count > revocation_count:
             self.commit()
+        return invalidated_entries
 
     def set_relay_name(self, relay_name: str, *, keeps_claims: bool) -> None:
         with self._mutex:
