@@ -209,12 +209,13 @@ def test_copied_outage_of_a_silent_site_counts():
     ("status", "field_name"),
     [(DetectorStatus.MISSING, "missing_files"), (DetectorStatus.FAILED, "retried_files")],
 )
-def test_repaired_detectors_are_not_counted_as_lost(status, field_name):
+@pytest.mark.parametrize(("completed_files", "example"), [(("b", "c"), "(a: cause)"), (("a", "b"), "(c: ")])
+def test_repaired_detectors_are_not_counted_as_lost(status, field_name, completed_files, example):
     outcomes = {
         "image": BatchOutcome(
             6, 3, (ProblemCount(status, 3, "a", "cause"),), **{field_name: ("a", "b", "c")}
         ),
-        "image+supp1": BatchOutcome(2, 2, completed_files=("b", "c")),
+        "image+supp1": BatchOutcome(2, 2, completed_files=completed_files),
     }
     observation = observe_cluster()
     for site_status in observation.ledger_statuses.values():
@@ -223,3 +224,4 @@ def test_repaired_detectors_are_not_counted_as_lost(status, field_name):
         }
     (problem,) = evaluate_health(CONFIG, observation).problems
     assert "most recently image: 1 " in problem.message
+    assert example in problem.message

@@ -52,15 +52,24 @@ def count_unrepaired_losses(
     completed = {name for item in list_later_outcomes(image_id, get_outcome) for name in item.completed_files}
     retried, missing = set(outcome.retried_files), set(outcome.missing_files)
     unnamed_count = min(len(completed - retried - missing), sum(map(is_placeholder, missing)))
+    filled_placeholders = set(sorted(filter(is_placeholder, missing))[:unnamed_count])
     losses = []
     for loss in list_remaining_losses(outcome, find_repaired_statuses(image_id, outcome, get_outcome)):
-        count = loss.count
-        if loss.status is DetectorStatus.MISSING:
-            count -= len(completed & missing) + unnamed_count
-        elif loss.status in RETRIED_STATUSES and retried:
-            count = min(count, len(retried - completed))
-        losses.append(replace(loss, count=max(count, 1)))
+        if loss.status is DetectorStatus.MISSING and (count := len(completed & missing) + unnamed_count):
+            losses.append(_reduce_loss(loss, loss.count - count, missing - completed - filled_placeholders))
+        elif loss.status in RETRIED_STATUSES and retried & completed:
+            losses.append(_reduce_loss(loss, min(loss.count, len(retried - completed)), retried - completed))
+        else:
+            losses.append(loss)
     return losses
+
+
+def _reduce_loss(loss: ProblemCount, count: int, remaining_files: set[str]) -> ProblemCount:
+    """Return `loss` with `count` detectors, and with one of `remaining_files` as its example."""
+    if loss.detector in remaining_files:
+        return replace(loss, count=max(count, 1))
+    example = min(remaining_files, default="unnamed")
+    return ProblemCount(loss.status, max(count, 1), example, "no supplementary image has its alerts")
 
 
 def is_repaired(outcome: BatchOutcome | None, repaired_statuses: Collection[DetectorStatus]) -> bool:
