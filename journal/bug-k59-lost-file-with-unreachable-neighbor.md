@@ -10,3 +10,7 @@ inventory listed the whole image still makes the batch wait. `files_lost` still 
 **Test.** `tests/simulation/test_dead_summit_host.py::test_unreachable_neighbor_of_the_summit_does_not_delay_the_other_detectors`.
 
 **Cost.** A file that only the unreachable neighbor has gets its alerts in a supplementary image.
+
+**Open.** If an unreachable site last listed the whole image, the other detectors miss their deadline
+(`test_unreachable_site_with_the_whole_image_does_not_delay_the_other_detectors`). Counting only reachable sites passes that
+test, but fails detectors whose files `main` holds, which `tests/simulation/test_losses.py` forbids.

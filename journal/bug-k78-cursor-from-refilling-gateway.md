@@ -16,3 +16,6 @@ the IDs.
 **Cost.** A gateway that starts in a partition issues cursors of about 15 bytes for each restart. Beyond 1,800 restarts they
 would exceed the 32 KB of a header, so it uses the sketch as before. A cursor that release 0.5.0 issued in this state stays
 undecodable.
+
+**Open.** Both limits have an expected failure in the same file: `test_cursor_of_a_gateway_that_was_never_current_stays_under_4_kb`
+and `test_cursor_of_a_partly_refilled_gateway_resumes_after_over_1800_restarts`.

@@ -307,6 +307,21 @@ async def test_cursor_of_a_partly_refilled_gateway_resumes_at_a_complete_one(wor
     assert len(await create_cursor([*epochs, epochs.stop])) < 4000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K78: the cursor lists every epoch")
+async def test_cursor_of_a_gateway_that_was_never_current_stays_under_4_kb(worker):
+    known = SequenceSet.from_numbers(SequenceNumber(2**62 + index, 0) for index in range(1000))
+    await worker.worker_state.apply_update(GatewayState(known, known), [])
+    assert len(worker.worker_state.create_status().cursor) < 4096
+
+
+@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K78: over 1,800 epochs are always sketched")
+async def test_cursor_of_a_partly_refilled_gateway_resumes_after_over_1800_restarts(worker):
+    epochs = range(2**62, 2**62 + 2000)
+    known = SequenceSet.from_numbers(SequenceNumber(epoch, 0) for epoch in epochs[100:])
+    await worker.worker_state.apply_update(GatewayState(known, known), [])
+    assert decode_cursor(worker.worker_state.create_status().cursor, frozenset(epochs)).received == known
+
+
 async def test_slow_packet_stream_completes_batches_while_fresh_ones_arrive(worker):
     def count_events(event_type):
         return sum(isinstance(event, event_type) for event in worker.list_events())

@@ -42,6 +42,21 @@ def test_other_sites_keep_a_copy_of_the_outage():
     assert all(outage in ledger.machine.outages.list_outages() for ledger in cluster.ledgers.values())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K81: only finished outages are copied")
+def test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    for gateway in cluster.gateways.values():
+        gateway.pause_process()
+    cluster.scheduler.advance_clock(10)
+    (outage,) = list_delivery_outages(cluster)
+    cluster.lose_disk(MAIN)
+    for gateway in cluster.gateways.values():
+        gateway.resume_process()
+    cluster.scheduler.advance_clock(10)
+    records = [item for ledger in cluster.ledgers.values() for item in ledger.machine.outages.list_outages()]
+    assert (outage.link, outage.start_time) in [(item.link, item.start_time) for item in records]
+
+
 def test_outage_ends_when_the_first_replica_sees_a_gateway():
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
     for gateway in cluster.gateways.values():

@@ -167,3 +167,24 @@ def test_unreachable_neighbor_of_the_summit_does_not_delay_the_other_detectors(d
     for process in (relay, *cluster.list_site_processes(dead_site)):
         process.start_process()
     cluster.wait_until(lambda: len(cluster.checker.alert_images) == 2, "the supplementary image")
+
+
+@pytest.mark.xfail(strict=True, reason="K59: the batch waits for an unreachable site that listed the image")
+def test_unreachable_site_with_the_whole_image_does_not_delay_the_other_detectors():
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 2, 0, has_bypass=True, tick_interval_s=0.1))
+    results = cluster.network.add_filter(ProcessResults)
+    for process in cluster.list_site_processes("base"):
+        process.crash_process()
+    cluster.scheduler.advance_clock(10.0)
+    submission = cluster.submit_image_once()
+    wait_until_saved(cluster, submission)
+    relay = cluster.relays["summit-relay-1"]
+    (lost_file,) = filter(relay.disk.holds_file, submission.files.values())
+    cluster.checker.failing_files.add(lost_file)
+    for process in (relay, *cluster.list_site_processes("main"), *cluster.list_site_processes("archive")):
+        process.crash_process()
+    cluster.network.filters.remove(results)
+    for process in cluster.list_site_processes("base"):
+        process.start_process()
+    cluster.scheduler.advance_clock(DEADLINE_S)
+    assert submission.key.object_id in cluster.checker.published
