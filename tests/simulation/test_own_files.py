@@ -3,13 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.api import Abandonment, DeclaredFile
+from polaris_relay.model.api import Abandonment, CopyState, DeclaredFile
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.errors import ConflictError
+from polaris_relay.protocol.custody_messages import InventoryUpdate
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 from tests.simulation.test_declarations import NAMES, create_host, create_subset, get_listed_summary
-from tests.simulation.test_rival_sidecar import create_exposures, wait_for_batch
+from tests.simulation.test_rival_sidecar import SIDECAR_NAME, create_exposures, submit_files, wait_for_batch
 from tests.simulation.test_sealing import (
     FILE_SIZES,
     create_cluster,
@@ -138,3 +139,26 @@ def test_batch_of_a_resubmitted_subset_names_the_other_detectors_of_its_referenc
     problems = get_status(cluster, image, MAIN).detector_problems
     statuses = {detector: [item.status for item in items] for detector, items in problems.items()}
     assert statuses == {name: [DetectorStatus.MISSING] for name in NAMES[1:]}
+
+
+def test_empty_batch_says_that_no_science_file_arrived():
+    cluster, image, _ = create_exposures()
+    submit_files(cluster, image, [SIDECAR_NAME], "first", absent=NAMES)
+    wait_for_batch(cluster, image)
+    batches = cluster.ledgers[MAIN].machine.batches
+    batch = batches.get_batch(batches.find_sequence(image.key.object_id)).decode_batch()
+    assert batch.empty_reason == "no science file arrived before sealing"
+
+
+def test_delayed_inventory_does_not_show_a_dead_site_as_holding_an_image():
+    cluster = create_cluster()
+    wait_until_saved(cluster, submission := upload_once(cluster))
+    cluster.scheduler.advance_clock(5.0)
+    delayed_updates = cluster.network.add_filter(InventoryUpdate, destination=MAIN)
+    cluster.scheduler.advance_clock(1.0)
+    for process in cluster.list_site_processes("summit"):
+        process.crash_process()
+    cluster.scheduler.advance_clock(10.0)
+    cluster.network.release_filter(delayed_updates)
+    cluster.scheduler.advance_clock(1.0)
+    assert get_status(cluster, submission, MAIN).summary.copies["summit"] is CopyState.UNKNOWN

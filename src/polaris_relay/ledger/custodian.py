@@ -118,7 +118,7 @@ class Custodian:
             case BucketFault(key) if self._offloader:
                 self._offloader.handle_fault(key)
             case InventoryUpdate() as update:
-                self._inventories.handle_update(source, update, now)
+                self._inventories.handle_update(source, update, now, now - envelope.sent_time)
                 self._scrubber.adopt_progress(update.scrub_progress)
             case InventoryAcknowledgement() as acknowledgement:
                 self._inventories.handle_acknowledgement(source, acknowledgement)

@@ -44,6 +44,8 @@ class _Peer:
     received: tuple[bytes, int] | None = None
     acknowledged: tuple[bytes, int] | None = None
     expiry_time: float = -math.inf
+    sent_time: float = -math.inf
+    """When the peer last stated that `inventory` was its own."""
     next_heartbeat_time: float = -math.inf
 
 
@@ -83,6 +85,8 @@ class InventoryExchange:
         self.scrub_progress: ScrubProgress | None = None
         self.reachable_sites: list[str] = []
         """The other sites from which a ledger has sent an inventory recently."""
+        self.current_sites: list[str] = []
+        """Those of `reachable_sites` whose inventory did not outlast the timeout in a queue or a pause."""
         self.sibling_inventories: dict[str, Inventory] = {}
         """The inventory of each other replica of this site that has sent one recently."""
 
@@ -121,7 +125,7 @@ class InventoryExchange:
 
     def is_saved(self, *sequences: SequenceNumber) -> bool:
         """Whether two sites each report all of `sequences` now. An unreachable site may be destroyed."""
-        return self._count_holders(sequences, self.reachable_sites) >= SAVED_COPY_COUNT
+        return self._count_holders(sequences, self.current_sites) >= SAVED_COPY_COUNT
 
     def was_saved(self, sequence: SequenceNumber) -> bool:
         """Whether the last inventories of two sites have a receipt for `sequence`."""
@@ -131,7 +135,8 @@ class InventoryExchange:
         inventories = map(self.get_inventory, (self._site, *other_sites))
         return sum(all(sequence in item.receipts for sequence in sequences) for item in inventories)
 
-    def handle_update(self, ledger: str, update: InventoryUpdate, now: float) -> None:
+    def handle_update(self, ledger: str, update: InventoryUpdate, now: float, delay_s: float = 0.0) -> None:
+        """`delay_s` is the time since `ledger` sent the update."""
         peer = self._peers[ledger]
         known_version = peer.received[1] if peer.received and peer.received[0] == update.incarnation else -1
         if update.version < known_version:
@@ -149,6 +154,7 @@ class InventoryExchange:
             self._outbox.send(ledger, InventoryAcknowledgement(peer.received))
         if is_current:
             peer.expiry_time = now + self._timeout_s
+            peer.sent_time = max(peer.sent_time, now - max(delay_s, 0.0))
             if peer.site != self._site:
                 self._sources[peer.site] = ledger
 
@@ -164,6 +170,11 @@ class InventoryExchange:
         """Send `inventory` to `recipients` if it has changed, else a heartbeat when one is due."""
         live = {name: peer for name, peer in self._peers.items() if now < peer.expiry_time}
         self.reachable_sites = [site for site, ledger in self._sources.items() if ledger in live]
+        self.current_sites = [
+            site
+            for site in self.reachable_sites
+            if now < live[self._sources[site]].sent_time + self._timeout_s
+        ]
         self.sibling_inventories = {name: p.inventory for name, p in live.items() if p.site == self._site}
         self._recipients = recipients
         if inventory != self._inventory:

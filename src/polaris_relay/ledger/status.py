@@ -414,7 +414,7 @@ def _summarize_object(
 
 def _get_site_copies(core: LedgerCore) -> dict[str, SiteCopies | None]:
     copies: dict[str, SiteCopies | None] = dict.fromkeys(core.context.config.sites)
-    for site in (core.context.site, *core.inventories.reachable_sites):
+    for site in (core.context.site, *core.inventories.current_sites):
         inventory = core.inventories.get_inventory(site)
         copies[site] = SiteCopies(inventory.receipts, inventory.unavailable, inventory.evicted)
     return copies

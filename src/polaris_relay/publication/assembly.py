@@ -32,8 +32,10 @@ def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
     if manifest.exposure.is_calibration:
         return "calibration frame"
     has_missing_files = isinstance(manifest, ImageManifest) and manifest.missing_files
-    if not has_missing_files and not any(entry.detector for entry in manifest.batch_entries):
-        return "the files are only archived"
+    if not any(entry.detector for entry in manifest.batch_entries):
+        return (
+            "no science file arrived before sealing" if has_missing_files else "the files are only archived"
+        )
     if manifest.reference_id is None:
         return "no matching reference"
     return manifest.reference_problem or f"no file pairs with a file of reference {manifest.reference_id}"
