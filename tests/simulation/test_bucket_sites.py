@@ -1,9 +1,12 @@
 """A ledger's decisions at a site with an object store, whose bucket accepts every request."""
 
+from functools import partial
+
 import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ObjectStoreConfig
+from polaris_relay.ledger.object_store.offloading import Offloader
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.shares import NO_CLAIMS
@@ -15,10 +18,11 @@ from polaris_relay.protocol.object_store_messages import (
     RestoreRequest,
 )
 from polaris_relay.testbed.simulation import cluster as simulation
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.checker import SafetyChecker
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_repair import cut_links, save_images
-from tests.simulation.test_small_disks import count_files, create_cluster
+from tests.simulation.test_small_disks import FILE_SIZES, count_files, create_cluster, limit_capacity
 
 
 @pytest.fixture
@@ -84,7 +88,9 @@ def test_late_files_are_released_with_the_first_files(create_bucket_cluster):
     wait_for_release(cluster, submission.files.values())
 
 
-def test_future_readout_time_does_not_retain_later_images(create_bucket_cluster):
+def test_future_readout_time_does_not_retain_later_images(create_bucket_cluster, monkeypatch):
+    # As after a reboot, a restarted ledger uses no stored monotonic readout time.
+    monkeypatch.setattr("polaris_relay.ledger.readout_records._MAX_OFFSET_CHANGE_S", 0.0)
     cluster = create_bucket_cluster("archive", retention_s=20.0)
     future = cluster.camera.create_submission()
     declaration = cluster.camera._prepare_declaration(future)
@@ -137,3 +143,17 @@ def test_replica_with_another_bucket_does_not_adopt_the_listing_of_the_active_le
     active.machine.bucket.record_contact(cluster.scheduler.now)
     cluster.scheduler.advance_clock(5.0)
     assert unchanged.machine.bucket.stored and not changed.machine.bucket.stored
+
+
+def test_images_that_were_evicted_before_their_upload_reach_the_bucket(create_bucket_cluster, monkeypatch):
+    cluster = create_bucket_cluster("base", retention_s=1e6)
+    core = cluster.ledgers[BASE].machine
+    limit_capacity(cluster, "base", 12_000_000)
+    with monkeypatch.context() as outage:
+        outage.setattr(Offloader, "_start_uploads", lambda *arguments: None)
+        outage.setattr(
+            cluster.checker, "check_deletion", partial(SafetyChecker.check_deletion, cluster.checker)
+        )
+        save_images(cluster, 12, file_sizes=FILE_SIZES)
+        cluster.wait_until(lambda: len(core.holdings.evicted) >= 4, "the evictions")
+    cluster.wait_until(lambda: core.bucket.stored == core.manifests.sequences, "the uploads", 60.0)

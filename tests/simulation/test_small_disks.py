@@ -1,10 +1,12 @@
 """Sites that are short of space delete only safe copies, and keep passing files on."""
 
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, VerificationRequest
@@ -198,3 +200,93 @@ def test_eviction_follows_the_readout_times_across_epochs():
     limit_capacity(cluster, "base", 0)
     cluster.wait_until(lambda: count_files(cluster, "base", files) == 1, "two evictions")
     assert count_files(cluster, "base", files[2:]) == 1
+
+
+@pytest.mark.parametrize("future_count", [1, 3])
+def test_future_readout_time_does_not_hide_the_rest_of_its_epoch_from_eviction(future_count):
+    cluster = create_cluster()
+    for _ in range(future_count):
+        future = cluster.camera.create_submission(file_sizes={"D0.fits": 1000})
+        declaration = cluster.camera._prepare_declaration(future)
+        future.declaration = replace(declaration, exposure=Exposure(declaration.exposure.readout_time + 1e7))
+        cluster.camera.submit_until_finished(future)
+        cluster.wait_until(lambda item=future: item.is_finished, "the future image")
+    old_files = save_images(cluster, 2, file_sizes={"D0.fits": 2_000_000})
+    cluster.restart_ledger(SUMMIT)
+    new_files = save_images(cluster, file_sizes={"D0.fits": 2_000_000})
+    cluster.wait_for_convergence()
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "base", old_files), "two evictions", 20.0)
+    assert count_files(cluster, "base", new_files) == 1
+
+
+def submit_partial_image(cluster, file_count, missing_count):
+    """Declare `file_count` files of 1 MB, and upload all but `missing_count` of them."""
+    file_sizes = {f"D{index}.fits": 1_000_000 for index in range(file_count)}
+    submission = cluster.camera.create_submission(file_sizes=file_sizes)
+    submission.stalled_names = set(list(file_sizes)[-missing_count:])
+    cluster.camera.submit_once(submission)
+    cluster.scheduler.advance_clock(8.0)
+    assert count_files(cluster, "summit", submission.files.values()) == file_count - missing_count
+    submission.stalled_names = set()
+    return submission
+
+
+@pytest.mark.parametrize("seal_timeout_s", [2.0, 600.0], ids=["sealed", "unsealed"])
+def test_image_that_does_not_fit_leaves_the_space_that_completes_a_partial_image(seal_timeout_s):
+    cluster = create_cluster(seal_timeout_s=seal_timeout_s)
+    limit_capacity(cluster, "summit", 5_500_000)
+    partial = submit_partial_image(cluster, file_count=4, missing_count=1)
+    whole = cluster.camera.create_submission(file_sizes=dict.fromkeys(partial.files, 1_000_000))
+    cluster.camera.submit_until_finished(whole)
+    cluster.scheduler.advance_clock(15.0)
+    cluster.camera.submit_until_finished(partial)
+    cluster.wait_until(lambda: partial.is_finished and whole.is_finished, "both images", 60.0)
+
+
+def test_last_free_space_goes_to_the_partial_image_that_it_completes():
+    cluster = create_cluster(seal_timeout_s=2.0)
+    older = submit_partial_image(cluster, file_count=4, missing_count=3)
+    newer = submit_partial_image(cluster, file_count=4, missing_count=1)
+    limit_capacity(cluster, "summit", 1_500_000)
+    cluster.restart_ledger(SUMMIT)
+    cluster.camera.submit_until_finished(older)
+    cluster.scheduler.advance_clock(15.0)
+    cluster.camera.submit_until_finished(newer)
+    cluster.wait_until(lambda: older.is_finished and newer.is_finished, "both images", 60.0)
+
+
+@pytest.mark.parametrize("relay_count", [1, 2])
+def test_full_summit_with_a_partial_image_evicts_for_each_new_image(relay_count):
+    cluster = create_cluster(relay_count, seal_timeout_s=2.0)
+    submit_partial_image(cluster, file_count=2, missing_count=1)
+    limit_capacity(cluster, "summit", 8_500_000 // relay_count)
+    files = save_images(cluster, 3, file_sizes={f"D{index}.fits": 1_000_000 for index in range(6)})
+    cluster.wait_until(lambda: count_files(cluster, "archive", files) == len(files), "the archive's copies")
+
+
+@pytest.mark.xfail(strict=True, reason="K174: partial images that are never completed fill the summit")
+def test_partial_images_do_not_stop_the_summit():
+    cluster = create_cluster(seal_timeout_s=2.0)
+    for _ in range(3):
+        submit_partial_image(cluster, file_count=2, missing_count=1)
+    limit_capacity(cluster, "summit", 0)
+    whole = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    cluster.camera.submit_until_finished(whole)
+    cluster.wait_until(lambda: whole.is_finished, "the whole image", 90.0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K165: a new summit disk fetches every image")
+def test_summit_with_replaced_disks_fetches_no_more_than_it_can_store():
+    cluster = create_cluster()
+    limit_capacity(cluster, "summit", 6_000_000)
+    save_images(cluster, 16, file_sizes=FILE_SIZES)
+    cluster.scheduler.advance_clock(10.0)
+    relay, initial_count = cluster.relays["summit-relay-0"], cluster.checker.eviction_count
+    capacity_bytes = relay.disk.capacity_bytes
+    relay.replace_disk(None)
+    relay.disk.capacity_bytes = capacity_bytes
+    relay.start_process()
+    cluster.lose_disk(SUMMIT)
+    cluster.scheduler.advance_clock(90.0)
+    assert cluster.checker.eviction_count - initial_count <= 6 * len(FILE_SIZES)

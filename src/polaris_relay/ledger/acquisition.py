@@ -174,6 +174,7 @@ class Acquirer:
         self._update_window(now)
         if self._context.role in EVICTING_ROLES:
             self._holdings.next_file_bytes = self._find_next_file_bytes()
+            self._holdings.next_refill_bytes = self._find_next_refill_bytes()
         if now >= self._next_confirmation_time:
             self._confirm_stored_objects(now)
         for acquisition in self.acquisitions.values() if is_active else ():
@@ -190,6 +191,10 @@ class Acquirer:
             for file in item.missing
         )
         return max(sizes, default=0)
+
+    def _find_next_refill_bytes(self) -> int:
+        manifests = map(self._manifests.get_manifest, self._holdings.evicted - self._deferred)
+        return next((manifest.total_bytes for manifest in manifests if manifest and manifest.entries), 0)
 
     def _start_next_pass(self, now: float) -> None:
         """Each urgency has its own pass, which runs to its end, so that every object gets its turn."""

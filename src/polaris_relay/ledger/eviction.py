@@ -192,7 +192,7 @@ class Evictor:
         # Files may be here on their way to another site, which fetches its oldest images first.
         in_use = self._inventories.find_needed_by_peers(candidates)
         ordered = itertools.chain(
-            self._manifests.iterate_by_readout(candidates - in_use),
+            self._manifests.iterate_by_readout(candidates - in_use, self._context.timeline.wall_time),
             filter(None, map(self._manifests.get_manifest, reversed(in_use))),
         )
         for manifest in itertools.islice(ordered, MAX_EXAMINED_IMAGES):

@@ -117,6 +117,8 @@ class SiteHoldings:
         """Size of the uploads that the summit is waiting for. It counts as used space."""
         self.next_file_bytes = 0
         """Size of the largest backlog file that the site is about to fetch."""
+        self.next_refill_bytes = 0
+        """Size of the evicted object that the site fetches next, once it has the space."""
         self._nonces = {relay: context.rng.getrandbits(63) for relay in self._relays}
         self._echoed_incarnations: dict[str, bytes] = {}
         self._request_times: dict[str, float] = {}

@@ -2,7 +2,8 @@
 
 import heapq
 import itertools
-from collections.abc import Callable, Iterable
+import math
+from collections.abc import Callable, Iterable, Iterator
 
 from cachetools import LRUCache
 
@@ -87,12 +88,24 @@ class ManifestIndex:
         manifests = map(self.get_manifest, self._catalog.list_sequences(key))
         return [manifest for manifest in manifests if manifest is not None]
 
-    def iterate_by_readout(self, sequences: SequenceSet) -> Iterable[Manifest]:
+    def iterate_by_readout(self, sequences: SequenceSet, wall_time: float) -> Iterable[Manifest]:
         """Load the manifests lazily, oldest first. The epochs of several ledgers overlap in time."""
-        epochs = [
-            filter(None, map(self.get_manifest, sequences.select_epochs([e]))) for e in sequences.epochs
-        ]
-        return heapq.merge(*epochs, key=lambda manifest: manifest.exposure.readout_time)
+        epochs = [self._iterate_epoch(sequences.select_epochs([e]), wall_time) for e in sequences.epochs]
+        return (manifest for _, manifest in heapq.merge(*epochs, key=lambda item: item[0]))
+
+    def _iterate_epoch(self, sequences: SequenceSet, wall_time: float) -> Iterator[tuple[float, Manifest]]:
+        """Yield each manifest with its merge key.
+
+        A readout time after both `wall_time` and that of the last manifest is wrong, and must not delay
+        the manifests that follow it.
+        """
+        for manifest in filter(None, map(self.get_manifest, sequences)):
+            readout_time = manifest.exposure.readout_time
+            if readout_time > wall_time:
+                last = self.get_manifest(next(reversed(sequences)))
+                if last and readout_time > last.exposure.readout_time:
+                    readout_time = -math.inf
+            yield readout_time, manifest
 
     def list_overlapping(self, manifest: Manifest) -> list[Manifest]:
         """Return the other manifests that list a file of `manifest`, in sequence order."""

@@ -33,6 +33,10 @@ class Timeline:
         }
         """The newest manifests that have not reached each stage that follows from reports and inventories."""
 
+    @property
+    def wall_time(self) -> float:
+        return self._get_wall_time()
+
     def record_readout(self, key: ObjectKey, exposure: Exposure, readout: float) -> None:
         self._readouts.record_readout((key, exposure.readout_time), readout)
 

@@ -8,6 +8,7 @@ Invariants:
 - A ledger that may be behind its peers or its relays accepts no new object that they could contradict.
 """
 
+import itertools
 import math
 from collections.abc import Callable, Iterable, Sequence
 
@@ -66,6 +67,8 @@ from polaris_relay.protocol.network import Envelope
 INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationReport)
 _REFERENCE_FETCH_TIMEOUT_S = 10.0
 """Time after a ledger becomes ready in which a prediction waits for references that it is fetching."""
+_MAX_EXAMINED_PARTIAL_IMAGES = 8
+"""A space grant considers this many sealed partial images, the newest ones, to bound its catalog reads."""
 DECISION_GRACE_S = 2.0
 """The longest expected time between a client's last upload or declaration and its next status request."""
 
@@ -88,6 +91,7 @@ class IngestCore:
         is_token_issuer: Callable[[bytes], bool],
     ) -> None:
         self._context = context
+        self._manifests = manifests
         self._holdings = holdings
         self._inventories = inventories
         self._offers = offers
@@ -98,7 +102,9 @@ class IngestCore:
         self._is_token_issuer = is_token_issuer
         self._open_objects = OpenObjects(context, holdings, contents)
         self._sealer = Sealer(context, manifests, holdings, images, offers, self._open_objects, sequences)
-        self._space_grants = SpaceGrants(self._count_missing_files, self._sum_stored_bytes)
+        self._space_grants = SpaceGrants(
+            self._count_missing_files, self._sum_stored_bytes, self._estimate_missing_bytes
+        )
         self.activations = ActivationExchange(context, pipelines)
         self._tick_time = self._unready_time = context.start_time
         self._has_read_declarations = self._has_synchronized = False
@@ -467,6 +473,20 @@ class IngestCore:
     def _sum_stored_bytes(self, key: ObjectKey) -> int:
         submission = self.find_submission(key)
         return sum(file.size for file in submission.files.values()) if submission else 0
+
+    def _estimate_missing_bytes(self) -> dict[ObjectKey, float]:
+        """Return the space that completes each partial object, by the mean size of the files that it has."""
+        missing_bytes = {}
+        newest = itertools.islice(reversed(self._contents.incomplete), _MAX_EXAMINED_PARTIAL_IMAGES)
+        for manifest in filter(None, map(self._manifests.get_manifest, newest)):
+            contents = self._contents.get_contents(manifest.object_key)
+            if sizes := [entry.file.size for entry in contents.entries.values()]:
+                missing_bytes[manifest.object_key] = len(contents.missing_names) * sum(sizes) / len(sizes)
+        for key in self._open_objects.objects:
+            submission, missing_count = self.find_submission(key), self._count_missing_files(key)
+            if submission and submission.files and missing_count:
+                missing_bytes[key] = missing_count * self._sum_stored_bytes(key) / len(submission.files)
+        return missing_bytes
 
     def _list_free_bytes(self) -> list[int]:
         """Relays that share a host may report the same file system, so their reports are averaged."""

@@ -3,7 +3,8 @@
 Only a sealed object can be evicted, so uploads that shared the last free bytes would block each other.
 
 Invariant: the missing files of all granted objects fit in the free space, unless only one object has a grant.
-That one may exceed the free space, because its upload starts the eviction that lets it finish.
+That one may exceed the free space, because its upload starts the eviction that lets it finish. It may not
+while a partial object needs less space, because the summit cannot evict either of them until one is complete.
 
 Only the active replica grants, because a refused client asks every replica. Grants are in memory. After
 a restart, the objects that already have files are granted first.
@@ -11,7 +12,7 @@ a restart, the objects that already have files are granted first.
 
 import math
 from collections import deque
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass
 
 from polaris_relay.model.errors import StorageFullError
@@ -45,6 +46,8 @@ class _Entry:
     """With a grant, when the object last got a file or was unable to. Else the time of the last request."""
     stored_bytes: int = 0
     is_granted: bool = False
+    is_deferred: bool = False
+    """It does not fit, and leaves the free space to a partial object. It reserves no space in the queue."""
     expiry_time: float = -math.inf
     """When its last grant ended unused, which puts it behind the other objects."""
 
@@ -57,14 +60,19 @@ class _Entry:
     @property
     def queue_order(self) -> tuple[bool, float, bool, bool, float]:
         request = self.request
-        has_no_files = request.missing_count == request.file_count
+        has_no_files = request.missing_count == request.file_count and not self.stored_bytes
         return not self.is_granted, self.expiry_time, has_no_files, not request.is_fresh, request.readout_time
 
 
 class SpaceGrants:
     def __init__(
-        self, count_missing_files: Callable[[ObjectKey], int], sum_stored_bytes: Callable[[ObjectKey], int]
+        self,
+        count_missing_files: Callable[[ObjectKey], int],
+        sum_stored_bytes: Callable[[ObjectKey], int],
+        estimate_missing_bytes: Callable[[], Mapping[ObjectKey, float]] = dict,
     ) -> None:
+        """`estimate_missing_bytes` covers the objects that have some of their files, but not all."""
+        self._estimate_missing_bytes = estimate_missing_bytes
         self._sum_stored_bytes = sum_stored_bytes
         self._count_missing_files = count_missing_files
         self._entries: dict[ObjectKey, _Entry] = {}
@@ -109,18 +117,39 @@ class SpaceGrants:
             return
         entry.request, entry.file_bytes, entry.activity_time = request, self.file_bytes, now
         entry.stored_bytes = self._sum_stored_bytes(key)
+        entry.is_deferred = self._would_block_partial_object(entry, relay_free_bytes)
         order = entry.queue_order
-        preceding = [other for other in self._entries.values() if other.queue_order < order]
+        preceding = [
+            item for item in self._entries.values() if item.queue_order < order and not item.is_deferred
+        ]
         reserved_bytes = sum(other.missing_bytes for other in preceding)
         # A relay's last free bytes hold no whole file.
         free_bytes = sum(max(byte_count - entry.file_bytes, 0) for byte_count in relay_free_bytes)
         free_bytes = max(free_bytes - sum(byte_count for _, byte_count in self._recent_writes), 0)
-        if reserved_bytes and reserved_bytes + entry.missing_bytes > free_bytes:
+        if entry.is_deferred or (reserved_bytes and reserved_bytes + entry.missing_bytes > free_bytes):
             raise StorageFullError(
                 f"no space for {key} at the summit yet: needed_bytes={entry.missing_bytes:.0f} "
                 f"free_bytes={free_bytes:.0f} preceding_object_count={len(preceding)}"
             )
         entry.is_granted = True
+
+    def _would_block_partial_object(self, entry: _Entry, relay_free_bytes: Collection[int]) -> bool:
+        """Whether `entry` exceeds the free space, and a partial object needs less than it does."""
+        key = entry.request.object_key
+        # A repair has no open submission, so only its upload starts an eviction.
+        if not entry.file_bytes or not self._count_missing_files(key):
+            return False
+        usable_bytes = sum(size - size % entry.file_bytes for size in relay_free_bytes)
+        if entry.missing_bytes <= usable_bytes - sum(byte_count for _, byte_count in self._recent_writes):
+            return False
+        missing_bytes = self._estimate_missing_bytes()
+        own_bytes = missing_bytes.get(key, entry.missing_bytes)
+        uploading_keys = {
+            item.request.object_key
+            for item in self._entries.values()
+            if item.is_granted and item.expiry_time == -math.inf
+        }
+        return any(missing_bytes[other] < own_bytes for other in missing_bytes.keys() - uploading_keys)
 
     def _update_entries(self, max_free_bytes: float, now: float) -> None:
         while self._recent_writes and self._recent_writes[0][0] < now - REPORT_DELAY_S:

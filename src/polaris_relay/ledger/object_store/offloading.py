@@ -12,7 +12,7 @@ from functools import partial
 
 from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.holdings import REFILL_SPACE_MULTIPLE, SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -189,16 +189,24 @@ class Offloader:
             self._releases[manifest.sequence] = manifest.total_bytes
             self._share_queries.start_query(manifest, self._check_shares)
 
+    def _compute_spare_bytes(self) -> float:
+        """An evicted object reaches the bucket only through a refill, which needs more free space."""
+        holdings = self._holdings
+        spare_bytes = holdings.compute_spare_bytes(PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction)
+        if not holdings.next_refill_bytes:
+            return spare_bytes
+        refill_spare_bytes = holdings.compute_spare_bytes(REFILL_SPACE_MULTIPLE) - holdings.next_refill_bytes
+        return min(spare_bytes, refill_spare_bytes)
+
     def _list_due_manifests(self, candidates: SequenceSet, now: float) -> Iterator[Manifest]:
         """Yield the objects to release, oldest first. Those that another site is about to fetch go last."""
         in_use = self._inventories.find_needed_by_peers(candidates)
         in_use |= candidates & SequenceSet.from_numbers(self._restore_times)
         idle = candidates - in_use
-        spare_bytes = self._holdings.compute_spare_bytes(
-            PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction
-        )
+        spare_bytes = self._compute_spare_bytes()
         if spare_bytes < 0:
-            for manifest in itertools.chain(*map(self._manifests.iterate_by_readout, (idle, in_use))):
+            iterate_oldest = partial(self._manifests.iterate_by_readout, wall_time=self._timeline.wall_time)
+            for manifest in itertools.chain(iterate_oldest(idle), iterate_oldest(in_use)):
                 if spare_bytes + sum(self._releases.values()) >= 0:
                     return
                 yield manifest
