@@ -5,6 +5,7 @@ import contextlib
 import errno
 import fcntl
 import logging
+import math
 import os
 import select
 import stat
@@ -32,6 +33,8 @@ from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.errors import RetryableError
 
 _PIPE_POLL_INTERVAL_S = 0.005
+_PIPE_GRACE_PERIOD_S = 5.0
+"""Time after `--timeout` in which a pipe's reader can still read the last batch."""
 
 app = create_app()
 
@@ -63,17 +66,21 @@ def _create_directory_handler(batch_format: BatchFormat, directory: Path) -> Cal
     return handle_batch
 
 
-async def _wait_for_pipe_reader() -> None:
+async def _wait_for_pipe_reader(deadline: float | None) -> None:
     """Return when stdout, if it is a pipe, has no unread byte. A kill of the pipeline would lose those."""
     if not stat.S_ISFIFO(os.fstat(descriptor := sys.stdout.fileno()).st_mode):
         return
     (poller := select.poll()).register(descriptor, select.POLLERR)
+    loop = asyncio.get_running_loop()
+    expiry_time = math.inf if deadline is None else max(deadline, loop.time()) + _PIPE_GRACE_PERIOD_S
     while True:
         is_closed = poller.poll(0)
         if not any(fcntl.ioctl(descriptor, termios.FIONREAD, bytes(4))):
             return
         if is_closed:
             raise BrokenPipeError(errno.EPIPE, os.strerror(errno.EPIPE))
+        if loop.time() >= expiry_time:
+            raise RetryableError("timed out: the last batch is unread in stdout, so its cursor is not saved")
         await asyncio.sleep(_PIPE_POLL_INTERVAL_S)
 
 
@@ -94,11 +101,13 @@ async def _consume_batches(
                         return
                 handle_batch(batch)
                 if waits_for_reader:
-                    await _wait_for_pipe_reader()
+                    await _wait_for_pipe_reader(deadline)
                 await subscriber.commit_cursor()
                 batch_count += 1
                 if batch_count == max_batch_count:
                     return
+                if deadline is not None and asyncio.get_running_loop().time() >= deadline:
+                    raise TimeoutError  # `anext` does not suspend while batches are buffered.
     except TimeoutError:
         if subscriber.gateway_url is None:
             raise RetryableError(f"no gateway answered within {timeout_s:g} s") from None
