@@ -1,9 +1,11 @@
 """What the operator's commands say about images that one side of an outage has not heard of."""
 
 import asyncio
+import time
 
 import pytest
 
+from polaris_relay.client import Declaration, DeclaredFile, Exposure, Milestone, ObjectKey, ObjectKind
 from tests.references.survey import OCEAN_LINKS, poll_until
 
 pytestmark = pytest.mark.slow
@@ -44,3 +46,18 @@ async def test_commands_do_not_trust_the_sites_behind_an_ocean_outage(start_surv
         survey.run_command("reprocess", "new", "--timeout", "2", expected_status=75),
     )
     assert await list_problems("summit", "--site", "main") == {("site/summit", "unreachable")}
+
+
+async def test_listing_has_the_pending_images_of_an_ocean_outage_while_the_gateway_link_is_up(start_survey):
+    survey = await start_survey(relays_per_site=1)
+
+    async def is_main_cut_off():
+        return {"summit", "base"} <= set((await survey.operator.get_site_status("main")).unreachable_sites)
+
+    key = ObjectKey(ObjectKind.REFERENCE, "incomplete")
+    await survey.camera.declare_object(Declaration(key, Exposure(time.time()), [DeclaredFile("D000.fits")]))
+    await survey.set_links(["public-internet"], "up")
+    await survey.set_links(OCEAN_LINKS, "down")
+    await survey.ingest_image("pending", reference_id="incomplete", wait=Milestone.SAVED)
+    await poll_until(is_main_cut_off)
+    assert [image["image_id"] for image in await survey.read_json("images")] == ["pending"]

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.core import IngestCore
@@ -24,6 +25,7 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.watchers import IMAGE_LOOKUPS_PATH, ImageLookup
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
@@ -40,6 +42,7 @@ from polaris_relay.security.credentials import CredentialRole
 MAX_WAIT_S = 60.0
 _REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
+_MANIFEST_SYNC_TIMEOUT_S = 2.0
 MAX_LIST_LIMIT = 10_000
 
 
@@ -49,6 +52,18 @@ def _require_ingest(core: LedgerCore) -> IngestCore:
             f"this route is served by the source site's ledger, not by {core.context.site}"
         )
     return core.ingest
+
+
+def _check_listing_complete(core: LedgerCore, offered: SequenceSet) -> None:
+    """Raise RetryableError if `core` lacks a manifest in `offered`, or a saved image may be unknown to it."""
+    config = core.context.config
+    unreachable_sites = config.sites.keys() - {core.context.site, *core.inventories.reachable_sites}
+    if config.get_site(SiteRole.SOURCE) in unreachable_sites and unreachable_sites & set(
+        config.processing_sites
+    ):
+        raise RetryableError(f"the listing may be incomplete: unreachable_sites={sorted(unreachable_sites)}")
+    if unknown := offered - core.manifests.sequences:
+        raise RetryableError(f"the listing is incomplete: unknown_manifest_count={len(unknown)}")
 
 
 class LedgerApi:
@@ -136,6 +151,12 @@ class LedgerApi:
         kind = ObjectKind(request.match_info["kind"])
         since, until = get_query_number(request, "since"), get_query_number(request, "until")
         limit = int(get_query_number(request, "limit", MAX_LIST_LIMIT) or DEFAULT_LIST_LIMIT)
+        if "requires_complete" in request.query:
+            offered = await self._driver.call_core(lambda core, now: core.offers.find_unknown_manifests())
+            await self._driver.wait_until(
+                lambda core: not offered - core.manifests.sequences, _MANIFEST_SYNC_TIMEOUT_S
+            )
+            await self._driver.call_core(lambda core, now: _check_listing_complete(core, offered))
         return await self._lister.list_objects(request, kind, since, until, limit)
 
     async def _get_status(self, request: web.Request) -> web.Response:

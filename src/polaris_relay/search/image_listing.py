@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections import deque
 from functools import partial
 from pathlib import Path
 
@@ -55,7 +56,7 @@ class ImageLister:
         limit: int,
         selection: ImageSelection,
     ) -> tuple[list[ImageListing], bool]:
-        """Return the newest `limit` selected images, and whether a ledger supplied the pending ones."""
+        """Return the newest `limit` selected images, and whether a ledger supplied all pending ones."""
         if selection == ImageSelection():
             return await self._list_page(account, snapshot, since, until, limit)
         selected: dict[str, ImageListing] = {}
@@ -130,10 +131,11 @@ class ImageLister:
         self, account: Account, snapshot: StoreSnapshot, since: float, until: float, limit: int
     ) -> tuple[list[ImageListing], bool]:
         async with self._ledger_requests:  # It also bounds the memory of the pages in progress.
-            summaries = await self._fetch_summaries(account, {"since": since, "until": until, "limit": limit})
+            query = {"since": since, "until": until, "limit": limit}
+            summaries, is_complete = await self._fetch_summaries(account, query)
             headers = await account.run_call(partial(self._list_headers, snapshot, since, until, limit))
-            listings = await account.run_steps(self._merge_listings(snapshot, summaries or [], headers))
-        return listings[:limit], summaries is not None
+            listings = await account.run_steps(self._merge_listings(snapshot, summaries, headers))
+        return listings[:limit], is_complete
 
     def _merge_listings(
         self, snapshot: StoreSnapshot, summaries: list[ObjectSummary], headers: list[BatchHeader]
@@ -158,20 +160,28 @@ class ImageLister:
             listings.append(self._add_repairs(snapshot, listing))
         return sorted(listings, key=lambda listing: listing.readout_time, reverse=True)
 
-    async def _fetch_summaries(self, account: Account, query: dict[str, float]) -> list[ObjectSummary] | None:
+    async def _fetch_summaries(
+        self, account: Account, query: dict[str, float]
+    ) -> tuple[list[ObjectSummary], bool]:
+        """Return a ledger's images, and whether they are complete. An incomplete list is the fallback."""
         parameters = {name: value for name, value in query.items() if math.isfinite(value)}
-        for url in list(self._ledger_urls):
+        attempts = deque((url, True) for url in self._ledger_urls)
+        while attempts:
+            url, requires_complete = attempts.popleft()
+            options = parameters | ({"requires_complete": 1} if requires_complete else {})
             try:
                 async with (
                     aiohttp.ClientSession(url, timeout=_LEDGER_TIMEOUT, raise_for_status=True) as session,
-                    session.get("/v1/objects/image", params=parameters, ssl=self._context) as response,
+                    session.get("/v1/objects/image", params=options, ssl=self._context) as response,
                 ):
                     body = await response.read()
-                return await account.run_call(partial(_SUMMARY_DECODER.decode, body))
-            except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+                return await account.run_call(partial(_SUMMARY_DECODER.decode, body)), requires_complete
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+                if requires_complete and isinstance(error, aiohttp.ClientResponseError):
+                    attempts.append((url, False))
                 # The next request tries this ledger last.
                 self._ledger_urls.sort(key=url.__eq__)
-        return None
+        return [], False
 
 
 def _describe_pending(summary: ObjectSummary) -> ImageListing:

@@ -81,7 +81,7 @@ class QueryService:
             listings, has_pending = await self._lister.list_images(account, snapshot, *arguments)
             warning = explain_incompleteness(snapshot.is_current, snapshot.unfetched_count)
             if warning is None and not has_pending:
-                warning = "no ledger of this gateway's site answers, so images without a batch are absent"
+                warning = "this site has no current ledger that answers, so images without a batch are absent"
             headers = {PENDING_HEADER: str(has_pending).lower(), COMPLETE_HEADER: str(not warning).lower()}
             if warning:
                 headers[WARNING_HEADER] = warning
