@@ -61,6 +61,17 @@ def _list_unknown_objects(site: str, sizes_by_site: dict[str, dict[ObjectKey, in
     )
 
 
+async def _list_missing_batches(
+    client: AsyncOperatorClient, request: VerifyRequest, site: str, listings: dict[str, _SiteListing]
+) -> list[str]:
+    """Return the IDs of the images that have a batch in `listings`, and still have none at `site`."""
+    image_ids = {image_id for listing in listings.values() for image_id in listing.batches}
+    if image_ids := image_ids - listings.get(site, _SiteListing()).batches.keys():
+        # A batch may have been in transit during the first listing.
+        image_ids -= (await _list_objects(client, request, site)).batches.keys()
+    return sorted(image_ids)
+
+
 async def verify_cluster(
     client: AsyncOperatorClient,
     request: VerifyRequest,
@@ -83,7 +94,9 @@ async def verify_cluster(
                 raise PolarisError(unlisted_sites[site])
             report = await client.verify_site(site, request.since, request.image_id)
             reported = {problem.subject for problem in report.problems}
-            subjects = map(str, _list_unknown_objects(site, sizes_by_site))
+            subjects = list(map(str, _list_unknown_objects(site, sizes_by_site)))
+            image_ids = await _list_missing_batches(client, request, site, replies)
+            subjects += [f"batch/{image_id}" for image_id in image_ids]
             report.problems += [VerifyProblem(name, "missing") for name in subjects if name not in reported]
             report.problems += [
                 VerifyProblem(f"batch/{image_id}", "differs")
