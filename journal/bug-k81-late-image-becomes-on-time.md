@@ -16,7 +16,3 @@ only while it advertises that a stream worker responds.
 another.
 
 **Rejected.** Using the other processing site's own record. In an ocean outage, the two sites have different gateways.
-
-**Open.** Only finished outages are copied, so a disk loss during the outage also loses its record
-(`test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end`). A copy of an unfinished outage would need another
-site to determine its end.

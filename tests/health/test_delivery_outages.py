@@ -4,6 +4,7 @@ import pytest
 
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, reconcile_outages
+from polaris_relay.protocol.publication_messages import BatchAdvertisement
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope
 from tests.publication.recording import RecordingCluster
 
@@ -42,19 +43,58 @@ def test_other_sites_keep_a_copy_of_the_outage():
     assert all(outage in ledger.machine.outages.list_outages() for ledger in cluster.ledgers.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K81: only finished outages are copied")
-def test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end():
+def list_reconciled_outages(cluster):
+    records = [item for ledger in cluster.ledgers.values() for item in ledger.machine.outages.list_outages()]
+    return [item for item in reconcile_outages(records) if item.link == get_delivery_outage_name("main")]
+
+
+@pytest.mark.parametrize(
+    ("fault", "recovery"), [("crash_process", "start_process"), ("pause_process", "resume_process")]
+)
+def test_outage_ends_while_the_only_ledger_of_its_site_is_down(fault, recovery):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    for gateway in cluster.gateways.values():
+        gateway.pause_process()
+    cluster.scheduler.advance_clock(6)
+    getattr(cluster.ledgers[MAIN], fault)()
+    for gateway in cluster.gateways.values():
+        gateway.resume_process()
+    cluster.scheduler.advance_clock(30)
+    getattr(cluster.ledgers[MAIN], recovery)()
+    cluster.scheduler.advance_clock(5)
+    (outage,) = list_reconciled_outages(cluster)
+    assert outage.end_time - outage.start_time == pytest.approx(6, abs=1)
+
+
+def test_outage_continues_after_a_restart_if_the_other_site_saw_a_gateway_before_the_crash():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    for gateway in cluster.gateways.values():
+        gateway.pause_process()
+    cluster.scheduler.advance_clock(6)
+    cluster.network.add_filter(BatchAdvertisement, destination=MAIN)
+    for gateway in cluster.gateways.values():
+        gateway.resume_process()
+    cluster.scheduler.advance_clock(10)
+    cluster.ledgers[MAIN].crash_process()
+    cluster.scheduler.advance_clock(10)
+    cluster.ledgers[MAIN].start_process()
+    cluster.scheduler.advance_clock(5)
+    assert [outage.end_time for outage in list_reconciled_outages(cluster)] == [None]
+
+
+@pytest.mark.parametrize("remaining_s", [0, 10])
+def test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end(remaining_s):
     cluster = RecordingCluster(Scope.SYSTEM)
     for gateway in cluster.gateways.values():
         gateway.pause_process()
     cluster.scheduler.advance_clock(10)
-    (outage,) = list_delivery_outages(cluster)
     cluster.lose_disk(MAIN)
+    cluster.scheduler.advance_clock(remaining_s)
     for gateway in cluster.gateways.values():
         gateway.resume_process()
     cluster.scheduler.advance_clock(10)
-    records = [item for ledger in cluster.ledgers.values() for item in ledger.machine.outages.list_outages()]
-    assert (outage.link, outage.start_time) in [(item.link, item.start_time) for item in records]
+    (outage,) = list_reconciled_outages(cluster)
+    assert outage.end_time - outage.start_time == pytest.approx(10 + remaining_s, abs=1)
 
 
 def test_outage_ends_when_the_first_replica_sees_a_gateway():

@@ -251,7 +251,7 @@ class LedgerCore:
         has_majority = self.context.replicas.has_majority(self.context.site)
         self.outages.record_view(self.context.view, self.context.get_wall_time(), has_majority=has_majority)
         for site in self.inventories.reachable_sites:
-            self.outages.copy_delivery_outages(site, self.inventories.get_inventory(site).delivery_outages)
+            self.outages.merge_inventory(site, self.inventories.get_inventory(site))
         self.deliveries.handle_tick(now)
         self.publisher.handle_tick(now)
 

@@ -61,6 +61,7 @@ class DeliveryMonitor:
         camera_time = self._context.timeline.camera_clock.estimate_age(
             0.0, self._context.get_wall_time(), now
         )
+        self._outages.record_observation(camera_time)
         if not self.has_live_gateway:
             self._outages.open_outage(get_delivery_outage_name(self._context.site), camera_time - silence_s)
         elif self._gateway_message_time >= self._listening_time:

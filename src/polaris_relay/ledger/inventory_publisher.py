@@ -71,6 +71,7 @@ class InventoryPublisher:
             in_object_store=self._bucket.held,
             offloaded=self._holdings.offloaded,
             delivery_outages=outages.shared_intervals,
+            delivery_outage_start_time=outages.get_delivery_outage_start_time(),
             bucket_id=format_bucket_id(self._context.config.sites[self._context.site].object_store),
         )
         self._inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)

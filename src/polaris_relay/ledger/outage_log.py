@@ -9,10 +9,13 @@ import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
+from polaris_relay.protocol.custody_messages import Inventory
 from polaris_relay.protocol.network import NetworkView
 from polaris_relay.storage.catalog import Catalog
 
 _STATE_PREFIX = "outage/"
+_OBSERVATION_KEY = "delivery-observation-time"
+_OBSERVATION_INTERVAL_S = 2.0
 _MAX_OUTAGE_COUNT = 10_000
 _SHARED_OUTAGE_COUNT = 16
 _STARTUP_GRACE_S = 30.0
@@ -43,6 +46,58 @@ class OutageLog:
         """The start and end of this site's newest delivery outages, for the other ledgers."""
         for name in self._open_keys.keys() - {*self._link_names, self._delivery_name}:
             self.close_outage(name, wall_time)  # The link has been removed from `config`.
+        self._has_siblings = len(config.list_ledgers(site)) > 1
+        self._observation_time = float(catalog.list_state(_OBSERVATION_KEY).get(_OBSERVATION_KEY, 0))
+        """When this ledger last recorded that it was running during a delivery outage."""
+        self._unobserved_interval: tuple[str, float, float] | None = None
+        """The key of a delivery outage, and the start and end of this ledger's last downtime within it."""
+        self._remote_start_times: dict[str, float] = {}
+        """By site, the start of a delivery outage whose end is not recorded here."""
+
+    def get_delivery_outage_start_time(self) -> float | None:
+        """Return None unless this site has an unfinished delivery outage."""
+        key = self._open_keys.get(self._delivery_name)
+        return self._outages[key].start_time if key else None
+
+    def record_observation(self, camera_time: float) -> None:
+        """Detect the downtime of a site's only ledger during a delivery outage. Call this in every tick."""
+        if self._has_siblings or (key := self._open_keys.get(self._delivery_name)) is None:
+            return
+        previous_time = max(self._observation_time, self._outages[key].start_time)
+        if camera_time - previous_time > 2 * _OBSERVATION_INTERVAL_S:
+            self._unobserved_interval = key, previous_time, camera_time
+        if abs(camera_time - self._observation_time) >= _OBSERVATION_INTERVAL_S:
+            self._observation_time = camera_time
+            self._catalog.put_state(_OBSERVATION_KEY, msgspec.json.encode(camera_time))
+
+    def merge_inventory(self, site: str, inventory: Inventory) -> None:
+        """Copy the delivery outages of `site`, and complete those whose end one site did not observe."""
+        self.copy_delivery_outages(site, inventory.delivery_outages)
+        self._end_unobserved_outage(inventory)
+        self._track_remote_outage(site, inventory)
+
+    def _end_unobserved_outage(self, inventory: Inventory) -> None:
+        """Use the time at which another site saw a gateway return, if this ledger was down then."""
+        if self._unobserved_interval is None:
+            return
+        key, start_time, stop_time = self._unobserved_interval
+        if end_times := [end for _, end in inventory.delivery_outages if start_time < end < stop_time]:
+            self._unobserved_interval = None
+            if self._open_keys.get(self._delivery_name) == key:
+                self.close_outage(self._delivery_name, min(end_times))
+            elif key in self._outages:
+                self._store_outage(key, msgspec.structs.replace(self._outages[key], end_time=min(end_times)))
+
+    def _track_remote_outage(self, site: str, inventory: Inventory) -> None:
+        """Record an outage that `site` reported as unfinished, even if it has since lost its disk."""
+        if inventory.delivery_outage_start_time is not None:
+            self._remote_start_times.setdefault(site, inventory.delivery_outage_start_time)
+        elif (start_time := self._remote_start_times.get(site)) is not None:
+            intervals = (*inventory.delivery_outages, *self.shared_intervals)
+            if end_time := next((end for _, end in intervals if end > start_time), None):
+                self.copy_delivery_outages(site, [(start_time, end_time)])
+            if end_time or self._delivery_name not in self._open_keys:
+                del self._remote_start_times[site]
 
     def copy_delivery_outages(self, site: str, intervals: Iterable[tuple[float, float]]) -> None:
         for start_time, end_time in intervals:

@@ -292,6 +292,8 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """The bucket that `in_object_store` describes. Release 0.5.0 omits it."""
     delivery_outages: tuple[tuple[float, float], ...] = ()
     """`OutageLog.shared_intervals`."""
+    delivery_outage_start_time: float | None = None
+    """Of the site's unfinished delivery outage."""
 
 
 class ScrubProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -1,0 +1,15 @@
+# K172: An unfinished gateway outage was lost with its disk
+
+**Found by.** An independent tester.
+
+**Symptom.** A late image counted as on time if the publishing ledger's disk was replaced before the gateways returned.
+
+**Cause.** Inventories carried only finished outages.
+
+**Fix.** An inventory also has the start of an unfinished outage. When the site no longer reports one, each receiver records
+it up to the next return of a gateway that either of them saw.
+
+**Test.** `tests/health/test_delivery_outages.py::test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end`.
+
+**Cost.** One optional inventory field. Receivers keep the start in memory, so the record can still be lost if they also
+restart between the disk loss and the end.
