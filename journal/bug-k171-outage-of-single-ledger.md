@@ -12,5 +12,9 @@ of those times, that is the outage's end.
 **Test.** `tests/health/test_delivery_outages.py::test_outage_ends_while_the_only_ledger_of_its_site_is_down`.
 
 **Cost.** One catalog write every 2 s while no gateway is up. The gap is kept in memory, so a second restart before any
-contact with the other site keeps the late end. If the ocean links were also down during the gap, the other site's gateway
-may not have had the batch, and the end is too early.
+contact with the other site keeps the late end. The end is too early for a batch that had not yet reached the other,
+reachable site when the ledger stopped.
+
+**Failed attempt.** The first version accepted the time of any site. A review showed that a gateway behind an ocean outage then
+made a late image on time. The ledger now stores the reachable sites with each time, and accepts only those
+(`test_gateway_behind_an_ocean_outage_does_not_end_the_latency`).

@@ -11,5 +11,5 @@ it up to the next return of a gateway that either of them saw.
 
 **Test.** `tests/health/test_delivery_outages.py::test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end`.
 
-**Cost.** One optional inventory field. Receivers keep the start in memory, so the record can still be lost if they also
-restart between the disk loss and the end.
+**Cost.** One optional inventory field. Receivers store the start in their catalogs, so it survives their restart
+(`test_latency_includes_an_outage_in_which_the_site_loses_its_disk`).

@@ -12,7 +12,11 @@ only while it advertises that a stream worker responds.
 
 **Test.** `tests/health/test_delivery_outages.py` and `tests/health/test_hidden_faults.py`.
 
-**Cost.** Up to 310 bytes in an inventory. A record is still lost if the site loses its disks before it has had contact with
-another.
+**Cost.** Up to 310 bytes in an inventory.
 
 **Rejected.** Using the other processing site's own record. In an ocean outage, the two sites have different gateways.
+
+**Open.** A site detects an outage `link_timeout_s` after its start. If it loses its disks before another site has received
+that start, the batches that it committed in the meantime are timed to their commit
+(`test_latency_includes_an_outage_in_which_the_site_loses_its_disk[0]`, an expected failure). A fix would have to send the time
+of the last gateway contact with each commit.

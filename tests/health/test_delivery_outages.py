@@ -2,11 +2,14 @@
 
 import pytest
 
+from polaris_relay.health.timeliness import evaluate_images
 from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.status import list_objects
+from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, reconcile_outages
 from polaris_relay.protocol.publication_messages import BatchAdvertisement
-from polaris_relay.testbed.simulation.cluster import MAIN, Scope
-from tests.publication.recording import RecordingCluster
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
+from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 
 def list_delivery_outages(cluster):
@@ -118,3 +121,87 @@ def test_outage_of_a_removed_link_ends_at_the_next_start():
     machine.outages.open_outage("removed-link", 10)
     restarted_log = OutageLog(machine.context.config, "main", machine.context.catalog, 20)
     assert LinkOutage("removed-link", 10, 20) in restarted_log.list_outages()
+
+
+def commit_without_gateways():
+    """Return a cluster whose gateways are down, as soon as `summit` has the first batch of `main`."""
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.submit_object()
+    for gateway in cluster.gateways.values():
+        gateway.crash_process()
+    cluster.wait_until(lambda: cluster.ledgers[SUMMIT].batches.durable, "the commit")
+    return cluster
+
+
+def restart_gateways(cluster):
+    """Return the wall time at which the first gateway has the batch."""
+    for gateway in cluster.gateways.values():
+        gateway.start_process()
+    cluster.wait_until(lambda: any(item.batches.durable for item in cluster.gateways.values()), "the batch")
+    return cluster.ledgers[SUMMIT].get_wall_time()
+
+
+def get_reported_delivery_time(cluster):
+    cluster.scheduler.advance_clock(3)
+    summit = cluster.ledgers[SUMMIT]
+    records = [item for ledger in cluster.ledgers.values() for item in ledger.machine.outages.list_outages()]
+    summaries = list_objects(summit.machine, ObjectKind.IMAGE, None, None, 1)
+    (image,) = evaluate_images(
+        cluster.config, summaries, reconcile_outages(records), [], summit.get_wall_time()
+    )
+    return image.summary.exposure.readout_time + image.elapsed_s
+
+
+@pytest.mark.parametrize(
+    "outage_s",
+    [
+        6,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K81: no other site has the outage's start yet"
+            ),
+        ),
+    ],
+)
+def test_latency_includes_an_outage_in_which_the_site_loses_its_disk(outage_s):
+    cluster = commit_without_gateways()
+    cluster.scheduler.advance_clock(outage_s)
+    cluster.lose_disk(MAIN)
+    for ledger in cluster.ledgers.values():
+        ledger.crash_process()
+        ledger.start_process()
+    cluster.scheduler.advance_clock(8)
+    delivery_time = restart_gateways(cluster)
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+
+
+def test_latency_ends_when_a_gateway_gets_the_batch_from_the_other_site():
+    cluster = commit_without_gateways()
+    cluster.scheduler.advance_clock(6)
+    cluster.ledgers[MAIN].crash_process()
+    delivery_time = restart_gateways(cluster)
+    cluster.scheduler.advance_clock(8)
+    cluster.ledgers[MAIN].start_process()
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+
+
+def test_gateway_behind_an_ocean_outage_does_not_end_the_latency():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    for gateway in cluster.gateways.values():
+        gateway.crash_process()
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    cluster.submit_object()
+    cluster.wait_until(lambda: cluster.ledgers[SUMMIT].batches.durable, "the commit")
+    cluster.ledgers[BASE].crash_process()
+    cluster.scheduler.advance_clock(3)
+    cluster.gateways[MAIN_GATEWAY].start_process()
+    cluster.scheduler.advance_clock(3)
+    cluster.ledgers[BASE].start_process()
+    cluster.scheduler.advance_clock(10)
+    cluster.gateways[BASE_GATEWAY].start_process()
+    cluster.wait_until(lambda: cluster.gateways[BASE_GATEWAY].batches.durable, "the batch")
+    assert not cluster.gateways[MAIN_GATEWAY].batches.durable
+    delivery_time = cluster.ledgers[SUMMIT].get_wall_time()
+    cluster.cut_links()
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)

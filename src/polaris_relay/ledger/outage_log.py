@@ -15,6 +15,8 @@ from polaris_relay.storage.catalog import Catalog
 
 _STATE_PREFIX = "outage/"
 _OBSERVATION_KEY = "delivery-observation-time"
+_OBSERVED_SITES_KEY = "delivery-observed-sites"
+_REMOTE_START_TIMES_KEY = "delivery-remote-start-times"
 _OBSERVATION_INTERVAL_S = 2.0
 _MAX_OUTAGE_COUNT = 10_000
 _SHARED_OUTAGE_COUNT = 16
@@ -47,11 +49,19 @@ class OutageLog:
         for name in self._open_keys.keys() - {*self._link_names, self._delivery_name}:
             self.close_outage(name, wall_time)  # The link has been removed from `config`.
         self._has_siblings = len(config.list_ledgers(site)) > 1
-        self._observation_time = float(catalog.list_state(_OBSERVATION_KEY).get(_OBSERVATION_KEY, 0))
+        self._observation_time = float(self._read_state(_OBSERVATION_KEY, b"0"))
         """When this ledger last recorded that it was running during a delivery outage."""
-        self._unobserved_interval: tuple[str, float, float] | None = None
-        """The key of a delivery outage, and the start and end of this ledger's last downtime within it."""
-        self._remote_start_times: dict[str, float] = {}
+        self._observed_sites = msgspec.json.decode(
+            self._read_state(_OBSERVED_SITES_KEY, b"[]"), type=set[str]
+        )
+        """The sites that were reachable at `_observation_time`, and so received this site's batches."""
+        self._reachable_sites: set[str] = set()
+        """The sites passed to `merge_inventory` in this tick."""
+        self._unobserved_interval: tuple[str, float, float, set[str]] | None = None
+        """A delivery outage's key, the start and end of a downtime within it, and `_observed_sites` then."""
+        self._remote_start_times = msgspec.json.decode(
+            self._read_state(_REMOTE_START_TIMES_KEY, b"{}"), type=dict[str, float]
+        )
         """By site, the start of a delivery outage whose end is not recorded here."""
 
     def get_delivery_outage_start_time(self) -> float | None:
@@ -61,26 +71,38 @@ class OutageLog:
 
     def record_observation(self, camera_time: float) -> None:
         """Detect the downtime of a site's only ledger during a delivery outage. Call this in every tick."""
+        reachable_sites, self._reachable_sites = self._reachable_sites, set()
         if self._has_siblings or (key := self._open_keys.get(self._delivery_name)) is None:
             return
         previous_time = max(self._observation_time, self._outages[key].start_time)
         if camera_time - previous_time > 2 * _OBSERVATION_INTERVAL_S:
-            self._unobserved_interval = key, previous_time, camera_time
-        if abs(camera_time - self._observation_time) >= _OBSERVATION_INTERVAL_S:
-            self._observation_time = camera_time
+            self._unobserved_interval = key, previous_time, camera_time, self._observed_sites
+        is_due = abs(camera_time - self._observation_time) >= _OBSERVATION_INTERVAL_S
+        if is_due or reachable_sites != self._observed_sites:
+            self._observation_time, self._observed_sites = camera_time, reachable_sites
+            self._catalog.put_state(_OBSERVED_SITES_KEY, msgspec.json.encode(sorted(reachable_sites)))
             self._catalog.put_state(_OBSERVATION_KEY, msgspec.json.encode(camera_time))
 
     def merge_inventory(self, site: str, inventory: Inventory) -> None:
         """Copy the delivery outages of `site`, and complete those whose end one site did not observe."""
         self.copy_delivery_outages(site, inventory.delivery_outages)
-        self._end_unobserved_outage(inventory)
+        self._reachable_sites.add(site)
+        self._end_unobserved_outage(site, inventory)
+        previous_start_time = self._remote_start_times.get(site)
         self._track_remote_outage(site, inventory)
+        if self._remote_start_times.get(site) != previous_start_time:
+            self._catalog.put_state(_REMOTE_START_TIMES_KEY, msgspec.json.encode(self._remote_start_times))
 
-    def _end_unobserved_outage(self, inventory: Inventory) -> None:
+    def _read_state(self, key: str, default: bytes) -> bytes:
+        return self._catalog.list_state(key).get(key, default)
+
+    def _end_unobserved_outage(self, site: str, inventory: Inventory) -> None:
         """Use the time at which another site saw a gateway return, if this ledger was down then."""
         if self._unobserved_interval is None:
             return
-        key, start_time, stop_time = self._unobserved_interval
+        key, start_time, stop_time, observed_sites = self._unobserved_interval
+        if site not in observed_sites:
+            return
         if end_times := [end for _, end in inventory.delivery_outages if start_time < end < stop_time]:
             self._unobserved_interval = None
             if self._open_keys.get(self._delivery_name) == key:
