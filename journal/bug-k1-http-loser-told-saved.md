@@ -34,3 +34,5 @@ would leave existing clients unsafe.
 Each `PUT` takes one round trip to the ledgers, or 0.1 s while one of three is down. With no ledger it stores the file and answers
 503. Upload streams are unchanged. An HTTP host that uploads only a share, and then pauses for over 2 s before it waits, must
 still repeat its declaration to learn of a loss.
+
+`bug-k177-http-host-waits-late.md` replaces that 2 s rule.

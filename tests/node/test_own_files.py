@@ -38,10 +38,14 @@ class HttpCamera:
     async def declare_image(self):
         summit = await self.request_json(Request("GET", "/v1/incarnation"), SummitIdentity)
         files = [DeclaredFile(name, name.endswith(".fits")) for name in NAMES]
-        declaration = Declaration(
+        self.declaration = Declaration(
             self.key, Exposure(time.time()), files, token=summit.incarnation, camera_id=self.camera_id
         )
-        plan = await self.request_json(Request.with_json("POST", "/v1/declarations", declaration), UploadPlan)
+        await self.repeat_declaration()
+
+    async def repeat_declaration(self):
+        request = Request.with_json("POST", "/v1/declarations", self.declaration)
+        plan = await self.request_json(request, UploadPlan)
         self.uploads = {upload.name: upload for upload in plan.uploads}
 
     async def upload_files(self, names):
@@ -80,7 +84,27 @@ async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(
             await winner.upload_files(NAMES)
             with pytest.raises(RetryableError, match="repeat the declaration"):
                 await waiting
+            await winner.repeat_declaration()
             await winner.wait_until_saved()
+            with pytest.raises(RetryableError, match="repeat the declaration"):
+                await loser.wait_until_saved()
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K177: a wait names only the image ID")
+async def test_losing_http_host_that_waits_right_after_the_winners_declaration_gets_an_error(
+    tiny_cluster, tmp_path
+):
+    async with open_camera(tiny_cluster, tmp_path):
+        with contextlib.closing(ConnectionPool(tiny_cluster.config, "ingest")) as pool:
+            winner, loser = (HttpCamera(pool, "image", camera_id) for camera_id in ("winner", "loser"))
+            for camera, names in ((loser, NAMES[:1]), (winner, NAMES)):
+                await camera.declare_image()
+                await camera.upload_files(names)
+            with contextlib.suppress(RetryableError):
+                await winner.wait_until_saved()
+            await winner.repeat_declaration()
+            with pytest.raises((ConflictError, RetryableError)):
+                await loser.wait_until_saved()
 
 
 async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_cluster, tmp_path):

@@ -500,7 +500,7 @@ class AsyncIngestClient(AsyncClient):
         return ClockComparison(summit, time.time())
 
     async def _request_plan(self, declaration: Declaration) -> UploadPlan:
-        request = Request.with_json("POST", "/v1/declarations", declaration)
+        request = Request.with_json("POST", "/v1/declarations?compares_digests=1", declaration)
         return await self._request_json(request, UploadPlan)
 
     def _get_ledgers(self) -> LedgerSelector:

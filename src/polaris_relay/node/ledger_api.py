@@ -19,6 +19,7 @@ from polaris_relay.model.api import (
     PipelineActivation,
     SiteStatus,
     SummitIdentity,
+    UploadPlan,
     VerifyProblem,
     VerifyReport,
     VerifyRequest,
@@ -40,6 +41,8 @@ from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.credentials import CredentialRole
 
 MAX_WAIT_S = 60.0
+_TIMER_MARGIN_S = 0.01
+"""The event loop may end a sleep a millisecond early."""
 _REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
@@ -96,10 +99,14 @@ class LedgerApi:
 
     async def _declare_object(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
-        plan = await self._driver.call_core(
-            lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
-        )
-        return create_json_response(plan)
+
+        def declare_object(core: LedgerCore, now: float) -> UploadPlan:
+            plan = (ingest := _require_ingest(core)).declare_object(declaration, now)
+            if "compares_digests" not in request.query:
+                ingest.disputes.record_declaration(declaration.object_key, now)
+            return plan
+
+        return create_json_response(await self._driver.call_core(declare_object, is_write=True))
 
     async def _predict_reference(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
@@ -137,14 +144,20 @@ class LedgerApi:
                 MAX_WAIT_S if timeout_s is None else timeout_s,
             )
 
-        def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, float]:
-            undisputed_time = core.ingest.get_undisputed_time(key) if core.ingest else start_time
-            return ledger_status.get_object_status(core, key, now), undisputed_time
+        relies_on_id = wait is not None and "compares_digests" not in request.query
 
-        status, undisputed_time = await self._driver.call_core(get_status)
-        if wait is not None and start_time < undisputed_time and "compares_digests" not in request.query:
-            await asyncio.sleep(undisputed_time - time.monotonic())  # The next attempt then succeeds.
-            raise RetryableError(f"{key} has had several submissions: repeat the declaration")
+        def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, float | None]:
+            status = ledger_status.get_object_status(core, key, now)
+            return status, core.ingest.disputes.admit_wait(
+                key, start_time
+            ) if core.ingest and relies_on_id else None
+
+        status, retry_time = await self._driver.call_core(get_status)
+        if retry_time is not None:
+            await asyncio.sleep(retry_time - time.monotonic() + _TIMER_MARGIN_S)
+            raise RetryableError(
+                f"{key} has had several submissions: repeat the declaration, or set compares_digests=1"
+            )
         return create_json_response(status)
 
     async def _list_objects(self, request: web.Request) -> web.StreamResponse:

@@ -9,7 +9,6 @@ Invariants:
 """
 
 import itertools
-import math
 from collections.abc import Callable, Iterable, Sequence
 
 from msgspec.structs import replace
@@ -69,8 +68,6 @@ _REFERENCE_FETCH_TIMEOUT_S = 10.0
 """Time after a ledger becomes ready in which a prediction waits for references that it is fetching."""
 _MAX_EXAMINED_PARTIAL_IMAGES = 8
 """A space grant considers this many sealed partial images, the newest ones, to bound its catalog reads."""
-DECISION_GRACE_S = 2.0
-"""The longest expected time between a client's last upload or declaration and its next status request."""
 
 
 class IngestCore:
@@ -105,6 +102,7 @@ class IngestCore:
         self._space_grants = SpaceGrants(
             self._count_missing_files, self._sum_stored_bytes, self._estimate_missing_bytes
         )
+        self.disputes = self._open_objects.disputes
         self.activations = ActivationExchange(context, pipelines)
         self._tick_time = self._unready_time = context.start_time
         self._has_read_declarations = self._has_synchronized = False
@@ -133,10 +131,6 @@ class IngestCore:
 
     def list_unsealed_keys(self, relay: str) -> list[ObjectKey] | None:
         return self._open_objects.list_unsealed_keys(relay)
-
-    def get_undisputed_time(self, key: ObjectKey) -> float:
-        """Return the time before which a status request may come from a camera that has just lost `key`."""
-        return self._open_objects.decision_times.get(key, -math.inf) + DECISION_GRACE_S
 
     def count_rival_files(self, key: ObjectKey, names: Iterable[str]) -> int:
         """Count the `names` that the most advanced submission of `key` lacks, and that another one has."""

@@ -16,6 +16,7 @@ from cachetools import FIFOCache
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
+from polaris_relay.ledger.ingest.disputes import Disputes
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
 from polaris_relay.model.manifest import scale_retry_interval
@@ -141,8 +142,7 @@ class OpenObjects:
         """By object and declaration digest, a file of each recent submission that lost to other bytes."""
         self.sealed_submissions: FIFOCache[tuple[ObjectKey, bytes], None] = FIFOCache(MAX_OPEN_OBJECTS)
         """The object and the ID of each recently closed submission whose files are all sealed."""
-        self.decision_times: FIFOCache[ObjectKey, float] = FIFOCache(MAX_OPEN_OBJECTS)
-        """When a manifest last chose one of several submissions of each recent object."""
+        self.disputes = Disputes()
         self._tick_time = context.start_time
         self._unanswered_since: dict[str, float] = {}
         """For each relay that has not sent its DeclarationReport, when it was first asked."""
@@ -206,8 +206,8 @@ class OpenObjects:
             return False
         open_object.contents, open_object.check_time, open_object.due_time = contents, -math.inf, None
         open_object.inherit_sealed_files()
-        if len(open_object.submissions) > 1 or not open_object.find_leading_submission():
-            self.decision_times[key] = self._tick_time
+        if not all(item.extends(contents) for item in open_object.submissions.values()):
+            self.disputes.record_dispute(key, self._tick_time)
         if not open_object.has_unsealed_files():
             self.close_object(open_object)
         return True
