@@ -20,3 +20,5 @@ The first attempt exempted a ledger without reports, and so gave the space away 
 
 **Cost.** At a full summit with a partial image, an upload starts only when the whole image fits, and smaller images can overtake it.
 The need of a partial image is estimated from the mean size of its files, for the open objects and the 8 newest sealed ones.
+In one run of that history with the fix, every client finished, but 21 of 214 images waited over 60 s for their batch, up to 161 s. Of
+those, 19 were images of 5 MB, a third of the summit's space.
