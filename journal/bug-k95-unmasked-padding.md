@@ -16,3 +16,6 @@ range of zero. A quantized run that the sky could give by chance masks nothing.
 
 **Test.** `tests/pipeline/test_masks.py`: `test_padding_is_masked_at_any_position`, `test_quantized_padding_gives_no_alert`,
 `test_section_with_a_wildcard`; `test_coarsely_quantized_sky_is_not_padding` is the control.
+
+**Open.** If the step is about the sky's noise or more, padding at the sky's level stays unmasked
+(`test_coarsely_quantized_padding_at_the_sky_level_gives_no_alert`). A first version that masked more also masked real sky (K178).

@@ -9,7 +9,7 @@ of day, `[TAI]` and `[millisecond]` gave errors from 37 s to 4 hours.
 scale, and the table of units lacked ordinary spellings.
 
 **Fix.** An instant lists every card that it was read from, and each check runs on all of them, including a new one for repeated
-cards. A time of day without a contradicting comment is preferred. A configured one always applies, on the day that puts it
+cards. A configured one always applies, on the day that puts it
 nearest to the first card's instant. A scale in brackets is the card's unit.
 
 **Test.** `tests/pipeline/test_exposure_time.py`: `test_configured_time_of_day_replaces_that_of_the_date`,

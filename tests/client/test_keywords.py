@@ -130,3 +130,14 @@ def test_filter_whose_name_is_a_number_is_part_of_the_band(tmp_path, keywords, n
 def test_calibrated_science_frame_is_not_a_calibration_frame(tmp_path, frame_type):
     path = write_fits(tmp_path / "a.fits", IMAGETYP=frame_type)
     assert not create_declaration(KEY, [path]).exposure.is_calibration
+
+
+@pytest.mark.parametrize("frame_type", ["Dark (bias subtracted)", "Flat, dark subtracted"])
+def test_calibrated_calibration_frame_is_a_calibration_frame(tmp_path, frame_type):
+    path = write_fits(tmp_path / "a.fits", IMAGETYP=frame_type)
+    assert create_declaration(KEY, [path]).exposure.is_calibration
+
+
+def test_unnumbered_position_belongs_to_the_first_wheel(tmp_path):
+    path = write_fits(tmp_path / "a.fits", FILTER=3, FILTNAM1="R")
+    assert create_declaration(KEY, [path]).exposure.band == "R"

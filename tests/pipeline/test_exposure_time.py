@@ -221,8 +221,6 @@ def test_configured_time_of_day_replaces_that_of_the_date(start):
     "cards",
     [
         {"DATE-OBS": (START.tai.isot, "[TAI] shutter opens")},
-        {"DATE-OBS": "2024-12-20", "TIME-OBS": ("00:00:01", "local time"), "UT": "03:00:00"},
-        {"DATE-OBS": "2024-12-20", "TIME-OBS": ("03:10:00", "shutter closed"), "UT": "03:00:00"},
         DATE | {"EXPTIME": (600_000, "[millisecond]")},
         DATE | {"EXPTIME": (10, "[mins]")},
         DATE | {"EXPTIME": (0.6, "[ks]")},
@@ -251,3 +249,12 @@ def test_unit_or_unambiguous_card_gives_the_midpoint(cards):
 )
 def test_contradiction_in_any_card_of_the_time_is_named(cards, expected_text):
     assert expected_text in (read_exposure_time(read_header(DURATION | cards), READOUT.unix).problem or "")
+
+
+def test_comment_does_not_select_another_time_of_day():
+    cards = {
+        "DATE-OBS": "2024-12-20",
+        "TIME-OBS": ("03:00:00", "from the local NTP server"),
+        "UT": "03:11:00",
+    }
+    assert_midpoint(read_exposure_time(read_header(DURATION | cards), READOUT.unix), MIDPOINT)

@@ -233,3 +233,18 @@ def test_section_with_a_wildcard(cards):
     image = Image(REFERENCE.copy(), np.inf, read_header(cards), Path(), 0)
     mask_non_sky_pixels(image)
     assert np.array_equal(np.isnan(image.pixels), X >= 224)
+
+
+@pytest.mark.parametrize(("level", "tile_shape"), [(4, (100, 100)), (1, None), (2, None)])
+def test_quiet_sky_beside_a_noisy_galaxy_is_not_padding(tmp_path, level, tile_shape):
+    mean = 20 + 3e4 * np.exp(-np.hypot(*np.indices((1024, 1024)) - 512) / 60)
+    pixels = np.random.default_rng(0).normal(mean, np.sqrt(mean + 25)).astype("f4")
+    options = {"quantize_level": level, "tile_shape": tile_shape, "quantize_method": 1, "dither_seed": 5}
+    fits.CompImageHDU(pixels, **options).writeto(path := tmp_path / "sky.fits")
+    with open_file_pair(create_task(path, path), path, path) as files:
+        assert np.isfinite(files.read_images(0)[0].pixels).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K95: the sky has runs of the same value")
+def test_coarsely_quantized_padding_at_the_sky_level_gives_no_alert(tmp_path):
+    test_quantized_padding_gives_no_alert(tmp_path, X < 70, 1, 0.5)

@@ -128,3 +128,32 @@ def test_row_whose_name_is_a_number_sign_and_a_number(tmp_path):
 
 def test_number_sign_before_a_numeric_name_is_a_comment(tmp_path):
     assert [row[0] for row in read_rows(tmp_path, "id,ra,dec\n#1,150,2\n2,152,4")] == ["2"]
+
+
+def test_empty_cell_and_extra_value_do_not_pass_for_alignment(tmp_path):
+    with pytest.raises(InvalidInputError, match="line 2"):
+        read_rows(tmp_path, "name\tz\tra\tdec\tmag\na\t\t50.125\t2.25\t18\tcheck")
+
+
+def test_aligned_row_with_as_many_tabs_as_the_header(tmp_path):
+    text = "name\t\tra\tdec\tmagnitude\ttype\nlong name\t150.125\t2.25\t18\t\tIa"
+    assert read_positions(tmp_path, text) == POSITIONS[:1]
+
+
+@pytest.mark.parametrize("header", ["R.A./rad,Dec./rad", "meanRA_rad,meanDec_rad"])
+def test_position_in_radians(tmp_path, header):
+    assert read_positions(tmp_path, f"{header}\n1,1") == [pytest.approx([57.29578] * 2)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "ra,dec,system\n150.125,2.25,eclipsing binary\n80.5,-30.125,",
+        "# Ep=J1991.25\nra,dec\n150.125,2.25\n80.5,-30.125",
+        "# near Swift J1910.2-0546\nra,dec\n150.125,2.25\n80.5,-30.125",
+        "ra dec name\n150.125 2.25 a\n# ra dec corrected\n80.5 -30.125 b",
+        "name\tra\tdec\t\tnote\na\t150.125\t2.25\t\tx\nb\t80.500000\t-30.125",
+    ],
+)
+def test_list_that_resembles_an_ambiguous_one(tmp_path, text):
+    assert read_positions(tmp_path, text) == POSITIONS

@@ -126,6 +126,12 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (change_cameras([0], 1, {IMAGE_ID: 0, "rival": None}), ["Ingest"]),
         (change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1}), ["Ingest"]),
         (change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1}) | SUMMIT_LOSS, []),
+        (
+            change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1})
+            | SUMMIT_LOSS
+            | add_fault(FaultKind.PAUSE, "summit-ledger"),
+            ["Ingest"],
+        ),
         (change_cameras([0, 1], 0, {IMAGE_ID: 0}) | SUMMIT_LOSS, ["Ingest"]),
         (add_supplement() | change_submission(punctual_detectors=["A"]), []),
         (add_supplement() | change_submission(punctual_detectors=["B"]), ["Alerts"]),

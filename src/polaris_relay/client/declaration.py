@@ -33,8 +33,8 @@ InputPaths = str | Path | Iterable[str | Path]
 _FRAME_TYPE_KEYWORDS = ("IMAGETYP", "IMGTYPE", "OBSTYPE")
 _CALIBRATION_PATTERN = re.compile(r"bias|zero|dark|flat|fringe|lamp|\barc\b", re.IGNORECASE)
 _CALIBRATED_PATTERN = re.compile(
-    r"((bias|zero|dark|flat|field|fringe|and)[\W_]*){1,12}(fielded|tened|corrected|subtracted|calibrated|removed)"
-    r"|debiased|defringed",
+    r"((bias|zero|dark|flat|field|fringe|and)[-_ /+&]*){1,12}"
+    r"(fielded|tened|corrected|subtracted|calibrated|removed)|debiased|defringed",
     re.IGNORECASE,
 )
 """A calibration that was applied to the frame, which says nothing about the frame's type."""

@@ -266,23 +266,32 @@ def _remove_alignment_tabs(lines: list[str], header_index: int) -> None:
         for index, line in enumerate(lines[header_index + 1 :], header_index + 1)
         if "\t" in line.strip() and line[0] != "#" and not _RULE.fullmatch(line)
     }
-    tab_count = lines[header_index].count("\t")
-    # A row of a delimited file may lack its last cells, unless the header itself looks aligned.
-    if not any(
-        line.count("\t") != tab_count if "\t\t" in header else line.rstrip().count("\t") > tab_count
-        for line in rows.values()
-    ):
-        return
+    names = lines[header_index].rstrip("\n").split("\t")
+    gaps = [index for index, name in enumerate(header.split("\t")) if index and not name]
     header_offsets = {width: _list_cell_offsets(header, width) for width in _TAB_WIDTHS}
+
+    def suggests_alignment(line: str) -> bool:
+        """A delimited row has no value past the last column, nor a misplaced one in an unnamed column."""
+        cells = line.split("\t")
+        prefixes = ("\t".join(cells[:index]) + "\t" for index in gaps if any(cells[index : index + 1]))
+        return any(map(str.strip, cells[len(names) :])) or any(
+            len(cells) != len(names) or len(prefix.expandtabs(width)) in offsets
+            for prefix in prefixes
+            for width, offsets in header_offsets.items()
+        )
+
+    if not any(map(suggests_alignment, rows.values())):
+        return
     column_count = len(header_offsets[_TAB_WIDTHS[0]])
     for index, line in {header_index: header, **rows}.items():
         cells = list(filter(str.strip, line.split("\t")))
-        if len(cells) != column_count and not any(
+        is_complete = len(cells) == column_count and (gaps or "\t\t" not in line.rstrip())
+        if not is_complete and not any(
             _list_cell_offsets(line, width) == offsets[: len(cells)]
             for width, offsets in header_offsets.items()
         ):
             raise _AmbiguousLayoutError(
-                f"line {index + 1} has {len(cells)} values, and the header has {column_count}: "
+                f"the values of line {index + 1} do not fit the {column_count} columns of the header: "
                 "put exactly one tab between two columns"
             )
         lines[index] = "\t".join(cells) + "\n"
@@ -296,8 +305,10 @@ def _check_second_header(cells: list[str], names: list[str], is_header: HeaderTe
     """Refuse the header `cells` of a concatenated list, unless its rows can be read with `names`."""
     pairs = itertools.zip_longest(_normalize_cells(names), _normalize_cells(cells), fillvalue="")
     is_equal = [first == second for first, second in pairs]
-    # The first cell of a comment may begin with a remark.
-    if not (all(is_equal[1:]) and is_header(list(itertools.compress(names, is_equal)))):
+    # Any other cell may be a remark.
+    changed = (cell for cell, is_same in zip(_normalize_cells(cells), is_equal, strict=False) if not is_same)
+    is_rearranged = any("radius" in cell or cell in _normalize_cells(names) for cell in changed)
+    if is_rearranged or not (is_header(list(itertools.compress(names, is_equal)))):
         raise _AmbiguousLayoutError(
             f"line {line_number} is a second header with other columns: give all rows the same columns"
         )

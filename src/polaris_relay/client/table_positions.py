@@ -32,9 +32,7 @@ _UNITS = {
 """By pattern for the lowercase letters of its spelling, a unit or one of _SEXAGESIMAL_UNITS."""
 _SEXAGESIMAL_UNITS = {"hms": "hourangle", "dms": "deg"}
 UNIT_PATTERN = "|".join(_UNITS)
-_FALSE_UNIT = re.compile(
-    r"(?i)(?!.*(radius|ascension|alpha|delta|decl|(?<![a-z])(ra|dec?)(?!d$))).*(rad|[a-z]mas)"
-)
+_FALSE_RADIUS_UNIT = re.compile(r"(?i)(?!.*radius).*(rad|[a-z]mas)")
 """A name whose end is a part of a word, or abbreviates "radius"."""
 FRAME_PATTERN = "j?2000(?:0)?|icrs|mean"
 EQUINOX_PATTERN = r"[bj]?1[89]\d\d0?"
@@ -56,16 +54,18 @@ _PUNCTUATION = str.maketrans("\N{MINUS SIGN}\N{EN DASH}\N{PRIME},", "--'.")
 _OLD_EQUINOX = re.compile(r"\b(?:B1[89]\d\d|1855|1875|1900|1950|1975)\b")
 _OTHER_FRAME = re.compile(
     r"(?i)\b(?:FK4|(?:equinox|FK5)\W*J?(?!2000)\d{4}|JNow\b|(?:equinox|equator) of date"
-    r"|(?:B1[89]\d\d|(?<!epoch.)(?<!epoch..)J19\d\d|(?<![.:])(?<!C )1950)(?![-+]?\d))"
+    r"|(?:B1[89]\d\d|J19\d\d(?!\.\d+[-+])|(?<![.:])(?<!C )1950)(?![-+]?\d))"
 )
-"""In free text, a mention of a frame that is not J2000. An epoch or a name such as J1939+2134 is none."""
+"""In free text, a mention of a frame that is not J2000. A name such as J1939+2134 is none."""
+_EPOCH = re.compile(r"(?i)\bEp(och)?\W*J[\d.]+")
 _FRAME_COLUMNS = {
     "equinox|eq|equi": r"(?i)(J?2000(\.0*)?|ICRS|nan)?",
     "epoch": r"(?!B|1950(\.0*)?$|1900(\.0*)?$).*",
     "radesys|radecsys|coordsys": r"(?i)(ICR[SF]\d?|FK5|J?2000(\.0*)?|eq(u|uatorial)?"
     r"|c(el|elestial)?|nan|[\W_])*",
     # These names also stand for an exposure and for a photometric or stellar system.
-    "frame|system": r"(?i)(?!J(?!2000)\d{4}(\.\d*)?$|gal(actic)?$|ecl|(g?appt|CIRS|GCRS|TETE)$"
+    "frame|system": r"(?i)(?!J(?!2000)\d{4}(\.\d*)?$|gal(actic)?$|ecl(iptic)?$"
+    r"|(g?appt|CIRS|GCRS|TETE)$"
     r"|.*(FK4|B1[89]|1950|FK5\D*(?!2000)\d{4}|apparent|JNow|of.date)).*",
 }
 """By pattern for a column's name, the values that leave its row in the ICRS."""
@@ -90,14 +90,14 @@ def read_texts(table: Table, name: str) -> list[str]:
     return ["" if is_null else text.strip() for text, is_null in zip(texts, is_masked, strict=True)]
 
 
-def get_unit(table: Table, name: str) -> str | None:
+def get_unit(table: Table, name: str, *, is_radius: bool = False) -> str | None:
     """Return the name of the unit from the column's metadata or from the end of its name."""
     column = table[name]
     if column.unit is not None and column.unit.is_equivalent(units.deg):
         return str(column.unit)
     if stated := str(column.unit or (column.info.meta or {}).get(UNIT_KEY, "")).strip("-"):
         text = normalize_name(stated)
-    elif _FALSE_UNIT.fullmatch(name):
+    elif is_radius and _FALSE_RADIUS_UNIT.fullmatch(name):
         return None
     else:
         stem = re.sub(f"{FRAME_PATTERN}|{EQUINOX_PATTERN}", "", normalize_name(remove_repetition(name)))
@@ -372,7 +372,7 @@ def _find_table_frame(table: Table, ra_name: str) -> str:
         raise InvalidInputError(f"column {ra_name!r} could be in {' or '.join(sorted(frames))}: {advice}")
     if frames:
         return frames.pop()
-    if match := _OTHER_FRAME.search(" ".join(map(str, table.meta.get("comments", [])))):
+    if match := _OTHER_FRAME.search(_EPOCH.sub("", " ".join(map(str, table.meta.get("comments", []))))):
         raise InvalidInputError(
             f"a comment mentions {match[0]}, and column {ra_name!r} has no frame: {advice}"
         )

@@ -185,7 +185,7 @@ def _read_radii(table: Table, columns: Mapping[str, str]) -> Floats:
         raise InvalidInputError(
             "found no radius: add a column radius_arcsec, or pass --watchlist-radius ARCSEC"
         )
-    if get_unit(table, name) is None:
+    if get_unit(table, name, is_radius=True) is None:
         raise InvalidInputError(
             f"column {name!r} has no unit: rename it to radius_arcsec, radius_arcmin or radius_deg"
         )

@@ -165,12 +165,17 @@ def _remove_wheel_positions(header: Header, wheels: Sequence[str]) -> list[str]:
     named = {_get_wheel_label(keyword) for keyword in present if header.get_number(keyword) is None}
     # Beside a card for the first wheel, one without a label summarizes all wheels.
     has_summary = "" in named and not {"1", "A"}.isdisjoint(map(_get_wheel_label, present))
+    has_named_first_wheel = not {"1", "A"}.isdisjoint(named)
     max_position = _MAX_WHEEL_POSITION if has_summary else 0
     return [
         keyword
         for keyword in present
         if (number := header.get_number(keyword)) is None
-        or not (_get_wheel_label(keyword) in named or (named and number <= max_position))
+        or not (
+            _get_wheel_label(keyword) in named
+            or (named and number <= max_position)
+            or (has_named_first_wheel and not _get_wheel_label(keyword) and number <= _MAX_WHEEL_POSITION)
+        )
     ]
 
 

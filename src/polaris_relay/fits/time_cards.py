@@ -294,15 +294,7 @@ def _list_instants(
     """Return the valid instants in order of precedence. Append the other cards to `errors`."""
     present = header.cards.keys() | (header.parent.cards if header.parent else ())
     clocks = [keyword for keyword in cards.times_of_day if keyword in present and header.get_text(keyword)]
-    clock_keyword = min(
-        clocks,
-        key=lambda name: (
-            ":" not in (header.get_text(name) or ""),
-            bool(_OTHER_CLOCK_PATTERN.search(header.get_comment(name))),
-            cards is _COMMON_CARDS[ExposurePhase.START] and _names_later_phase(header.get_comment(name)),
-        ),
-        default=None,
-    )
+    clock_keyword = min(clocks, key=lambda name: ":" not in (header.get_text(name) or ""), default=None)
     instants = []
     for keyword in cards.instants:
         try:

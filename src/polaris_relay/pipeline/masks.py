@@ -28,6 +28,7 @@ _MIN_MINIMUM_COUNT = 30
 _BRIGHT_PERCENTILE = 90
 _MAX_SKY_SHARE = 0.1
 _MAX_CHANCE_PROBABILITY = 1e-6
+_MAX_HOLE_SHARE = 0.002
 _FILL_ERROR_FACTOR = np.float32(1.25)
 """A sky pixel at the end of a run can narrow the run's range until that excludes the padding's value."""
 
@@ -149,6 +150,17 @@ def _sample_noise(pixels: Pixels, errors: Pixels) -> Pixels | None:
     return np.array([values[is_varying] for values in (before, center, after, error)])
 
 
+def _find_region(pixels: Pixels, errors: Pixels, start: int, low: float, high: float) -> NDArray[np.bool_]:
+    _fill_regions(filled := pixels.copy(), errors, np.array([start]), low, high)
+    return np.asarray(np.isnan(filled) & ~np.isnan(pixels))
+
+
+def _is_solid(region: NDArray[np.bool_]) -> bool:
+    """Sky whose noise is below the quantization step has runs too, but its outliers leave holes."""
+    is_enclosed = region[:-2, 1:-1] & region[2:, 1:-1] & region[1:-1, :-2] & region[1:-1, 2:]
+    return bool(np.count_nonzero(is_enclosed & ~region[1:-1, 1:-1]) <= _MAX_HOLE_SHARE * region.sum())
+
+
 def _mask_padding(pixels: Pixels, errors: Pixels) -> None:
     """Mask each connected region of one value that contains a run, in an image that otherwise has noise."""
     runs = _list_runs(pixels, errors)
@@ -160,9 +172,10 @@ def _mask_padding(pixels: Pixels, errors: Pixels) -> None:
     for _ in range(_MAX_FILL_VALUE_COUNT):
         if runs.size == 0:
             return
-        _, length, low, high = runs[runs[:, 1].argmax()]
+        start, length, low, high = runs[runs[:, 1].argmax()]
         is_same_value = (runs[:, 2] <= high) & (runs[:, 3] >= low)
-        starts, runs = runs[is_same_value, 0].astype(np.int64), runs[~is_same_value]
+        value_runs, runs = runs[is_same_value], runs[~is_same_value]
+        starts = value_runs[:, 0].astype(np.int64)
         # A bright plateau is a saturated star, unless it lines a part of the border as padding does.
         border_count = np.count_nonzero((border >= low - border_errors) & (border <= high + border_errors))
         if low > bright_level and border_count < min(pixels.shape) / 2:
@@ -170,8 +183,17 @@ def _mask_padding(pixels: Pixels, errors: Pixels) -> None:
         # Runs of a value that also surrounds the noise are the sky of an image with few counts.
         share = ((sample[:3:2] >= low - sample[3]) & (sample[:3:2] <= high + sample[3])).all(axis=0).mean()
         is_chance = low < high and share ** (length / 2) * pixels.size > _MAX_CHANCE_PROBABILITY
-        if share <= _MAX_SKY_SHARE and not is_chance:
-            _fill_regions(pixels, _FILL_ERROR_FACTOR * errors, starts, low, high)
+        if share > _MAX_SKY_SHARE or is_chance:
+            continue
+        if not errors.any():
+            _fill_regions(pixels, errors, starts, low, high)
+            continue
+        region = _find_region(pixels, _FILL_ERROR_FACTOR * errors, int(start), low, high)
+        if _is_solid(region):
+            pixels[region] = np.nan
+        elif low == high:
+            _fill_regions(pixels, np.zeros_like(errors), starts, low, high)
+        runs = np.concatenate([runs, value_runs[~region.flat[starts] & (starts != start)]])
 
 
 def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None) -> None:

@@ -30,6 +30,7 @@ MAX_IMAGE_PIXELS = 2**27
 MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
 _SCALING_KEYWORDS = ("BZERO", "BSCALE")
+_MAX_STEP_RATIO = 1.5
 _COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
 
 
@@ -160,6 +161,15 @@ def _scale_pixels(stored: Any, header: Header, blank: int | None) -> Pixels:
     return pixels
 
 
+def _select_row_step(tile_steps: Any) -> float:
+    """Return the quantization step of a row of tiles. That of a tile with a bright source does not apply."""
+    return float(
+        min(tile_steps.max(), _MAX_STEP_RATIO * np.median(tile_steps))
+        if len(tile_steps) > 1
+        else tile_steps.sum()
+    )
+
+
 class FitsFile:
     """The file open as `stream`, whose bytes are `data`. Methods raise InvalidInputError for bad content."""
 
@@ -230,7 +240,9 @@ class FitsFile:
         # A tile that cannot be quantized is in another column.
         steps = np.where(np.asarray(table)["COMPRESSED_DATA"][:, 0] > 0, np.abs(steps), 0)
         tile_rows = min(hdu.header.get_count("ZTILE2", 1), height)
-        row_steps = [part.max(initial=0) for part in np.array_split(steps, -(-height // tile_rows))]
+        row_steps = [
+            _select_row_step(part[part > 0]) for part in np.array_split(steps, -(-height // tile_rows))
+        ]
         return np.repeat(np.array(row_steps, np.float32), tile_rows)[:height] * np.float32(0.5)
 
     def summarize_image(self, hdu: Hdu) -> PixelSummary:

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 from msgspec.structs import replace
 
@@ -56,12 +56,19 @@ def check_lost_files(record: AuditRecord) -> Iterator[str]:
     yield from (f"no site has {name}" for name in record.lost_files)
 
 
-def _has_summit_fault(record: AuditRecord, image: ImageRecord, stop_s: float | None = None) -> bool:
+def _has_summit_fault(
+    record: AuditRecord,
+    image: ImageRecord,
+    stop_s: float | None = None,
+    kinds: Collection[FaultKind] = tuple(FaultKind),
+) -> bool:
     """Whether a summit node had a fault between the readout and `stop_s`, or else the last "saved" reply."""
     return any(
         name.startswith("summit")
         for injected in record.faults
-        if image.readout_s < injected.stop_s and injected.start_s < (stop_s or image.saved_s or math.inf)
+        if injected.fault.kind in kinds
+        and image.readout_s < injected.stop_s
+        and injected.start_s < (stop_s or image.saved_s or math.inf)
         for name in injected.fault.nodes
     )
 
@@ -73,7 +80,9 @@ def check_ingests(record: AuditRecord) -> Iterator[str]:
         acknowledged, published = submission.acknowledged_cameras, list(submission.published_cameras.values())
         is_contested = submission.plan.disturbance is Disturbance.SECOND_CAMERA
         # Both cameras succeed only if the summit has forgotten the first, and then both must be published.
-        may_both_succeed = len(acknowledged) == 2 and _has_summit_fault(record, record.run.images[image_id])
+        may_both_succeed = len(acknowledged) == 2 and _has_summit_fault(
+            record, record.run.images[image_id], kinds=_DISK_LOSSES + _DATABASE_FAULTS
+        )
         if submission.conflict_count != is_contested and not (
             may_both_succeed and not submission.conflict_count
         ):
