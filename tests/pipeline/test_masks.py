@@ -248,3 +248,12 @@ def test_quiet_sky_beside_a_noisy_galaxy_is_not_padding(tmp_path, level, tile_sh
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K95: the sky has runs of the same value")
 def test_coarsely_quantized_padding_at_the_sky_level_gives_no_alert(tmp_path):
     test_quantized_padding_gives_no_alert(tmp_path, X < 70, 1, 0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K178: quantization has removed all its noise")
+def test_amplifier_whose_noise_is_far_below_the_quantization_step_is_not_padding(tmp_path):
+    pixels = np.random.default_rng(0).normal(100, np.where(X < 40, 1, 30)).astype("f4")
+    hdu = fits.CompImageHDU(pixels, quantize_level=2, quantize_method=1, dither_seed=5)
+    hdu.writeto(path := tmp_path / "sky.fits")
+    with open_file_pair(create_task(path, path), path, path) as files:
+        assert np.isfinite(files.read_images(0)[0].pixels).all()
