@@ -252,8 +252,10 @@ def test_coarsely_quantized_padding_at_the_sky_level_gives_no_alert(tmp_path):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K178: quantization has removed all its noise")
 def test_amplifier_whose_noise_is_far_below_the_quantization_step_is_not_padding(tmp_path):
-    pixels = np.random.default_rng(0).normal(100, np.where(X < 40, 1, 30)).astype("f4")
-    hdu = fits.CompImageHDU(pixels, quantize_level=2, quantize_method=1, dither_seed=5)
+    pixels = (
+        np.random.default_rng(0).normal(100, np.where(np.indices((1024, 1024))[1] < 200, 1, 30)).astype("f4")
+    )
+    hdu = fits.CompImageHDU(pixels, quantize_level=1, quantize_method=1, dither_seed=5)
     hdu.writeto(path := tmp_path / "sky.fits")
     with open_file_pair(create_task(path, path), path, path) as files:
         assert np.isfinite(files.read_images(0)[0].pixels).all()
