@@ -144,3 +144,34 @@ async def test_fetch_writes_the_files_of_an_unsealed_partial_image(tiny_cluster,
     with pytest.raises(PolarisError, match="is partial: wrote 2 files"):
         await fetch_contents(tiny_cluster, "image")
     assert read_contents((tiny_cluster.directory / "fetched" / "image").iterdir()) == read_contents(paths[:2])
+
+
+async def upload_partial_exposure(client, paths, file_count, age_s):
+    files = [DeclaredFile(path.name) for path in paths]
+    declaration = Declaration(create_key("image"), Exposure(time.time() - age_s), files)
+    await client.upload_files(await client.declare_object(declaration), paths[:file_count])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K186: an abandonment names no submission")
+async def test_abandonment_does_not_apply_to_another_cameras_exposure(tiny_cluster, tmp_path):
+    async with (
+        open_camera(tiny_cluster, tmp_path) as (camera, paths),
+        AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as other,
+    ):
+        await upload_partial_exposure(camera, paths, 2, 3600)
+        await upload_partial_exposure(other, SKY.write_exposure(tmp_path / "other", 1).paths, 1, 3600)
+        await other.abandon_files("image")
+        with pytest.raises((ConflictError, RetryableError)):
+            status = await camera.wait_for_milestone(create_key("image"), Milestone.HELD, timeout_s=5)
+            assert not status.abandoned_files
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K186: a wait ignores the journal")
+async def test_restarted_coordinator_of_the_losing_exposure_is_not_told_saved(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as loser:
+            await upload_partial_exposure(loser, SKY.write_exposure(tmp_path / "other", 1).paths, 1, 3600)
+        await upload_partial_exposure(camera, paths, len(paths), 3600)
+        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as restarted:
+            with pytest.raises(ConflictError):
+                await restarted.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)

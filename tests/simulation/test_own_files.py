@@ -162,3 +162,16 @@ def test_delayed_inventory_does_not_show_a_dead_site_as_holding_an_image():
     cluster.network.release_filter(delayed_updates)
     cluster.scheduler.advance_clock(1.0)
     assert get_status(cluster, submission, MAIN).summary.copies["summit"] is CopyState.UNKNOWN
+
+
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="K185: the winner gets the loser's conflict")
+def test_retaken_exposure_that_wins_the_id_gets_no_conflict():
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    first = upload_once(cluster, create_host(cluster, submission, -15, camera_id="camera"), stalled=NAMES[1:])
+    retaken = upload_once(cluster, create_host(cluster, create_rival(submission), 0, camera_id="camera"))
+    assert list_files(wait_for_manifest(cluster, retaken)) == sorted(retaken.files.values())
+    wait_until_saved(cluster, upload_once(cluster, retaken))
+    for loser in (first, create_host(cluster, submission, 35, camera_id="camera")):
+        with pytest.raises(ConflictError):
+            upload_once(cluster, loser)

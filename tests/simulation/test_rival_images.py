@@ -212,3 +212,14 @@ def test_science_files_join_an_image_that_was_sealed_with_only_its_sidecar():
     assert list_subtracted_files(batch) == [image.files[name] for name in NAMES]
     wait_until_saved(cluster, image)
     assert get_status(cluster, image).rival_files == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K187: milestones ignore a lost rival")
+def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
+    cluster, _, rival, _ = seal_rival_at_emptied_summit()
+    cluster.relays[RELAY].replace_disk(None)
+    cluster.relays[RELAY].start_process()
+    cluster.cut_links()
+    cluster.wait_until(cluster.ledgers[SUMMIT].machine.losses.find_lost, "the loss", 120)
+    cluster.scheduler.advance_clock(60.0)
+    assert Milestone.SAVED not in get_status(cluster, rival).milestones
