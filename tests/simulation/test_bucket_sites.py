@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ObjectStoreConfig
+from polaris_relay.ledger.eviction import EVICTION_SPACE_MULTIPLE
 from polaris_relay.ledger.object_store.offloading import Offloader
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
@@ -156,4 +157,8 @@ def test_images_that_were_evicted_before_their_upload_reach_the_bucket(create_bu
         )
         save_images(cluster, 12, file_sizes=FILE_SIZES)
         cluster.wait_until(lambda: len(core.holdings.evicted) >= 4, "the evictions")
+        # The fixture's `check_deletion` rejects every eviction, so none may be due after the outage.
+        cluster.wait_until(
+            lambda: not core.holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE), "free space"
+        )
     cluster.wait_until(lambda: core.bucket.stored == core.manifests.sequences, "the uploads", 60.0)
