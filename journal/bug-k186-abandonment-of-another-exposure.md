@@ -13,7 +13,17 @@ that waited without declaring again, reported the winner's milestone to the lose
 An `Abandonment` identified no submission, so the ledger took the one with the most files. A client identifies its exposure only
 by a declaration that the same process has made, and does not read the one in its journal.
 
+## Fix
+
+An `Abandonment` can carry the declaration, which the ledger resolves like a repeated one. The Python client sends it whenever it
+has declared or uploaded the image. A ledger of release 0.5.0 ignores the field. Only the submission with the most files is sealed,
+so a camera with fewer waits until then, and gets a conflict.
+
+This is not complete. `polaris abandon`, a restarted coordinator that does not declare again, and an HTTP request without
+`declaration` still act on the ID. The journal's declaration cannot identify them: it has no fingerprints, and a retake does not
+replace it.
+
 ## Test
 
 In `tests/node/test_own_files.py`: `test_abandonment_does_not_apply_to_another_cameras_exposure` and
-`test_restarted_coordinator_of_the_losing_exposure_is_not_told_saved`.
+`test_restarted_coordinator_of_the_losing_exposure_is_not_told_saved`. The second is expected to fail.

@@ -152,7 +152,6 @@ async def upload_partial_exposure(client, paths, file_count, age_s):
     await client.upload_files(await client.declare_object(declaration), paths[:file_count])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K186: an abandonment names no submission")
 async def test_abandonment_does_not_apply_to_another_cameras_exposure(tiny_cluster, tmp_path):
     async with (
         open_camera(tiny_cluster, tmp_path) as (camera, paths),

@@ -164,7 +164,6 @@ def test_delayed_inventory_does_not_show_a_dead_site_as_holding_an_image():
     assert get_status(cluster, submission, MAIN).summary.copies["summit"] is CopyState.UNKNOWN
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="K185: the winner gets the loser's conflict")
 def test_retaken_exposure_that_wins_the_id_gets_no_conflict():
     cluster = create_cluster()
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)

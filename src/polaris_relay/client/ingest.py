@@ -340,7 +340,10 @@ class AsyncIngestClient(AsyncClient):
         Returns the summit's view of the image. A file that arrives all the same is stored and processed.
         """
         object_key = ObjectKey(ObjectKind.IMAGE, image_id)
-        abandonment = Abandonment(None if file_names is None else list(file_names))
+        own = self._own_files.get(object_key)
+        abandonment = Abandonment(
+            None if file_names is None else list(file_names), own.declaration if own else None
+        )
         request = Request.with_json("POST", f"/v1/objects/{object_key}/abandonment", abandonment)
         return await _retry_operation(
             lambda: self._request_json(request, ObjectStatus), object_key, timeout_s

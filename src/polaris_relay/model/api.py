@@ -86,6 +86,8 @@ class Abandonment(msgspec.Struct, frozen=True):
 
     file_names: Annotated[list[str], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] | None = None
     """None means every file that is missing."""
+    declaration: Declaration | None = None
+    """Identifies the exposure. None means the sealed one, or else the one with the most files."""
 
 
 class Upload(msgspec.Struct):

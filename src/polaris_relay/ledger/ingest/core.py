@@ -36,6 +36,7 @@ from polaris_relay.ledger.ingest.space_grants import SpaceGrants, SpaceRequest
 from polaris_relay.ledger.ingest.submission import (
     Submission,
     check_repetition,
+    compute_declaration_digest,
     convert_contents,
     derive_submission,
     get_provenance,
@@ -176,17 +177,23 @@ class IngestCore:
                 )
             declaration = replace(declaration, object_key=ObjectKey(ObjectKind.IMAGE, rival_id))
             contents = self._contents.get_contents(declaration.object_key)
+        submission = self._identify_submission(declaration, contents, own, now)
+        if not contents.entries.keys() >= set(names):
+            self._open_submission(submission, declaration, now)
+        return self._grant_space(declaration, self._create_upload_plan(names, submission, contents, now), now)
+
+    def _identify_submission(
+        self, declaration: Declaration, contents: ObjectContents, own: ObjectContents | None, now: float
+    ) -> Submission:
+        """`own` is the sealed exposure of `declaration`. A conflict that is not final is a RetryableError."""
         try:
             if not own and self._is_other_camera(declaration, contents) and not self._is_decided(contents):
                 raise ConflictError(f"{declaration.object_key} has the files of another camera")
-            submission = self._resolve_submission(declaration, contents, now)
+            return self._resolve_submission(declaration, contents, now)
         except ConflictError as error:
             if declaration.object_key.kind is ObjectKind.REFERENCE or self._is_decided(contents):
                 raise
             raise RetryableError(f"{error}, but no batch has decided yet") from error
-        if not contents.entries.keys() >= set(names):
-            self._open_submission(submission, declaration, now)
-        return self._grant_space(declaration, self._create_upload_plan(names, submission, contents, now), now)
 
     def abandon_files(self, key: ObjectKey, abandonment: Abandonment, now: float) -> None:
         """Let the image be sealed and saved without the named files. A file that is present stays."""
@@ -194,6 +201,14 @@ class IngestCore:
         submission = self.find_submission(key)
         if submission is None and not contents.is_sealed:
             raise NotFoundError(f"site {self._context.site} knows no {key.kind} {key.object_id!r}")
+        if declaration := abandonment.declaration:
+            if declaration.object_key != key:
+                raise InvalidInputError(f"declaration.object_key={declaration.object_key}: expected {key}")
+            self._list_validated_names(declaration)
+            own = find_own_exposure(declaration, contents) if contents.rivals else None
+            if own and own is not contents:
+                return  # A complete rival has no missing file.
+            submission = self._identify_submission(declaration, contents, own, now)
         submission = submission or convert_contents(contents)
         declared_names = submission.list_declared_names(contents)
         names = declared_names if abandonment.file_names is None else frozenset(abandonment.file_names)
@@ -353,14 +368,17 @@ class IngestCore:
         """Return the submission that `declaration` repeats, joins or creates. Raises ConflictError."""
         key = declaration.object_key
         open_object = self._open_objects.objects.get(key)
-        submissions = open_object.submissions.values() if open_object else ()
+        submissions = list(open_object.submissions.values()) if open_object else []
+        conflicts = self._open_objects.conflicts
+        for has_readout_time in (False, True) if conflicts else ():
+            digest = compute_declaration_digest(declaration, has_readout_time=has_readout_time)
+            if closed := conflicts.get((key, digest)):
+                submissions.append(closed)
         digest = choose_declaration_digest(declaration, submissions)
         own_files = (
             file for item in submissions if item.declaration_digest == digest for file in item.files.values()
         )
-        if file := self._open_objects.conflicts.get((key, digest)) or find_conflict(
-            contents.entries, own_files
-        ):
+        if file := find_conflict(contents.entries, own_files):
             raise ConflictError(f"{key} already has a file {file.name!r} with other bytes")
         candidates = open_object.list_extending_submissions() if open_object else []
         if own := next((item for item in candidates if item.declaration_digest == digest), None):

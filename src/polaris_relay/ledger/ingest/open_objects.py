@@ -138,8 +138,8 @@ class OpenObjects:
         self.objects: dict[ObjectKey, OpenObject] = {}
         self._rival_images: dict[ObjectKey, OpenObject] = {}
         """Those of `objects` whose files are stored under another key."""
-        self.conflicts: FIFOCache[tuple[ObjectKey, bytes], FileKey] = FIFOCache(MAX_OPEN_OBJECTS)
-        """By object and declaration digest, a file of each recent submission that lost to other bytes."""
+        self.conflicts: FIFOCache[tuple[ObjectKey, bytes], Submission] = FIFOCache(MAX_OPEN_OBJECTS)
+        """By object and declaration digest, each recent submission that lost, with one conflicting file."""
         self.sealed_submissions: FIFOCache[tuple[ObjectKey, bytes], None] = FIFOCache(MAX_OPEN_OBJECTS)
         """The object and the ID of each recently closed submission whose files are all sealed."""
         self.disputes = Disputes()
@@ -182,7 +182,9 @@ class OpenObjects:
         for submission in open_object.submissions.values():
             self._context.catalog.delete_state(_get_state_key(submission))
             if file := find_conflict(open_object.contents.entries, submission.files.values()):
-                self.conflicts[open_object.key, submission.declaration_digest] = file
+                self.conflicts[open_object.key, submission.declaration_digest] = msgspec.structs.replace(
+                    submission, assignments={}, files={file.name: submission.files[file.name]}
+                )
             elif submission.files and submission.files.keys() == open_object.contents.entries.keys():
                 self.sealed_submissions[open_object.storage_key, submission.submission_id] = None
 
