@@ -1,6 +1,6 @@
 # K187: an HTTP camera whose sealed rival has lost files is told saved
 
-Found by an independent tester. It is open.
+Found by an independent tester.
 
 ## Symptom
 
@@ -11,11 +11,21 @@ disk, and the link returns. The wait answers `saved`, although some of the camer
 
 A wait names only the ID. `list_milestones` leaves out a lost rival, so that the winner's camera does not wait forever.
 
+## Fix
+
+While a sealed rival has a lost file, a wait without `compares_digests=1` gets 503. The camera then repeats its declaration, and
+the plan asks for the lost files.
+
+## Cost
+
+The winner's camera gets the same 503 until the rival is repaired, unless it compares the digests. That includes the clients of
+release 0.5.0.
+
 ## Rejected option
 
 Counting a lost rival would keep the winner unsaved for good, for the Python clients too, which compare digests and are not
-affected. The fix needs a wait that identifies its submission, as K177 does.
+affected.
 
 ## Test
 
-`tests/simulation/test_rival_images.py::test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved`, which is expected to fail.
+`tests/simulation/test_rival_images.py::test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved`.

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from polaris_relay.ledger.ingest.sealing import Sealer
 from polaris_relay.ledger.ingest.tickets import decode_ticket
-from polaris_relay.ledger.status import get_object_status
+from polaris_relay.ledger.status import find_wait_retry_time, get_object_status
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
@@ -37,6 +37,7 @@ from tests.simulation.test_sealing import (
     get_status,
     list_files,
     list_manifests,
+    upload_once,
     wait_until_saved,
 )
 
@@ -214,7 +215,6 @@ def test_science_files_join_an_image_that_was_sealed_with_only_its_sidecar():
     assert get_status(cluster, image).rival_files == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K187: milestones ignore a lost rival")
 def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
     cluster, _, rival, _ = seal_rival_at_emptied_summit()
     cluster.relays[RELAY].replace_disk(None)
@@ -222,4 +222,9 @@ def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
     cluster.cut_links()
     cluster.wait_until(cluster.ledgers[SUMMIT].machine.losses.find_lost, "the loss", 120)
     cluster.scheduler.advance_clock(60.0)
-    assert Milestone.SAVED not in get_status(cluster, rival).milestones
+    core = cluster.ledgers[SUMMIT].machine
+    core.ingest.disputes.record_declaration(rival.key, cluster.scheduler.now)
+    assert find_wait_retry_time(core, rival.key, cluster.scheduler.now) is not None
+    wait_until_saved(cluster, upload_once(cluster, rival))
+    cluster.wait_until(lambda: not core.losses.find_lost(), "the repair")
+    assert find_wait_retry_time(core, rival.key, cluster.scheduler.now) is None

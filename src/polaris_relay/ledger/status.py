@@ -38,6 +38,7 @@ from polaris_relay.transport.routing import list_neighbors
 _MAX_SUMMED_OBJECTS = 5000
 _MAX_LISTED_LOSSES = 32
 _MAX_LISTED_WAITS = 32
+_LOST_RIVAL_RETRY_DELAY_S = 1.0
 
 
 def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[Milestone]:
@@ -64,6 +65,17 @@ def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[M
 
 def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
     return milestone in list_milestones(core, core.contents.list_complete_sequences(key))
+
+
+def find_wait_retry_time(core: LedgerCore, key: ObjectKey, start_time: float) -> float | None:
+    """Return None if a wait that identifies only `key` may succeed, or else when to declare again."""
+    if core.ingest is None:
+        return None
+    sequences = core.contents.list_complete_sequences(key)
+    rivals = core.contents.find_rival_manifests(sequences[0]) if sequences else None
+    if rivals and rivals & core.losses.find_lost():  # `list_milestones` ignores these manifests.
+        return start_time + _LOST_RIVAL_RETRY_DELAY_S
+    return core.ingest.disputes.admit_wait(key, start_time)
 
 
 def _may_have_unknown_manifest(core: LedgerCore, sequence: SequenceNumber) -> bool:

@@ -148,9 +148,7 @@ class LedgerApi:
 
         def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, float | None]:
             status = ledger_status.get_object_status(core, key, now)
-            return status, core.ingest.disputes.admit_wait(
-                key, start_time
-            ) if core.ingest and relies_on_id else None
+            return status, ledger_status.find_wait_retry_time(core, key, start_time) if relies_on_id else None
 
         status, retry_time = await self._driver.call_core(get_status)
         if retry_time is not None:
