@@ -28,12 +28,15 @@ All of these come from a machine with a load average of 50 to 180 on 32 cores.
   over 60 s with a path up: 4 with release 0.5.0, 5 before the fix of K173, and 19 after it, in one run each.
 - One history had three late deliveries with `late=false`. Under overload, another run of release 0.5.0 had 393 that were 1 to 3 s late without the flag.
 - `verify` once reported 33 batches where subscribers had received 22.
+- A coordinator that reused a partial image's ID within 10 s once mixed two exposures, and was told saved.
 - A watched late file of a rival image once became a partial `ID+2`.
 
 ## From reading the code, not yet tried
 
 - A plug-in that imports, and then crashes in every run at only one site, may fail its detectors although the other site has results.
-- A notice for a copy of a rival's file may name the winner's ID.
+- Since the fix of K63, a rolled-back vote log may give two batches without a rival.
+- The fix of K145 may suppress the alerts of a mislabeled rival that is submitted again with the right labels.
+- The watcher may attach the next exposure's early sidecar to the previous image.
 - One very large file may be refilled and evicted without end, because a refill assumes that files spread evenly over relays.
 - A generation that a node knows only from its configuration is not recorded, so an outdated bundle may readmit a replaced host.
 - `fetch` may say that a site knows no image while the bucket cannot return its manifest.

@@ -4,6 +4,7 @@ The pipeline's decoder needs numba, which the client's package lacks. See FITS s
 """
 
 import contextlib
+import itertools
 import math
 import os
 import re
@@ -17,6 +18,7 @@ from polaris_relay.fits.files import open_first_image
 from polaris_relay.fits.header import Header
 
 _SAMPLE_COUNT = 32
+_MIN_DIFFERING_NEIGHBORS = 8
 _MAX_FIRST_COLUMN = 96
 """The sample starts after the usual prescan columns, and early enough to decode only a part of one tile."""
 _MAX_ERROR_STEPS = 1.5
@@ -36,11 +38,17 @@ class PixelSample(msgspec.Struct, frozen=True, array_like=True):
     quantization_step: float = 0.0
 
     def matches(self, other: "PixelSample") -> bool | None:
-        """Whether the values are equal within their quantization. None if they are equal and constant."""
+        """Whether the values are equal within their quantization. None if they vary too little to tell."""
         tolerance = _MAX_ERROR_STEPS * (self.quantization_step + other.quantization_step)
         pairs = [pair for pair in zip(self.values, other.values, strict=False) if math.isfinite(sum(pair))]
         if not all(math.isclose(*pair, rel_tol=1e-6, abs_tol=tolerance) for pair in pairs):
             return False
+        # Under coarse quantization any two samples of one sky level agree, as neighboring pixels then do.
+        differing_count = sum(
+            abs(left[0] - right[0]) > tolerance for left, right in itertools.pairwise(pairs)
+        )
+        if tolerance and differing_count < _MIN_DIFFERING_NEIGHBORS:
+            return None
         return True if pairs and max(pairs)[0] - min(pairs)[0] > 2 * tolerance else None
 
 

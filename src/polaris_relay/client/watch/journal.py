@@ -142,7 +142,7 @@ class FitsRecord(msgspec.Struct, frozen=True):
         if is_match is not None:
             return is_match and (has_same_path or self.has_same_name_and_date(other))
         if has_same_format:
-            return has_same_header and self.has_same_name_and_time(other)
+            return has_same_path and has_same_header and self.has_same_name_and_time(other)
         is_compressed_in_place = pixels.is_tile_compressed and has_same_path and is_latest_of_path
         return self.has_same_name_and_time(other) or (is_compressed_in_place and has_same_time)
 
