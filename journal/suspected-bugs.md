@@ -27,7 +27,6 @@ All of these come from a machine with a load average of 50 to 180 on 32 cores.
 - The same histories ended with a `verify` that found files missing at the summit, probably from K165. They also had images that waited
   over 60 s with a path up: 4 with release 0.5.0, 5 before the fix of K173, and 19 after it, in one run each.
 - One history had three late deliveries with `late=false`. Under overload, another run of release 0.5.0 had 393 that were 1 to 3 s late without the flag.
-- `verify` once reported 33 batches where subscribers had received 22.
 - A coordinator that reused a partial image's ID within 10 s once mixed two exposures, and was told saved.
 - A watched late file of a rival image once became a partial `ID+2`.
 
