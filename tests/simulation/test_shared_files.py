@@ -61,7 +61,7 @@ def test_two_active_ledgers_with_different_manifests_keep_a_copy(monkeypatch):
     monkeypatch.setattr(
         ReplicaMonitor, "is_active", property(lambda self: True, lambda self, value: None), False
     )
-    for core in cores:
+    for core in [*cores, cluster.ledgers["archive-ledger-2"].machine]:
         monkeypatch.setattr(core.second_copies, "keeps_second_copy", lambda sequence: False)
     for relay in relays:
         relay.disk.blocks[file] = file.all_blocks
