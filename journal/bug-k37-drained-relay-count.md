@@ -12,3 +12,7 @@ unsealed files on the relay, and manifests without a receipt for which the relay
 **Test.** `tests/simulation/test_draining.py`.
 
 **Cost.** A drain waits until the open images are sealed, for up to `seal_timeout_s`.
+
+**The finder's script.** It waits 40 s for the drain and then expects one batch with every detector. Since K15 the image is sealed at 50 s, so
+the script fails with three detectors in a supplementary image. Its replacement requires the drain to end, always removes the relay, and requires
+each detector's alerts once over the image and its supplementary images. That passes.

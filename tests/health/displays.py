@@ -1,6 +1,7 @@
 """Reads every display of one running cluster: the commands, the metrics and the dashboard in Chromium."""
 
 import asyncio
+import itertools
 import json
 import re
 import time
@@ -13,6 +14,8 @@ from tests.deployment.servers import fetch_text
 from tests.end_to_end.cli_cluster import POLARIS
 
 TIMEOUT_S = 120
+MAX_COMPARISON_COUNT = 10
+"""Displays sample at different times, so a few comparisons may fail after `status` shows a change."""
 
 
 async def retry_assertions(check):
@@ -81,9 +84,20 @@ class Displays:
 
     async def compare_displays(self, *expected_kinds, metric_kinds=None):
         """Return `status --json` once every display shows exactly `expected_kinds` and one on-time share."""
+        failure_counts = itertools.count(1)
 
         async def check():
             status = await self.wait_for_problems(*expected_kinds)
+            if (status["health"] == "healthy") != (not expected_kinds):
+                pytest.fail(f"health={status['health']} contradicts problems={status['problems']}")
+            try:
+                return await compare_with_status(status)
+            except AssertionError:
+                if next(failure_counts) == MAX_COMPARISON_COUNT:
+                    pytest.fail(f"a display differed from status in {MAX_COMPARISON_COUNT} comparisons")
+                raise
+
+        async def compare_with_status(status):
             text, report = await asyncio.gather(self.read_output("status"), self.read_json("report"))
             messages = [problem["message"] for problem in status["problems"]]
             assert all(message in text for message in messages)
