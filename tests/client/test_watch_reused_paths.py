@@ -1,0 +1,112 @@
+"""Exposures that a camera overwrites while they wait for a missing detector."""
+
+import itertools
+import os
+import shutil
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from blake3 import blake3
+
+from tests.client import test_watch_planner
+from tests.client.fits_files import PIXELS
+from tests.client.test_watch_delivery import replace_by_gzip
+
+watch = test_watch_planner.watch
+NAMES = ["a.fits", "b.fits", "c.fits"]
+MODIFICATION_TIMES = itertools.count()
+
+
+def hash_files(paths):
+    return {path.name: blake3(path.read_bytes()).digest() for path in paths}
+
+
+def write_exposure(watch, second, names=NAMES[:2], pixels=None):
+    paths = [watch.write(f"E/{name}", second, pixels, CCDNAME=name[0]) for name in names]
+    for path in paths:
+        os.utime(path, (next(MODIFICATION_TIMES),) * 2)
+    return hash_files(paths)
+
+
+def list_submitted_digests(watch):
+    return [{file.name: file.digest for file in image.files} for image in watch.pending]
+
+
+@pytest.mark.xfail(strict=True, reason="K190")
+@pytest.mark.parametrize("file_count", [1, 3])
+@pytest.mark.parametrize("is_dated", [False, True])
+@pytest.mark.parametrize("idle_s", [1, 33])
+def test_every_exposure_is_submitted_unmixed_and_partial(watch, file_count, is_dated, idle_s):
+    watch.pending, expected = [], []
+    watch.start(NAMES, file_count=file_count)
+    for index in range(4):
+        expected.append(write_exposure(watch, 10 * index if is_dated else None))
+        for duration_s in (0, 2, 0, idle_s):
+            watch.plan_after(duration_s)
+    watch.plan_after(45)
+    assert list_submitted_digests(watch) == expected
+    assert [image.missing_names for image in watch.pending] == [{"c.fits"}] * 4
+
+
+@pytest.mark.xfail(strict=True, reason="K190")
+@pytest.mark.parametrize("seconds", [(None, None), (0, 20)])
+@pytest.mark.parametrize("pixels", [None, np.zeros_like(PIXELS)])
+def test_first_overwritten_file_ends_the_wait_of_its_whole_exposure(watch, seconds, pixels):
+    watch.pending = []
+    watch.start(NAMES)
+    expected = write_exposure(watch, seconds[0], NAMES[:1], pixels)
+    expected |= write_exposure(watch, seconds[0], NAMES[1:2])
+    assert watch.plan_changes() == {}
+    write_exposure(watch, seconds[1], NAMES[:1], pixels)
+    watch.plan_changes()
+    assert list_submitted_digests(watch) == [expected]
+
+
+@pytest.mark.xfail(strict=True, reason="K190")
+def test_exposure_that_is_deleted_before_the_next_one_is_submitted(watch, caplog):
+    watch.start(NAMES)
+    write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    shutil.rmtree(watch.directory / "E")
+    assert watch.plan_changes() | watch.plan_after(3) == {"E": NAMES[:2]}
+    assert "is lost" not in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="K190")
+@pytest.mark.parametrize("is_overwritten", [False, True])
+def test_exposure_keeps_its_sidecar_if_the_next_one_replaces_it_early(watch, is_overwritten):
+    watch.pending = []
+    watch.start(NAMES)
+    expected = write_exposure(watch, 0)
+    (path := watch.directory / "E/meta.json").write_text("first")
+    expected |= hash_files([path])
+    assert watch.plan_changes() == {}
+    path.write_text("second")
+    assert watch.plan_changes() == watch.plan_after(20) == {}
+    if is_overwritten:
+        write_exposure(watch, 25)
+    watch.plan_changes()
+    watch.plan_after(20)
+    assert list_submitted_digests(watch)[0] == expected
+
+
+def edit_airmass(path):
+    fits.setval(path, "AIRMASS", value=1.2)
+    return path
+
+
+@pytest.mark.parametrize(
+    "change_file", [edit_airmass, replace_by_gzip, lambda path: path.chmod(0o400) or path]
+)
+def test_later_version_of_a_file_does_not_end_the_wait(watch, change_file):
+    watch.pending = []
+    watch.start(NAMES)
+    write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    change_file(watch.directory / "E/a.fits")
+    assert watch.plan_changes() == watch.plan_after(10) == {}
+    write_exposure(watch, 0, NAMES[2:])
+    watch.plan_changes()
+    watch.plan_after(60)
+    assert list_submitted_digests(watch) == [hash_files(watch.directory.glob("E/*"))]
