@@ -62,7 +62,6 @@ def test_coarsely_quantized_exposure_with_a_new_time_under_a_reused_path_is_proc
     assert not watch.archive_only_ids
 
 
-@pytest.mark.xfail(strict=True, reason="K192: saved_contents records the declared ID of a rival image")
 async def test_notice_of_a_moved_file_names_its_rival_image(camera):
     summit, path = camera.summit, await camera.hold_exposure("E")
     for table in (summit.exposures, summit.camera_ids, summit.declared, summit.stored):

@@ -329,12 +329,14 @@ class WatchJournal(IngestJournal):
         removed_files: list[PendingFile],
         is_saved: bool,
         unreported_files: frozenset[PendingFile] = frozenset(),
+        rival_id: str | None = None,
     ) -> None:
         """Record that `removed_files` did not become part of `image`, so that they count as new again.
 
         No notice lists `unreported_files`, so a scan that finds them examines them again.
+        `rival_id` is the ID under which the files are saved, if another exposure has won that of `image`.
         """
-        saved_files = image.files if is_saved else []
+        saved_files, saved_id = image.files if is_saved else [], rival_id or image.image_id
         with self._open_transaction() as database:
             database.executemany(
                 "DELETE FROM fits_records WHERE fingerprint = ?",
@@ -346,7 +348,7 @@ class WatchJournal(IngestJournal):
             )
             database.executemany(
                 "REPLACE INTO saved_contents VALUES (?, ?, ?)",
-                [(file.digest, str(file.modification_time_ns), image.image_id) for file in saved_files],
+                [(file.digest, str(file.modification_time_ns), saved_id) for file in saved_files],
             )
             pending = None if is_saved else msgspec.msgpack.encode(image)
             query = "UPDATE watch_submissions SET pending = ? WHERE submission_id = ?"

@@ -309,7 +309,7 @@ class DirectoryWatcher:
         async with self._verification_lock:
             reported = await asyncio.to_thread(report_saved_files, image_id, image.files)
         unreported = frozenset(image.files).difference(reported)
-        await asyncio.to_thread(self._journal.update_image, image, [], True, unreported)
+        await asyncio.to_thread(self._journal.update_image, image, [], True, unreported, delivery.rival_id)
         del self._pending[image.submission_id]
         self._held_ids.discard(image.submission_id)
         self._published_ids.discard(image.submission_id)
