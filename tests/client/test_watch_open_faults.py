@@ -27,7 +27,6 @@ def test_simultaneous_exposures_in_two_bands_with_lossless_tiles_are_both_proces
     assert not watch.archive_only_ids
 
 
-@pytest.mark.xfail(strict=True, reason="K191: a copy with a shorter name is selected before its original")
 def test_preview_copy_of_one_detector_is_not_processed(watch):
     names = ["a_detector.fits", "b_detector.fits"]
     watch.start(names)

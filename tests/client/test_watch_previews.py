@@ -15,9 +15,8 @@ def list_processed_files(watch):
     return [[file.name for file in item.files if file.is_image] for item in watch.declarations]
 
 
-@pytest.mark.xfail(strict=True, reason="K191")
 @pytest.mark.parametrize("names", [REFERENCE_NAMES, OTHER_NAMES])
-@pytest.mark.parametrize("preview_name", ["latest.fits", "E/latest.fits"])
+@pytest.mark.parametrize("preview_name", ["latest.fits", "E/latest.fits", "A/a_detector.fits"])
 @pytest.mark.parametrize("interval_s", [0, 5])
 def test_preview_that_follows_its_original_is_not_processed(watch, names, preview_name, interval_s):
     watch.start(REFERENCE_NAMES)
@@ -29,7 +28,6 @@ def test_preview_that_follows_its_original_is_not_processed(watch, names, previe
     assert list_processed_files(watch) == [names]
 
 
-@pytest.mark.xfail(strict=True, reason="K191")
 @pytest.mark.parametrize("names", [REFERENCE_NAMES, OTHER_NAMES])
 @pytest.mark.parametrize("second", [None, 0])
 @pytest.mark.parametrize("is_submitted", [False, True])

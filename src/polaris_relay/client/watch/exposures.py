@@ -54,6 +54,11 @@ def get_stem(name: str) -> str:
     return FITS_SUFFIX_PATTERN.sub("", os.path.splitext(FITS_SUFFIX_PATTERN.sub(".fits", name))[0])
 
 
+def get_name_format(name: str) -> str:
+    """Return `name` with a placeholder for each number."""
+    return re.sub(r"[0-9]+", "0", name)
+
+
 def find_source(relative_parts: tuple[str, ...], id_pattern: re.Pattern[str]) -> str:
     """Return the match of `id_pattern` in the first path component that has one, else the first component."""
     names = [*relative_parts[:-1], get_stem(relative_parts[-1])]

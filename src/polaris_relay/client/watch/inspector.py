@@ -45,6 +45,8 @@ class Inspection(msgspec.Struct):
     """Empty unless the file is final."""
     detector_names: tuple[str | None, ...] | None = None
     """Set only for a complete FITS file without data."""
+    has_processed_preview: bool = False
+    """Whether a copy of this detector's file has had the alerts as an image of its own."""
 
     def describe_file(self, file: WatchedFile, name: str = "") -> PendingFile:
         path = os.fsencode(file.path)

@@ -458,7 +458,7 @@ class ImagePlanner:
         ]
         declared_files = [
             msgspec.structs.replace(declared, is_image=False)
-            if is_version or members[file].detector_names is not None
+            if is_version or members[file].detector_names is not None or members[file].has_processed_preview
             else declared
             for declared, file in zip(declaration.files, files, strict=True)
         ]

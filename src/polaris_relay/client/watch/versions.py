@@ -4,16 +4,20 @@ Invariants:
 - A later version of a FITS file, after a header edit or a compression, is archived without processing only
   once an earlier version is certain to get the alerts. Until then it waits, and may replace that version.
 - A copy under any name is not submitted. It is reported as saved when its bytes are.
+- Of several new copies, the original is the one that belongs to a mosaic, and otherwise the shortest name.
 """
 
 import logging
+import os
 import time
+from collections import Counter
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.watch.exposures import ExposureFiles, split_exposures
+from polaris_relay.client.watch.exposures import ExposureFiles, get_name_format, get_stem, split_exposures
+from polaris_relay.client.watch.identity import HeaderIdentity
 from polaris_relay.client.watch.inspector import RETRY_DELAY_S, FileInspector, Inspection
 from polaris_relay.client.watch.journal import FitsRecord, PendingFile, PendingImage, WatchJournal
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile
@@ -30,7 +34,7 @@ class VersionSelector:
         self,
         journal: WatchJournal,
         inspector: FileInspector,
-        get_reference_files: Callable[[WatchedFile], Collection[str]],
+        get_reference_files: Callable[[WatchedFile], dict[str, str]],
         report_saved_files: ReportSavedFiles,
         exposure_timeout_s: float,
     ) -> None:
@@ -61,11 +65,16 @@ class VersionSelector:
             others = (other for key in _list_keys(record) for other in selected.get(key, ()))
             return record.stem_path in selected or any(map(record.has_same_exposure, others))
 
-        for file in sorted(inspections, key=lambda file: (len(file.path.name), file.path)):
+        ranks = self._rank_copies(inspections)
+        unsettled_headers = {inspections[file].header for file in ranks if not file.is_checked}
+        files = sorted(inspections, key=lambda file: (len(file.path.name), file.path))
+        for file in sorted(files, key=lambda file: ranks.get(file, ()), reverse=True):
             if (record := inspections[file].record) is None:
                 yield file, False
             elif is_selected(record) or self._journal.list_versions(record):
                 repeated.append((file, record))
+            elif file not in ranks and record.header in unsettled_headers and self.may_precede_exposure(file):
+                continue  # It may be the preview of a detector whose file has not settled.
             else:
                 select_record(record)
                 new_files.setdefault(file.path.parent, ExposureFiles({})).images[file] = record.header
@@ -81,18 +90,28 @@ class VersionSelector:
             originals = {
                 item: other for item, other in versions if other.pixels.has_same_content(record.pixels)
             }
+            # Dead detectors may have equal files, but not with one detector's cards or with noise.
+            is_new_copy = is_selected(record) and (
+                _has_noise(record) or self._is_paired_by_cards(file, record)
+            )
+            has_new_time = not is_new_copy and _has_new_time(record, [other for _, other in versions])
             may_be_dead_detector = (
                 record.stem_path not in selected
                 and not any(_is_same_file(record, other) for _, other in versions)
-                and self._is_named_detector(file, _has_new_time(record, [other for _, other in versions]))
+                and self._is_named_detector(file, has_new_time)
             )
-            if may_be_dead_detector and (
+            has_preview = self._has_preview(file, record, [other for _, other in versions])
+            inspections[file].has_processed_preview = has_preview
+            may_join = may_be_dead_detector or has_preview
+            if may_join and (
                 file.path in missing_paths or _joins_new_files(file, record, new_files.get(file.path.parent))
             ):
-                yield file, False  # A dead detector repeats the pixels of another exposure or detector.
+                # A dead detector repeats the pixels of another exposure or detector.
+                if not has_preview or unpublished_ids.isdisjoint(item for item, _ in versions):
+                    yield file, False
             elif is_selected(record):
                 continue  # It is compared with the selected file once that is in the journal.
-            elif may_be_dead_detector and self.may_precede_exposure(file):
+            elif may_join and self.may_precede_exposure(file):
                 continue
             elif self._journal.find_saved_content(
                 inspections[file].describe_file(file), requires_same_time=False
@@ -137,6 +156,56 @@ class VersionSelector:
             records = [record for copy in reported if (record := files[copies[copy]].record)]
             self._journal.add_saved_aliases([copy.fingerprint for copy in reported], records)
 
+    def _get_mosaic_files(self, file: WatchedFile) -> dict[str, str]:
+        """Return the detectors of the reference of `file` by file name, if it has several."""
+        try:
+            detectors = self._get_reference_files(file)
+        except (RetryableError, InvalidInputError, OSError):
+            return {}  # Planning the exposure fails in the same way, and reports it.
+        return detectors if len(detectors) > 1 else {}
+
+    def _rank_copies(self, inspections: dict[WatchedFile, Inspection]) -> dict[WatchedFile, tuple[int, ...]]:
+        """Rank each file of a mosaic whose header another file repeats. The highest is the original."""
+        headers = {file: item.header for file, item in inspections.items() if item.header}
+        header_counts = Counter(headers.values())
+        complete_headers = {item.header for item in inspections.values() if item.record}
+        formats = {file: (file.path.parent, get_name_format(get_stem(file.path.name))) for file in headers}
+        format_counts = Counter(formats.values())
+        detectors = {
+            (file.source, header.detector_names if any(header.detector_names) else get_stem(file.path.name))
+            for file, header in headers.items()
+        }
+        detector_counts, ranks = (
+            Counter(source for source, _ in detectors),
+            dict[WatchedFile, tuple[int, ...]](),
+        )
+        stems: dict[tuple[Path, HeaderIdentity], set[str]] = {}
+        for file, header in headers.items():
+            if header_counts[header] > 1 and header in complete_headers:
+                if (key := (file.path.parent, header)) not in stems:
+                    stems[key] = set(map(get_stem, self._get_mosaic_files(file)))
+                if stems[key]:
+                    is_named = get_stem(file.path.name) in stems[key]
+                    ranks[file] = detector_counts[file.source], is_named, format_counts[formats[file]] > 1
+        return ranks
+
+    def _has_preview(self, file: WatchedFile, record: FitsRecord, versions: list[FitsRecord]) -> bool:
+        """Whether `versions` are copies above the directory of `file` that pair with its reference."""
+        return (
+            bool(versions)
+            and (record.header.has_time_of_day or _has_noise(record))
+            and all(
+                Path(os.fsdecode(other.path)).parent in file.path.parent.parents
+                and other.header == record.header
+                and not _is_same_file(record, other)
+                for other in versions
+            )
+            and self._is_paired_by_cards(file, record)
+        )
+
+    def _is_paired_by_cards(self, file: WatchedFile, record: FitsRecord) -> bool:
+        return not set(record.header.detector_names).isdisjoint(self._get_mosaic_files(file).values())
+
     def _is_named_detector(self, file: WatchedFile, has_new_time: bool) -> bool:
         """A file with `has_new_time` is no copy, so it may be a detector of a mosaic under any name."""
         try:
@@ -152,6 +221,11 @@ def _list_keys(record: FitsRecord) -> list[bytes]:
     if header.time_s is not None and any(header.detector_names):
         keys.append(msgspec.msgpack.encode((header.time_s, header.detector_names)))
     return keys
+
+
+def _has_noise(record: FitsRecord) -> bool:
+    sample = record.pixels.sample
+    return bool(sample and sample.matches(sample))
 
 
 def _has_new_time(record: FitsRecord, versions: list[FitsRecord]) -> bool:
