@@ -131,8 +131,8 @@ class Camera:
         self.directory.mkdir()
         self.tasks, self.held_ids, self.generator = [], [], np.random.default_rng(3)
 
-    def start_watcher(self):
-        instance = watcher.DirectoryWatcher(self.summit, self.directory, WatchOptions(settle_s=0))
+    def start_watcher(self, **options):
+        instance = watcher.DirectoryWatcher(self.summit, self.directory, WatchOptions(settle_s=0, **options))
         on_saved = SavedNotices(self.root / "saved", self.directory).write_notice
 
         def record_held_image(status):

@@ -1,11 +1,10 @@
-"""Exposures that the watcher can confuse with each other. An expected failure is an open fault."""
+"""Exposures that the watcher can confuse with each other."""
 
 import os
 import shutil
 
 import msgspec
 import numpy as np
-import pytest
 from astropy.io import fits
 
 from tests.client import test_watch_delivery, test_watch_planner
@@ -36,7 +35,6 @@ def test_preview_copy_of_one_detector_is_not_processed(watch):
     assert images.keys() - watch.archive_only_ids == {"E"}
 
 
-@pytest.mark.xfail(strict=True, reason="K190: each overwrite restarts the timeout for a missing detector")
 def test_incomplete_exposures_that_reuse_their_paths_are_submitted(watch):
     watch.start(["a.fits", "b.fits", "c.fits"])
     images = {}

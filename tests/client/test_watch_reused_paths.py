@@ -9,10 +9,12 @@ import pytest
 from astropy.io import fits
 from blake3 import blake3
 
-from tests.client import test_watch_planner
-from tests.client.fits_files import PIXELS
-from tests.client.test_watch_delivery import replace_by_gzip
+from polaris_relay.client.watch import spool
+from tests.client import test_watch_delivery, test_watch_planner
+from tests.client.fits_files import PIXELS, write_fits
+from tests.client.test_watch_delivery import replace_by_gzip, wait_until
 
+camera = test_watch_delivery.camera
 watch = test_watch_planner.watch
 NAMES = ["a.fits", "b.fits", "c.fits"]
 MODIFICATION_TIMES = itertools.count()
@@ -33,7 +35,6 @@ def list_submitted_digests(watch):
     return [{file.name: file.digest for file in image.files} for image in watch.pending]
 
 
-@pytest.mark.xfail(strict=True, reason="K190")
 @pytest.mark.parametrize("file_count", [1, 3])
 @pytest.mark.parametrize("is_dated", [False, True])
 @pytest.mark.parametrize("idle_s", [1, 33])
@@ -49,7 +50,6 @@ def test_every_exposure_is_submitted_unmixed_and_partial(watch, file_count, is_d
     assert [image.missing_names for image in watch.pending] == [{"c.fits"}] * 4
 
 
-@pytest.mark.xfail(strict=True, reason="K190")
 @pytest.mark.parametrize("seconds", [(None, None), (0, 20)])
 @pytest.mark.parametrize("pixels", [None, np.zeros_like(PIXELS)])
 def test_first_overwritten_file_ends_the_wait_of_its_whole_exposure(watch, seconds, pixels):
@@ -63,7 +63,6 @@ def test_first_overwritten_file_ends_the_wait_of_its_whole_exposure(watch, secon
     assert list_submitted_digests(watch) == [expected]
 
 
-@pytest.mark.xfail(strict=True, reason="K190")
 def test_exposure_that_is_deleted_before_the_next_one_is_submitted(watch, caplog):
     watch.start(NAMES)
     write_exposure(watch, 0)
@@ -73,7 +72,6 @@ def test_exposure_that_is_deleted_before_the_next_one_is_submitted(watch, caplog
     assert "is lost" not in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="K190")
 @pytest.mark.parametrize("is_overwritten", [False, True])
 def test_exposure_keeps_its_sidecar_if_the_next_one_replaces_it_early(watch, is_overwritten):
     watch.pending = []
@@ -110,3 +108,32 @@ def test_later_version_of_a_file_does_not_end_the_wait(watch, change_file):
     watch.plan_changes()
     watch.plan_after(60)
     assert list_submitted_digests(watch) == [hash_files(watch.directory.glob("E/*"))]
+
+
+def test_exposure_that_cannot_be_copied_does_not_wait(watch, monkeypatch):
+    monkeypatch.setattr(spool, "_MIN_FREE_BYTES", 2**70)
+    watch.start(NAMES)
+    write_exposure(watch, 0)
+    assert watch.plan_changes() == {"E": NAMES[:2]}
+    write_exposure(watch, 0, NAMES[2:])
+    assert watch.plan_changes() == {"E": NAMES[2:]}
+
+
+async def test_copy_is_uploaded_after_a_restart_and_is_then_deleted(camera):
+    await camera.stop_watchers()
+    camera.summit.is_up = False
+    camera.start_watcher(file_count=2)
+    spool_directory = spool.get_spool_directory(camera.summit.journal.path)
+    digest = hash_files([path := camera.write_exposure("E")])["a.fits"]
+    await wait_until((spool_directory / digest.hex()).exists)
+    camera.write_exposure("next")
+    await wait_until(lambda: len(list(spool_directory.iterdir())) == 2)
+    write_fits(camera.root / "other.fits").rename(path)
+    await wait_until(camera.count_pending_images)
+    await camera.stop_watchers()
+    camera.summit.is_up = True
+    camera.start_watcher(file_count=2)
+    await wait_until(lambda: not (spool_directory / digest.hex()).exists())
+    assert camera.summit.stored["E"]["a.fits"].digest == digest
+    await wait_until(lambda: camera.count_pending_images() == 0)
+    assert not camera.read_notices()

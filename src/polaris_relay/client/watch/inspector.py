@@ -5,7 +5,7 @@ import heapq
 import logging
 import os
 import re
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -66,10 +66,12 @@ class FileInspector:
         keywords: KeywordMap,
         journal: WatchJournal,
         moved_files: dict[bytes, PendingFile],
+        has_copy: Callable[[bytes], bool],
     ) -> None:
         """`moved_files` receives the new location of each pending file, by its journaled fingerprint."""
         self._directory, self._settle_s, self._id_pattern = directory, settle_s, id_pattern
         self._keywords, self._journal, self._moved_files = keywords, journal, moved_files
+        self._has_copy = has_copy
         self._scanner = DirectoryScanner(directory, settle_s, journal.find_saved_fingerprints)
         self._inspections: dict[tuple[WatchedFile, FileState], Inspection] = {}
         self._retry_times: dict[bytes, float] = {}
@@ -133,8 +135,8 @@ class FileInspector:
 
     def _report_vanished_files(self, files: dict[bytes, WatchedFile]) -> None:
         for (file, _), inspection in self._inspections.items():
-            record = inspection.record
-            if record and file.fingerprint not in files and not self._journal.list_versions(record):
+            is_lost = file.fingerprint not in files and not self._has_copy(inspection.digest)
+            if is_lost and inspection.record and not self._journal.list_versions(inspection.record):
                 report_vanished_file(file.path)
 
     def _select_newest_files(self, files: list[WatchedFile], now: float) -> list[WatchedFile]:

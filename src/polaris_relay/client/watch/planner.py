@@ -3,7 +3,7 @@
 Invariants:
 - The pixels of an exposure are submitted for processing once. See `versions`.
 - An exposure with fewer files than expected waits for the others as long as its deadline allows.
-  Those that come later still join its image.
+  Those that come later still join its image. It waits with a copy of its files. See `spool`.
 - One call does a bounded amount of work, for the newest files first.
 """
 
@@ -43,6 +43,7 @@ from polaris_relay.client.watch.journal import (
 )
 from polaris_relay.client.watch.recovery import LookupKeys, get_provenance, restore_image
 from polaris_relay.client.watch.scanner import FileState, WatchedFile
+from polaris_relay.client.watch.spool import ExposureSnapshot, ExposureSpool
 from polaris_relay.client.watch.versions import ReportSavedFiles, VersionSelector
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
@@ -92,6 +93,13 @@ def _use_missing_names(declaration: Declaration, missing_names: list[str]) -> De
     return msgspec.structs.replace(declaration, files=files)
 
 
+def _report_planning_error(source: str, error: Exception) -> None:
+    has_traceback = not isinstance(error, PolarisError | OSError)
+    logger.error(
+        "cannot ingest %s: %s; retrying in %g s", source, error, RETRY_DELAY_S, exc_info=has_traceback
+    )
+
+
 class ImagePlanner:
     def __init__(
         self,
@@ -124,9 +132,10 @@ class ImagePlanner:
         self._moved_files = {} if moved_files is None else moved_files
         self._earlier_sources: dict[Path, str] = {}
         """By directory, the source from which pending files have moved there."""
+        self._spool = ExposureSpool(journal.path, options.settle_s)
         self._inspector = FileInspector(
             *(directory, options.settle_s, self._id_pattern, config.keywords, journal),
-            self._moved_files,
+            *(self._moved_files, self._spool.has_copy),
         )
         self._versions = VersionSelector(
             journal, self._inspector, self._get_reference_files, report_saved_files, self._exposure_timeout_s
@@ -169,6 +178,13 @@ class ImagePlanner:
             if (moved := self._moved_files.get(file.fingerprint))
             and file.local_path.is_relative_to(self._directory)
         }
+        self._spool.delete_unused_copies(
+            [file.digest for image in pending if image.submission_id in unheld_ids for file in image.files]
+        )
+        for file in self._spool.update_snapshots(inspections, now):
+            inspections.pop(file, None)
+        if images := list(self._plan_snapshots(unheld_ids, missing_files, now)):
+            return images  # The next scan compares the other files with these pending images.
         sources: dict[tuple[str, bool], dict[WatchedFile, Inspection]] = {}
         for file, is_version in self._versions.select_files(inspections, pending, published_ids, now):
             # The ID and name of a truncated file stay free for a writer that resumes.
@@ -179,7 +195,8 @@ class ImagePlanner:
         self._sidecar_times = {
             key: time for key, time in self._sidecar_times.items() if (key, False) in sources
         }
-        images: list[PendingImage] = []
+        new_files = (members for (_, is_version), members in sources.items() if not is_version)
+        self._spool.remove_files(set(inspections).difference(*new_files))
         for (source, is_version), members in sorted(
             sources.items(),
             key=lambda item: (not item[0][1], max(map(get_arrival_order, item[1]))),
@@ -194,11 +211,29 @@ class ImagePlanner:
             except RetryableError:
                 continue  # Other sources may need no reply from the summit.
             except Exception as error:
-                has_traceback = not isinstance(error, PolarisError | OSError)
-                message = "cannot ingest %s: %s; retrying in %g s"
-                logger.error(message, source, error, RETRY_DELAY_S, exc_info=has_traceback)
+                _report_planning_error(source, error)
                 self._inspector.postpone_files(members, now)
         return images
+
+    def _plan_snapshots(
+        self, unheld_ids: set[str], missing_files: dict[tuple[str, str], Exposure], now: float
+    ) -> Iterator[PendingImage]:
+        """Submit the copies of the waiting exposures that the camera has overwritten or deleted."""
+        for snapshot in self._spool.snapshots:
+            if snapshot.due_monotonic is not None and snapshot.due_monotonic <= now:
+                try:
+                    self._spool.sync_copies(snapshot)
+                    yield from self._plan_source(
+                        snapshot.source, snapshot.files, False, unheld_ids, missing_files, now, is_due=True
+                    )
+                except RetryableError:
+                    continue
+                except FileNotFoundError as error:
+                    logger.error("cannot ingest the spooled copy of %s: %s", snapshot.source, error)
+                    self._spool.remove_files(snapshot.files)
+                except Exception as error:
+                    _report_planning_error(snapshot.source, error)
+                    snapshot.due_monotonic = now + RETRY_DELAY_S
 
     def _plan_source(
         self,
@@ -208,7 +243,10 @@ class ImagePlanner:
         unheld_ids: set[str],
         missing_files: dict[tuple[str, str], Exposure],
         now: float,
+        *,
+        is_due: bool = False,
     ) -> Iterator[PendingImage]:
+        """`is_due` means that `members` are a snapshot, which waits for no further file."""
         if not any(file.is_final for file in members) or self._mark_unfinished_detectors(members):
             return
         source_path = self._directory / source
@@ -222,15 +260,20 @@ class ImagePlanner:
             nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
             parent = self._find_parent(exposure, nearest, missing_files) if is_new else None
             submitted_count = parent.file_count if parent else 0
-            if (parent and parent.submission_ids & unheld_ids) or self._may_have_unread_files(exposure):
+            if not is_due and self._may_have_unread_files(exposure):
+                continue
+            if parent and parent.submission_ids & unheld_ids:
+                self._spool_exposure(source, exposure, members, now)
                 continue
             if not parent and not exposure.images and self._withhold_sidecars(source, exposure, members, now):
                 continue
-            if not self._is_ready(exposure, submitted_count if is_new else None, now):
+            is_ready = is_due or self._is_ready(exposure, submitted_count if is_new else None, now)
+            if not is_ready and (not is_new or self._spool_exposure(source, exposure, members, now)):
                 continue
             records = [record for file in exposure.images if (record := members[file].record)]
             keys = LookupKeys(records, self._directory) if records and not parent else None
             if keys and is_new and (restored := self._restore_image(source_path, exposure, members, keys)):
+                self._spool.remove_files(set(exposure.files))
                 yield restored
                 continue
             is_one_of_many = has_siblings or bool(exposure.images and nearest and nearest.records)
@@ -247,7 +290,25 @@ class ImagePlanner:
                 expects_all_detectors=is_new and not (parent or self._completes_saved_files(exposure)),
             )
             self._journal.add_image(image, source_path, exposure.first_header, records)
+            self._spool.remove_files(set(exposure.files))
             yield image
+
+    def _spool_exposure(
+        self, source: str, exposure: ExposureFiles, members: dict[WatchedFile, Inspection], now: float
+    ) -> bool:
+        """Copy a waiting exposure that is fresh and whose camera has paused. False if it must not wait."""
+        files = {
+            file: members[file]
+            for file in exposure.files
+            if members[file].record or (file.is_final and file not in exposure.images)
+        }
+        age_s = time.time() - min(file.readout_time for file in exposure.files)
+        is_paused = all(file.is_checked for file in exposure.images)
+        if age_s > self._exposure_timeout_s or not is_paused or files.keys().isdisjoint(exposure.images):
+            return True
+        return self._spool.add_snapshot(
+            ExposureSnapshot(source, files, now + self._exposure_timeout_s - age_s)
+        )
 
     def _restore_image(
         self,
@@ -429,7 +490,8 @@ class ImagePlanner:
         return len(self._get_reference_files(next(iter(exposure.images))))
 
     def _declare_files(self, key: ObjectKey, files: list[WatchedFile], readout_time: float) -> Declaration:
-        with link_files(name_files([file.path for file in files], self._directory)) as paths:
+        names = name_files([file.path for file in files], self._directory)
+        with link_files(dict(zip(names, map(self._spool.get_readable_path, files), strict=True))) as paths:
             return self._describe_files(key, paths, readout_time=readout_time, keywords=self._config.keywords)
 
     def _create_image(

@@ -35,6 +35,7 @@ from polaris_relay.client.watch.recovery import get_provenance, has_same_time
 from polaris_relay.client.watch.saved_notices import verify_files
 from polaris_relay.client.watch.scanner import has_fingerprint
 from polaris_relay.client.watch.slots import ImageSlots, get_upload_order
+from polaris_relay.client.watch.spool import get_spool_directory
 from polaris_relay.client.watch.versions import ReportSavedFiles
 from polaris_relay.model.api import CopyState, Declaration, Milestone, ObjectStatus
 from polaris_relay.model.errors import (
@@ -155,6 +156,7 @@ class DirectoryWatcher:
         self._options = options
         self._describe_files = describe_files
         self._journal = WatchJournal(client.journal.path)
+        self._spool_directory = get_spool_directory(self._journal.path)
         self._pending: dict[str, PendingImage] = {}
         self._held_ids: set[str] = set()
         self._published_ids: set[str] = set()
@@ -337,14 +339,20 @@ class DirectoryWatcher:
         if (path := self._locate_files([file]).get(file.name)) is None:
             return None
         local = LocalFile(path)
-        return msgspec.structs.replace(file, size=local.size, digest=local.compute_digest())
+        if (digest := local.compute_digest()) != file.digest and path.parent == self._spool_directory:
+            path.unlink()  # The copy is corrupt.
+            return None
+        return msgspec.structs.replace(file, size=local.size, digest=digest)
 
     def _locate_files(self, files: list[PendingFile]) -> dict[str, Path]:
-        """Return the present path, by name, of each of `files` that is unchanged or has only moved."""
-        locations = (self._moved_files.get(file.fingerprint, file) for file in files)
-        return {
-            file.name: file.local_path for file in locations if has_fingerprint(file.path, file.fingerprint)
-        }
+        """Return the present path, by name, of each of `files` that is unchanged, only moved or spooled."""
+        paths = {}
+        for file in (self._moved_files.get(file.fingerprint, file) for file in files):
+            if has_fingerprint(file.path, file.fingerprint):
+                paths[file.name] = file.local_path
+            elif os.path.isfile(copy_path := self._spool_directory / file.digest.hex()):
+                paths[file.name] = copy_path
+        return paths
 
     async def _restore_files(
         self, delivery: _Delivery, lacking: list[PendingFile], status: ObjectStatus | None
