@@ -339,3 +339,52 @@ def test_late_sidecar_does_not_stand_for_an_absent_detector(watch):
     assert watch.plan_after(45)
     (watch.directory / "E/log.txt").write_text("clear")
     assert watch.plan_changes() | watch.plan_after(45) == {"E+2": ["log.txt"]}
+
+
+@pytest.mark.xfail(strict=True, reason="K197")
+@pytest.mark.parametrize("file_count", [1, 3])
+def test_late_file_of_a_rival_image_declares_no_other_file_as_missing(watch, file_count):
+    for name in NAMES[:2]:
+        watch.write(f"E/{name}", 0)
+    watch.start(NAMES, file_count=file_count)
+    assert watch.plan_after(45) == {"E": NAMES[:2]}
+    watch.journal.close_image("E")
+    watch.write("E/c.fits", 0)
+    assert "E" not in watch.plan_changes() | watch.plan_after(45)
+    late = watch.declarations[1]
+    assert ([(file.name, file.is_image) for file in late.files], late.file_count) == ([("c.fits", True)], None)
+
+
+@pytest.mark.xfail(strict=True, reason="K198")
+@pytest.mark.parametrize("suffixes", [[".fits"], ["_D0.fits", "_D1.fits"]])
+@pytest.mark.parametrize("has_file_count", [False, True])
+@pytest.mark.parametrize(("interval_s", "has_first_sidecar"), [(0, True), (0, False), (45, False)])
+def test_early_sidecar_waits_for_its_own_exposure(watch, suffixes, has_file_count, interval_s, has_first_sidecar):
+    watch.start(file_count=1 + len(suffixes) * has_file_count)
+    (directory := watch.directory / "night").mkdir()
+    if has_first_sidecar:
+        (directory / "E8.json").write_text("8")
+    images = []
+    for number in (8, 9, 10):
+        for index, suffix in enumerate(suffixes):
+            watch.write(f"night/E{number}{suffix}", 20 * (number - 8), CCDNUM=index)
+        images += [*watch.plan_after(0).values(), *watch.plan_after(interval_s).values()]
+        (directory / f"E{number + 1}.json").write_text(str(number + 1))
+        images += [*watch.plan_changes().values(), *watch.plan_after(60).values()]
+    assert images == [sorted(path.name for path in directory.glob(f"E{number}*")) for number in (8, 9, 10)]
+
+
+@pytest.mark.parametrize(
+    ("names", "sidecar_name"),
+    [
+        (["D0.fits", "D1.fits"], "D2.json"),
+        (["20270108T030000.fits"], "20270108T030001.json"),
+        (["0001.fits"], "20270108.log"),
+    ],
+)
+def test_sidecar_with_the_number_of_a_detector_or_a_time_stays_in_its_image(watch, names, sidecar_name):
+    for index, name in enumerate(names):
+        watch.write(f"E/{name}", 0, CCDNUM=index)
+    (watch.directory / "E" / sidecar_name).write_text("{}")
+    watch.start()
+    assert watch.plan_after(2) == {"E": sorted([*names, sidecar_name])}
