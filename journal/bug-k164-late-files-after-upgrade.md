@@ -5,9 +5,10 @@ missing and was never saved.
 
 **Cause.** That release journaled no image IDs, so the late files found no image, and expected every detector.
 
-**Fix.** They declare no absent detectors if saved files of that release have their time. They still become `ID+2`.
+**Fix.** They declare no absent detectors if saved files of that release have their time. Without a time of day, the unchanged saved
+files in their directory must make up the expected count with them. They still become `ID+2`.
 
-**Cost.** One journal query for each image. Files without a time of day are not matched, and need `polaris abandon`.
+**Cost.** One journal query for each image.
 
 **Tests.**
 

@@ -341,7 +341,6 @@ def test_late_sidecar_does_not_stand_for_an_absent_detector(watch):
     assert watch.plan_changes() | watch.plan_after(45) == {"E+2": ["log.txt"]}
 
 
-@pytest.mark.xfail(strict=True, reason="K197")
 @pytest.mark.parametrize("file_count", [1, 3])
 def test_late_file_of_a_rival_image_declares_no_other_file_as_missing(watch, file_count):
     for name in NAMES[:2]:
@@ -352,14 +351,18 @@ def test_late_file_of_a_rival_image_declares_no_other_file_as_missing(watch, fil
     watch.write("E/c.fits", 0)
     assert "E" not in watch.plan_changes() | watch.plan_after(45)
     late = watch.declarations[1]
-    assert ([(file.name, file.is_image) for file in late.files], late.file_count) == ([("c.fits", True)], None)
+    assert ([(file.name, file.is_image) for file in late.files], late.file_count) == (
+        [("c.fits", True)],
+        None,
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="K198")
 @pytest.mark.parametrize("suffixes", [[".fits"], ["_D0.fits", "_D1.fits"]])
 @pytest.mark.parametrize("has_file_count", [False, True])
 @pytest.mark.parametrize(("interval_s", "has_first_sidecar"), [(0, True), (0, False), (45, False)])
-def test_early_sidecar_waits_for_its_own_exposure(watch, suffixes, has_file_count, interval_s, has_first_sidecar):
+def test_early_sidecar_waits_for_its_own_exposure(
+    watch, suffixes, has_file_count, interval_s, has_first_sidecar
+):
     watch.start(file_count=1 + len(suffixes) * has_file_count)
     (directory := watch.directory / "night").mkdir()
     if has_first_sidecar:
@@ -388,3 +391,28 @@ def test_sidecar_with_the_number_of_a_detector_or_a_time_stays_in_its_image(watc
     (watch.directory / "E" / sidecar_name).write_text("{}")
     watch.start()
     assert watch.plan_after(2) == {"E": sorted([*names, sidecar_name])}
+
+
+def test_numbered_sidecars_of_a_backlog_join_their_mosaics(watch):
+    for number in (1, 2):
+        for detector in (0, 1):
+            watch.write(f"night/E{number}_D{detector}.fits", 20 * number, CCDNUM=detector)
+        (watch.directory / f"night/E{number}.json").write_text("{}")
+    watch.start(file_count=3)
+    assert watch.plan_after(2) == {
+        f"night_{stem}": [f"{stem}.json", f"{stem}_D0.fits", f"{stem}_D1.fits"] for stem in ("E1", "E2")
+    }
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K198: the rewrite may also be an update after the readout"
+)
+def test_sidecar_that_is_rewritten_for_the_next_exposure_within_the_settle_time_does_not_join(watch):
+    watch.pending = []
+    (path := watch.directory / "E.json").write_text("first")
+    watch.start()
+    assert watch.plan_after(30) == {}
+    watch.write("E.fits", 0)
+    path.write_text("second")
+    assert watch.plan_changes() == {"E": ["E.fits", "E.json"]}
+    assert watch.pending[0].files[1].size == len("first")

@@ -9,7 +9,7 @@ from polaris_relay.client.watch import scanner
 from tests.client.test_watch_planner import Watch
 
 
-@pytest.mark.parametrize("second", [0, pytest.param(None, marks=pytest.mark.xfail(strict=True, reason="K164"))])
+@pytest.mark.parametrize("second", [0, None])
 def test_late_file_declares_no_saved_file_as_missing(tmp_path, monkeypatch, second):
     watch = Watch(tmp_path, monkeypatch)
     path = watch.write("one/a.fits", second, DETECTOR="A")

@@ -9,7 +9,7 @@ import itertools
 import math
 import os
 import re
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -22,6 +22,8 @@ _MAX_CLOCK_SKEW_S = 5.0
 """Between the detectors of one exposure, if their file names do not suggest two exposures."""
 _TIME_RESOLUTION_S = 1.0
 """Many cameras write whole seconds."""
+_TIMESTAMP_PATTERN = re.compile(r"\dT\d\d\D?\d\d\D?\d\d\D*$")
+"""Ends a name whose last number is a time of day, and so may differ between the files of one exposure."""
 
 ListReferenceFiles = Callable[[WatchedFile], Collection[str]]
 """Returns the names of the image files in the reference of a science file. Empty if it has none."""
@@ -34,6 +36,10 @@ class ExposureFiles(msgspec.Struct):
     @property
     def files(self) -> list[WatchedFile]:
         return [*self.images, *self.sidecars]
+
+    @property
+    def fits_names(self) -> list[str]:
+        return [file.path.name for file in self.images]
 
     @property
     def first_header(self) -> HeaderIdentity:
@@ -57,6 +63,30 @@ def get_stem(name: str) -> str:
 def get_name_format(name: str) -> str:
     """Return `name` with a placeholder for each number."""
     return re.sub(r"[0-9]+", "0", name)
+
+
+def _list_numbers(name: str) -> tuple[int, ...]:
+    return tuple(map(int, re.findall("[0-9]+", get_stem(name))))
+
+
+def _list_exposure_numbers(sidecar_name: str, fits_names: Iterable[str]) -> set[tuple[int, ...]]:
+    """Return the corresponding numbers of each of `fits_names` that starts like `sidecar_name`."""
+    prefix, count = get_name_format(get_stem(sidecar_name)), len(_list_numbers(sidecar_name))
+    return {_list_numbers(name)[:count] for name in fits_names if get_name_format(name).startswith(prefix)}
+
+
+def has_later_number(sidecar_name: str, fits_names: Iterable[str]) -> bool:
+    """Whether `sidecar_name` is numbered like `fits_names`, and higher than all of them."""
+    numbers = _list_exposure_numbers(sidecar_name, fits_names)
+    return bool(numbers) and _list_numbers(sidecar_name) > max(numbers)
+
+
+def names_next_exposure(sidecar_name: str, fits_names: Iterable[str]) -> bool:
+    """Whether `fits_names` share a sequence number, and `sidecar_name` has the next one."""
+    numbers = _list_numbers(sidecar_name)
+    if not numbers or _TIMESTAMP_PATTERN.search(get_stem(sidecar_name)):
+        return False
+    return _list_exposure_numbers(sidecar_name, fits_names) == {(*numbers[:-1], numbers[-1] - 1)}
 
 
 def find_source(relative_parts: tuple[str, ...], id_pattern: re.Pattern[str]) -> str:
@@ -173,7 +203,7 @@ def _has_distinct_detectors(images: dict[WatchedFile, HeaderIdentity], paired_na
 
 
 def _find_owner(sidecar: Path, exposures: list[ExposureFiles]) -> ExposureFiles | None:
-    """Return the exposure with a file of the same stem, else the only one in the sidecar's directory."""
+    """Return the exposure with the sidecar's stem or number, else the only one in its directory."""
     stem_path = (sidecar.parent, get_stem(sidecar.name))
     for exposure in exposures:
         if any((file.path.parent, get_stem(file.path.name)) == stem_path for file in exposure.images):
@@ -181,5 +211,11 @@ def _find_owner(sidecar: Path, exposures: list[ExposureFiles]) -> ExposureFiles 
     neighbors = [
         item for item in exposures if any(file.path.parent == sidecar.parent for file in item.images)
     ]
-    candidates = neighbors or exposures
-    return candidates[0] if len(candidates) == 1 else None
+    candidates, numbers = neighbors or exposures, _list_numbers(sidecar.name)
+    if numbers and len(candidates) > 1:
+        candidates = [
+            item for item in candidates if _list_exposure_numbers(sidecar.name, item.fits_names) == {numbers}
+        ]
+    if len(candidates) != 1 or names_next_exposure(sidecar.name, candidates[0].fits_names):
+        return None
+    return candidates[0]

@@ -16,7 +16,7 @@ import msgspec
 
 from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.watch.identity import MAX_TIME_ERROR_S, HeaderIdentity, PixelIdentity, get_stem_path
-from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES
+from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, has_fingerprint
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError
 
@@ -37,6 +37,7 @@ CREATE INDEX IF NOT EXISTS fits_records_by_pixels ON fits_records (pixel_digest)
 CREATE TABLE IF NOT EXISTS saved_contents (
     digest BLOB, modification_time_ns TEXT, image_id TEXT, PRIMARY KEY (digest, modification_time_ns)
 ) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS closed_images (image_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS exposure_times (submission_id TEXT PRIMARY KEY, time_s REAL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS record_times (
     time_s REAL, detector_names BLOB, fingerprint BLOB, PRIMARY KEY (time_s, fingerprint)) WITHOUT ROWID;
@@ -152,6 +153,12 @@ class SubmittedImage(msgspec.Struct):
     submission_ids: set[str]
     file_count: int
     records: list[FitsRecord]
+    is_closed: bool = False
+    """Whether its late files need an ID of their own."""
+
+    @property
+    def fits_names(self) -> list[str]:
+        return [os.path.basename(os.fsdecode(record.path)) for record in self.records]
 
 
 def _insert_records(database: sqlite3.Connection, submission_id: str, records: list[FitsRecord]) -> None:
@@ -259,7 +266,10 @@ class WatchJournal(IngestJournal):
                 return None
             file_counts = dict(database.execute(count_query, row))
             records = [_decode_record(encoded) for (encoded,) in database.execute(record_query, row)]
-        return SubmittedImage(row[0], set(file_counts), sum(file_counts.values()), records)
+            is_closed = bool(
+                database.execute("SELECT 1 FROM closed_images WHERE image_id = ?", row).fetchall()
+            )
+        return SubmittedImage(row[0], set(file_counts), sum(file_counts.values()), records, is_closed)
 
     def list_versions(self, record: FitsRecord) -> list[tuple[str, FitsRecord]]:
         """Return the submission ID and the record of each earlier version of the file `record`."""
@@ -295,6 +305,20 @@ class WatchJournal(IngestJournal):
             rows = database.execute(query, (time_s - MAX_TIME_ERROR_S, time_s + MAX_TIME_ERROR_S)).fetchall()
         return [record for (encoded,) in rows if not (record := _decode_record(encoded)).has_digest]
 
+    def list_undated_earlier_release_records(self, directory: Path) -> list[FitsRecord]:
+        """Like `list_earlier_release_records`, for the unchanged files below `directory` without a time."""
+        query = "SELECT record FROM fits_records WHERE stem_path BETWEEN ? AND ? AND +submission_id = ''"
+        prefix = os.fsencode(directory)
+        with self._open_transaction() as database:
+            rows = database.execute(query, (prefix + b"/", prefix + b"0")).fetchall()  # "0" follows "/".
+        return [
+            record
+            for record in (_decode_record(encoded) for (encoded,) in rows)
+            if not record.has_digest
+            and record.header.time_s is None
+            and has_fingerprint(record.path, record.fingerprint)
+        ]
+
     def add_image(
         self, image: PendingImage, source: Path, header: HeaderIdentity, records: list[FitsRecord]
     ) -> None:
@@ -309,7 +333,7 @@ class WatchJournal(IngestJournal):
     def close_image(self, image_id: str) -> None:
         """Let no late file join `image_id`, because the cluster has given that ID to another exposure."""
         with self._open_transaction() as database:
-            database.execute("UPDATE watch_submissions SET is_processed = 0 WHERE image_id = ?", (image_id,))
+            database.execute("REPLACE INTO closed_images VALUES (?)", (image_id,))
 
     def add_saved_aliases(self, fingerprints: list[bytes], records: list[FitsRecord]) -> None:
         """Record other names of saved files. They belong to no submission."""

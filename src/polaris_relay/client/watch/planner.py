@@ -24,7 +24,9 @@ from polaris_relay.client.watch.exposures import (
     ExposureFiles,
     find_source,
     get_stem,
+    has_later_number,
     name_exposure,
+    names_next_exposure,
     split_exposures,
 )
 from polaris_relay.client.watch.file_names import create_image_id, link_files, name_files
@@ -259,7 +261,8 @@ class ImagePlanner:
         for exposure in sorted(exposures, key=lambda exposure: not exposure.images):
             nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
             parent = self._find_parent(exposure, nearest, missing_files) if is_new else None
-            submitted_count = parent.file_count if parent else 0
+            submitted_count, is_late = parent.file_count if parent else 0, parent is not None
+            parent = None if parent and parent.is_closed else parent
             if not is_due and self._may_have_unread_files(exposure):
                 continue
             if parent and parent.submission_ids & unheld_ids:
@@ -287,7 +290,7 @@ class ImagePlanner:
                 is_version=is_version,
                 missing_names=[name for key, name in missing_files if key == image_id] if parent else [],
                 adds_files=parent is not None,
-                expects_all_detectors=is_new and not (parent or self._completes_saved_files(exposure)),
+                expects_all_detectors=is_new and not (is_late or self._completes_saved_files(exposure)),
             )
             self._journal.add_image(image, source_path, exposure.first_header, records)
             self._spool.remove_files(set(exposure.files))
@@ -367,6 +370,10 @@ class ImagePlanner:
         }
         image_id = create_image_id(source)
         takes_id = self._options.settle_s > 0 and self._journal.find_unused_id(image_id) == image_id
+        nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
+        fits_names = nearest.fits_names if nearest else []
+        fits_names += [file.path.name for file, inspection in members.items() if inspection.header]
+        is_numbered = any(has_later_number(file.path.name, fits_names) for file in exposure.sidecars)
         if moved:
             is_early = self._versions.may_precede_exposure
             due = {file: item for file, item in moved.items() if not (takes_id and is_early(file))}
@@ -374,7 +381,10 @@ class ImagePlanner:
             return True
         first_time = self._sidecar_times.setdefault(source, min(file.readout_time for file in exposure.files))
         is_whole = 1 < self._options.file_count <= len(exposure.files)
-        return takes_id and not is_whole and time.time() - first_time < self._config.settings.seal_timeout_s
+        if is_numbered:  # The sidecars of successive exposures can wait without a gap.
+            first_time, is_whole = min(file.readout_time for file in exposure.files), False
+        timeout_s = self._config.settings.seal_timeout_s
+        return (takes_id or is_numbered) and not is_whole and time.time() - first_time < timeout_s
 
     def _find_parent(
         self,
@@ -395,7 +405,12 @@ class ImagePlanner:
     def _completes_saved_files(self, exposure: ExposureFiles) -> bool:
         """Whether release 0.3.0, which journaled no image IDs, has saved other files of `exposure`."""
         time_s = exposure.first_header.time_s
-        records = self._journal.list_earlier_release_records(time_s) if time_s else []
+        if time_s is not None:
+            records = self._journal.list_earlier_release_records(time_s)
+        else:
+            records = self._journal.list_undated_earlier_release_records(exposure.files[0].path.parent)
+            if len(records) + len(exposure.images) != self._count_expected_images(exposure):
+                return False
         return bool(records) and self._can_join(
             exposure, SubmittedImage("", set(), len(records), records), {}
         )
@@ -408,6 +423,9 @@ class ImagePlanner:
             re.fullmatch(rf"{re.escape(create_image_id(file.source))}(\+\d+)?", image.image_id)
             or first.path.name.startswith(get_stem(file.path.name))
             for file in sidecars
+        )
+        is_own = is_own and not any(
+            names_next_exposure(file.path.name, image.fits_names) for file in sidecars
         )
         if not (is_own and image.file_count < self._options.file_count and first.path.exists()):
             return False
