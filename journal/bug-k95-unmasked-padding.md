@@ -10,12 +10,15 @@ lacked IRAF's wildcard.
 
 **Fix.** Every row and column is probed at each eighth pixel, which no run of 16 escapes. A pixel stands for a range of values,
 half its tile's quantization step to each side, and a run is pixels whose ranges share a value. Exact pixels are the case of a
-range of zero. A quantized run that the sky could give by chance masks nothing.
+range of zero. In a quantized image, a run only proposes a value. The region is built from solid blocks, because a flood fill
+leaks into coarsely quantized sky. K178 has the rule, its measurements and its cost.
 
 **Cost.** The search reads a quarter of each image's pixels. A few sky pixels that touch quantized padding are masked with it.
 
 **Test.** `tests/pipeline/test_masks.py`: `test_padding_is_masked_at_any_position`, `test_quantized_padding_gives_no_alert`,
 `test_section_with_a_wildcard`; `test_coarsely_quantized_sky_is_not_padding` is the control.
 
-**Open.** If the step is about the sky's noise or more, padding at the sky's level stays unmasked
-(`test_coarsely_quantized_padding_at_the_sky_level_gives_no_alert`). A first version that masked more also masked real sky (K178).
+**Open.** With a step of about the noise or more, padding at the sky's level can stay unmasked: a few columns, the tip of a corner, strips a few
+pixels apart, or any padding beside sky whose noise is far below the step. The batch names the region. For the last case no fix exists without dithering:
+that sky decodes to the padding's value, so a star behind the padding and a real new source give identical files
+(`test_quantized_padding.py::test_padding_that_equals_the_sky_around_it_gives_no_alert`).

@@ -245,12 +245,10 @@ def test_quiet_sky_beside_a_noisy_galaxy_is_not_padding(tmp_path, level, tile_sh
         assert np.isfinite(files.read_images(0)[0].pixels).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K95: the sky has runs of the same value")
 def test_coarsely_quantized_padding_at_the_sky_level_gives_no_alert(tmp_path):
     test_quantized_padding_gives_no_alert(tmp_path, X < 70, 1, 0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K178: quantization has removed all its noise")
 def test_amplifier_whose_noise_is_far_below_the_quantization_step_is_not_padding(tmp_path):
     pixels = (
         np.random.default_rng(0).normal(100, np.where(np.indices((1024, 1024))[1] < 200, 1, 30)).astype("f4")

@@ -99,7 +99,8 @@ def _calibrate_detections(files: FilePair, index: int, columns: Columns, rows: R
 def _process_extension(
     files: FilePair, index: int, pipeline: Pipeline, parameters: Parameters
 ) -> tuple[Rows, tuple[str, ...]]:
-    science, reference = files.read_images(index)
+    mask_warnings: list[str] = []
+    science, reference = files.read_images(index, mask_warnings.append)
     detections = _call_pipeline(pipeline, science, reference, parameters)
     columns = _validate_detections(detections, _get_declaration(pipeline))
     rows = _create_rows(pipeline, len(columns["x"]))
@@ -114,7 +115,7 @@ def _process_extension(
         rows[field] = columns[name]
     rows["reliability"], rows["extension_index"] = columns.get("reliability", np.nan), index
     warnings = (str(detections.warning)[:MAX_REASON_LENGTH],) if detections.warning else ()
-    return rows, warnings + _calibrate_detections(files, index, columns, rows)
+    return rows, (*mask_warnings, *warnings, *_calibrate_detections(files, index, columns, rows))
 
 
 def _isolate_exceptions(process: Callable[[], tuple[Rows, tuple[str, ...]]]) -> tuple[Rows, tuple[str, ...]]:

@@ -4,7 +4,7 @@ import dataclasses
 import errno
 import mmap
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
 from pathlib import Path
@@ -31,13 +31,17 @@ class NoReferenceExtensionError(InvalidInputError):
     """The reference has no counterpart of one extension of the science file."""
 
 
+def _describe_file(file: FileKey) -> str:
+    return f"{file.object_key.kind} file {file.name}"
+
+
 @contextmanager
 def _name_file_in_errors(file: FileKey) -> Iterator[None]:
     """The message enters the batch, so it names the file and not its path, which differs by site."""
     try:
         yield
     except InvalidInputError as error:
-        raise InvalidInputError(f"{file.object_key.kind} file {file.name}: {error}") from error
+        raise InvalidInputError(f"{_describe_file(file)}: {error}") from error
 
 
 def _verify_digest(file: FileKey, data: bytes | mmap.mmap) -> None:
@@ -65,10 +69,14 @@ def _open_verified(
         return FitsFile(path, stream, data, keywords)
 
 
-def _read_image(key: FileKey, file: FitsFile, hdu: Hdu) -> Image:
+def _read_image(
+    key: FileKey, file: FitsFile, hdu: Hdu, report_warning: Callable[[str], None] | None = None
+) -> Image:
     with _name_file_in_errors(key):
         image = file.read_image(hdu)
-    mask_non_sky_pixels(image, file.read_quantization_errors(hdu))
+    for warning in mask_non_sky_pixels(image, file.read_quantization_errors(hdu, image.pixels)):
+        if report_warning:
+            report_warning(f"{_describe_file(key)}: {warning}")
     return dataclasses.replace(image, compute_sky_positions=partial(compute_sky_positions, file, hdu))
 
 
@@ -161,11 +169,13 @@ class FilePair:
             )
         return (self.science, self.science.science_hdus[extension_index]), (self.reference, reference_hdu)
 
-    def read_images(self, extension_index: int) -> tuple[Image, Image]:
+    def read_images(
+        self, extension_index: int, report_warning: Callable[[str], None] | None = None
+    ) -> tuple[Image, Image]:
         """Return the science image and the reference image, with NaN in the pixels that are not sky."""
         science, reference = self.get_file_images(extension_index)
-        science_image = _read_image(self.task.science, *science)
-        reference_image = _read_image(self.task.reference, *reference)
+        science_image = _read_image(self.task.science, *science, report_warning)
+        reference_image = _read_image(self.task.reference, *reference, report_warning)
         if self.is_mosaic and _is_constant(reference_image) and not self._is_reference_blank:
             raise NoReferenceExtensionError(
                 f"this extension of reference {self.task.reference.name} is dead: every pixel is "

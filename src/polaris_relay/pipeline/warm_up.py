@@ -8,6 +8,7 @@ from polaris_relay.pipeline.builtin import compile_loops
 from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.fits.exposure_time import load_leap_seconds
 from polaris_relay.pipeline.masks import mask_non_sky_pixels
+from polaris_relay.pipeline.morphology import label_components
 from polaris_relay.pipeline.plugin import Header, Image
 
 
@@ -17,5 +18,6 @@ def load_compiled_code() -> None:
     padded_noise = np.sin(np.arange(1024, dtype=np.float32) ** 2).reshape(32, 32)
     padded_noise[0] = 0
     mask_non_sky_pixels(Image(padded_noise, np.inf, Header({}), Path(), 0))
+    label_components(np.isnan(padded_noise))
     load_leap_seconds()
     compile_loops()

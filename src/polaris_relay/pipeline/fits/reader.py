@@ -30,7 +30,6 @@ MAX_IMAGE_PIXELS = 2**27
 MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
 _SCALING_KEYWORDS = ("BZERO", "BSCALE")
-_MAX_STEP_RATIO = 1.5
 _COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
 
 
@@ -161,15 +160,6 @@ def _scale_pixels(stored: Any, header: Header, blank: int | None) -> Pixels:
     return pixels
 
 
-def _select_row_step(tile_steps: Any) -> float:
-    """Return the quantization step of a row of tiles. That of a tile with a bright source does not apply."""
-    return float(
-        min(tile_steps.max(), _MAX_STEP_RATIO * np.median(tile_steps))
-        if len(tile_steps) > 1
-        else tile_steps.sum()
-    )
-
-
 class FitsFile:
     """The file open as `stream`, whose bytes are `data`. Methods raise InvalidInputError for bad content."""
 
@@ -231,19 +221,25 @@ class FitsFile:
             pixels.reshape(height, width), _get_saturation(hdu, header), header, self._path, hdu.index
         )
 
-    def read_quantization_errors(self, hdu: Hdu) -> Pixels | None:
-        """Return the largest error of lossy compression in each row of `hdu`, after `read_image`."""
+    def read_quantization_errors(self, hdu: Hdu, pixels: Pixels) -> Pixels | None:
+        """Return the largest error of lossy compression in each of the `pixels` that `read_image` gave."""
         if not hdu.is_compressed or hdu.pixel_bits > 0:
             return None
-        table, height = self.astropy_hdus[hdu.index].data, hdu.axes[1]
+        table, (height, width) = self.astropy_hdus[hdu.index].data, pixels.shape
         steps = table["ZSCALE"] if "ZSCALE" in table.names else hdu.header.get_number("ZSCALE") or 0
         # A tile that cannot be quantized is in another column.
         steps = np.where(np.asarray(table)["COMPRESSED_DATA"][:, 0] > 0, np.abs(steps), 0)
-        tile_rows = min(hdu.header.get_count("ZTILE2", 1), height)
-        row_steps = [
-            _select_row_step(part[part > 0]) for part in np.array_split(steps, -(-height // tile_rows))
-        ]
-        return np.repeat(np.array(row_steps, np.float32), tile_rows)[:height] * np.float32(0.5)
+        if not steps.any():
+            return None
+        rows = np.arange(height) // min(hdu.header.get_count("ZTILE2", 1), height)
+        columns = np.arange(width) // min(hdu.header.get_count("ZTILE1", width), width)
+        steps = np.resize(steps, (rows[-1] + 1, columns[-1] + 1)) * abs(hdu.header.get_number("BSCALE") or 1)
+        errors: Pixels = (steps / 2).astype(np.float32).take(columns, 1).take(rows, 0)
+        # The decoded value is rounded to float32.
+        np.add(errors, np.finfo(np.float32).eps * np.abs(pixels), out=errors, where=errors > 0)
+        if hdu.header.get_text("ZQUANTIZ") == "SUBTRACTIVE_DITHER_2":
+            errors[pixels == 0] = 0
+        return errors
 
     def summarize_image(self, hdu: Hdu) -> PixelSummary:
         if hdu.index not in self._summaries:
