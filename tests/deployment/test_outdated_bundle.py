@@ -1,0 +1,27 @@
+"""A host that has run with a generation refuses earlier ones, whichever bundle is installed later."""
+
+import pytest
+
+from polaris_relay.config.file import load_config
+from polaris_relay.security.generations import GenerationTable
+from polaris_relay.testbed.cluster_processes import run_reaper
+from tests.deployment.loopback import Deployment, write_loopback_config
+from tests.polling import wait_until
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K201")
+async def test_outdated_bundle_does_not_readmit_a_replaced_host(tmp_path):
+    async with run_reaper() as reaper:
+        deployment = Deployment(write_loopback_config(tmp_path), reaper)
+        await deployment.apply_config()
+        nodes = deployment.config.nodes
+        outdated_text = (tmp_path / "hosts" / nodes["summit-ledger"].host / "polaris.toml").read_text()
+        await deployment.run_command("hosts", "replace", nodes["base-ledger"].host)
+        await deployment.launch_nodes("summit-relay-0")
+        log_path = deployment.processes["summit-relay-0"].log_path
+        await wait_until(lambda: log_path.exists() and "node starting" in log_path.read_text())
+        await deployment.processes["summit-relay-0"].kill()
+    installed_path = deployment.get_installed_directory("summit-relay-0") / "polaris.toml"
+    installed_path.write_text(outdated_text)
+    assert not GenerationTable(load_config(installed_path)).accept_generation("base-relay-0", 0)
