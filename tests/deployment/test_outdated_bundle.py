@@ -10,7 +10,6 @@ from tests.polling import wait_until
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K201")
 async def test_outdated_bundle_does_not_readmit_a_replaced_host(tmp_path):
     async with run_reaper() as reaper:
         deployment = Deployment(write_loopback_config(tmp_path), reaper)

@@ -41,8 +41,10 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     """Run `node_name` until SIGINT or SIGTERM. An unhandled exception in any thread ends the process."""
     node = get_node(config, node_name)
     create_server_context(config, node_name)  # Raises ConfigError before anything is written to disk.
-    GenerationTable(config).validate_own_generation(node_name)
+    generations = GenerationTable(config)
+    generations.validate_own_generation(node_name)
     configure_logging(node_name, log_level)
+    generations.store_configured_generations()
     faulthandler.enable()
     raise_open_file_limit()
     # Only this role's modules are imported, which bounds start-up time and memory.

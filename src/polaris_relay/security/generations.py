@@ -107,6 +107,12 @@ class GenerationTable:
             for name, generation in generations.items()
         )
 
+    def store_configured_generations(self) -> None:
+        """Record the generations of the configuration, which an outdated bundle may overwrite."""
+        for name, node in self._config.nodes.items():
+            if node.generation and str(node.generation) not in self.records.list_facts(name):
+                self.records.store_fact(name, str(node.generation))
+
     def validate_own_generation(self, node_name: str) -> None:
         """Raise ConfigError if this host is configured as a holder of `node_name` that has been replaced."""
         configured, newest = self._config.nodes[node_name].generation, self._generations[node_name]
