@@ -29,6 +29,28 @@ def test_one_batch_after_a_rollback_of_the_whole_summit_host():
     assert not cluster.ledgers[BASE].batches.sequences
 
 
+@expect_violation("K48: a rolled-back vote log also forgets a ballot that replaced an absent partner")
+@pytest.mark.parametrize(("first", "second"), [(MAIN, BASE), (BASE, MAIN)])
+def test_one_batch_without_a_rival_after_a_rollback_of_the_whole_summit_host(first, second):
+    cluster = RecordingCluster()
+    summit = cluster.ledgers[SUMMIT]
+    cluster.connect_only()
+    cluster.submit_image_once(Partner.STANDBY)
+    cluster.scheduler.advance_clock(0.5)
+    disk, records = summit.copy_disk(), copy.deepcopy(summit.membership_records)
+    cluster.ledgers[second].crash_process()
+    cluster.connect_only(SUMMIT, first)
+    cluster.scheduler.advance_clock(20.0)
+    assert cluster.checker.published
+    cluster.ledgers[first].crash_process()
+    summit.membership_records = records
+    cluster.lose_disk(SUMMIT, disk)
+    cluster.ledgers[second].start_process()
+    cluster.connect_only(SUMMIT, second)
+    cluster.scheduler.advance_clock(20.0)
+    assert not cluster.ledgers[second].batches.sequences
+
+
 @expect_violation("K63: a new summit cannot know whether its predecessor committed the ID with main")
 def test_replaced_summit_commits_in_an_ocean_outage():
     cluster = RecordingCluster()

@@ -8,7 +8,12 @@ from msgspec.structs import replace
 
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.partner import Partner
-from polaris_relay.protocol.publication_messages import BatchTransfer
+from polaris_relay.protocol.publication_messages import (
+    AcceptRequest,
+    BatchTransfer,
+    PrepareRequest,
+    VoteRejection,
+)
 from polaris_relay.publication import vote_log
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.register_store import REGISTER_FILE_NAME, FileRegisterStore
@@ -87,6 +92,22 @@ def test_two_intact_siblings_commit_while_a_replacement_lacks_its_log():
     cluster.cut_links(*OCEAN_LINKS)
     cluster.replace_dead_hosts(SUMMIT)
     assert cluster.publish_image([BASE_GATEWAY])[1] < 5.0
+
+
+@pytest.mark.xfail(strict=True, reason="K196")
+def test_rejected_ballot_of_the_absent_partner_causes_no_wait_after_a_restart():
+    cluster = RecordingCluster()
+    prepares = cluster.network.add_filter(PrepareRequest, source=BASE, destination=SUMMIT)
+    accepts = cluster.network.add_filter(AcceptRequest, destination=SUMMIT)
+    cluster.submit_image_once(Partner.STANDBY)
+    cluster.scheduler.advance_clock(0.5)
+    cluster.ledgers[BASE].crash_process()
+    cluster.wait_until(lambda: cluster.ledgers[SUMMIT].disk.registers, "the promise to main")
+    cluster.network.release_filter(prepares)
+    cluster.wait_until(lambda: cluster.list_messages(VoteRejection), "the rejection")
+    cluster.restart_ledger(SUMMIT)
+    cluster.network.filters.remove(accepts)
+    cluster.wait_for_commit()
 
 
 def test_ledger_abstains_until_it_can_write_its_log():
