@@ -38,7 +38,6 @@ def inject_failures(cluster, **transforms_by_site):
 @pytest.mark.parametrize(("ledger_count", "standby_mode"), [(1, "hot"), (3, "hot"), (1, "on_demand")])
 @pytest.mark.parametrize("partner", Partner)
 @pytest.mark.parametrize(("broken_site", "working_site"), [("main", "base"), ("base", "main")])
-@pytest.mark.xfail(strict=True, reason="K195")
 def test_result_of_the_slower_site_without_crashes_is_committed(
     broken_site, working_site, partner, ledger_count, standby_mode, transform
 ):
@@ -50,7 +49,6 @@ def test_result_of_the_slower_site_without_crashes_is_committed(
     assert cluster.checker.published[image_id].summary.processing_site == working_site
 
 
-@pytest.mark.xfail(strict=True, reason="K195")
 def test_late_image_also_waits_for_the_result_without_crashes():
     cluster = RecordingCluster(Scope.SYSTEM)
     inject_failures(cluster, main=fail_file)

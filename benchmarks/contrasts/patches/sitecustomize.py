@@ -28,10 +28,10 @@ def apply_no_commit() -> None:
     """Publish a site's own result at the moment when it would otherwise propose it."""
     from polaris_relay.publication.voter import Voter
 
-    def publish_result(self, manifest, create_batch, now) -> None:
-        if create_batch and self._replicas.is_active:
+    def publish_result(self, manifest, offer, now) -> None:
+        if offer and self._replicas.is_active:
             self._replicator.add_batch(
-                create_batch(), self._commits[manifest.object_id].readout_monotonic, now
+                offer.create_batch(), self._commits[manifest.object_id].readout_monotonic, now
             )
 
     replace_method(Voter, "offer_result", publish_result)

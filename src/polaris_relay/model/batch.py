@@ -5,6 +5,7 @@ unknown fields of a Batch, and it rejects another DetectorStatus or `format_vers
 """
 
 import enum
+import re
 from typing import Literal
 
 import msgspec
@@ -27,6 +28,12 @@ DETECTION_FIELDS = [
 `psfFlux` is signed and gives `isNegative`; `snr` is the absolute significance.
 """
 DETECTION_BYTES = 36
+_FAILED_ATTEMPT_PATTERN = re.compile(r"attempt \d+ of \d+ failed")
+
+
+def describe_failed_attempt(attempt: int, max_attempts: int) -> str:
+    """Return the part of a reason by which `Problem.is_crash` recognizes it."""
+    return f"attempt {attempt} of {max_attempts} failed"
 
 
 class DetectorStatus(enum.StrEnum):
@@ -57,6 +64,11 @@ class Problem(msgspec.Struct, frozen=True, array_like=True):
     reason: str
     extension: str | None = None
     """The name of the image extension, or None if the problem concerns the whole file."""
+
+    @property
+    def is_crash(self) -> bool:
+        """Whether the pipeline raised an exception, died or timed out, and did not reject its input."""
+        return self.status is DetectorStatus.FAILED and bool(_FAILED_ATTEMPT_PATTERN.search(self.reason))
 
 
 class Column(msgspec.Struct, frozen=True, array_like=True):

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
-from polaris_relay.model.batch import DetectorResult, DetectorStatus
+from polaris_relay.model.batch import DetectorResult, DetectorStatus, describe_failed_attempt
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
@@ -259,7 +259,7 @@ class WorkerPool:
         attempt = 0
         while (reply := await _run_attempt(worker, job, timeout_s)).failure is FailureKind.CRASH:
             attempt = min(attempt + 1, MAX_ATTEMPTS)
-            reason = f"attempt {attempt} of {MAX_ATTEMPTS} failed on {file.name}: {reply.reason}"
+            reason = f"{describe_failed_attempt(attempt, MAX_ATTEMPTS)} on {file.name}: {reply.reason}"
             logger.warning("pipeline %s", reason, extra={"image_id": file.object_key.object_id})
             if attempt < MAX_ATTEMPTS:
                 continue

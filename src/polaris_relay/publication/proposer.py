@@ -42,8 +42,10 @@ from polaris_relay.publication.peers import (
     double_timeout,
     estimate_size_bytes,
     list_quorum_sites,
+    select_priority,
 )
 from polaris_relay.publication.poll import Poll, RetryTimer
+from polaris_relay.publication.result_choice import Offer, ResultChooser
 
 _TAKEOVER_MARGIN_S = 0.1
 """A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
@@ -58,13 +60,6 @@ class Value(NamedTuple):
     @classmethod
     def from_batch(cls, batch: CommittedBatch) -> "Value":
         return cls(BatchHeader.from_batch(batch), batch)
-
-
-class Offer(NamedTuple):
-    """This site's result, which is encoded only if it is proposed."""
-
-    manifest: BatchManifest
-    create_batch: Callable[[], CommittedBatch]
 
 
 class _Transfer(NamedTuple):
@@ -103,7 +98,7 @@ class Proposer:
         self.partner = partner
         self.is_fallback = False
         """Whether the image names the other partner. Only the summit's vote logs make such a ballot safe."""
-        self.candidate: Value | None = None
+        self.candidate: Offer | None = None
         """The result of the other processing site."""
         self.offer: Offer | None = None
         """Set while this site may propose its own result."""
@@ -112,6 +107,7 @@ class Proposer:
         self._config, self._replicas, self._membership, self._acceptor, self._outbox, self._rng = context
         self._image_id = image_id
         self._is_withdrawn = is_withdrawn
+        self._chooser = ResultChooser(context)
         self._sites = list_quorum_sites(self._config, partner)
         self._attempt: _Attempt | None = None
         self._highest_round = self._ballot_count = self._preemption_count = self._transfer_count = 0
@@ -126,8 +122,9 @@ class Proposer:
         if self._attempt:
             self._attempt.timer.reset_backoff()
 
-    def advance_ballot(self, priority: Priority, now: float) -> None:
+    def advance_ballot(self, age_s: float | None, now: float) -> None:
         """Take every step that is due. A late image sends nothing while a site of its quorum seems down."""
+        priority = select_priority(self._config, age_s)
         if priority is Priority.BULK and not all(map(self._replicas.has_majority, self._sites)):
             return
         register = self._acceptor.get_register(self._image_id)
@@ -135,12 +132,13 @@ class Proposer:
             return
         if self._attempt and register.promised > self._attempt.ballot:
             self._abandon_ballot(now)
-        if self._attempt is None and self._is_ballot_due(register, priority, now):
+        offer = None if register.value else self._choose_offer(age_s, now)
+        if self._attempt is None and self._is_ballot_due(bool(register.value or offer), priority, now):
             self._attempt = _Attempt(self._create_ballot(register), self._create_poll())
         if (attempt := self._attempt) is None:
             return
         if attempt.is_prepared and attempt.value is None:
-            self._choose_value(attempt, register, priority, now)
+            self._choose_value(attempt, register, offer, priority, now)
             if attempt.value is None:
                 return
         has_timed_out = attempt.timer.is_due(self._get_reply_timeout_s(), now)
@@ -194,10 +192,16 @@ class Proposer:
         ledgers = map(self._replicas.get_active_ledger, self._sites)
         return max(map(self._replicas.peers.get_reply_timeout_s, ledgers))
 
-    def _is_ballot_due(self, register: Register, priority: Priority, now: float) -> bool:
+    def _choose_offer(self, age_s: float | None, now: float) -> Offer | None:
+        if self.candidate and self._is_withdrawn(self.candidate.manifest):
+            self.candidate = None  # The next CandidateQuery then requests a new one.
+        own_offer = self.offer if self.offer and not self._is_withdrawn(self.offer.manifest) else None
+        return self._chooser.choose_offer(list(filter(None, (self.candidate, own_offer))), age_s, now)
+
+    def _is_ballot_due(self, has_value: bool, priority: Priority, now: float) -> bool:
         """Without a value, only the active ledger prepares, only once, and not for a late image."""
         replicas = self._replicas
-        if not (register.value or self.candidate or self.offer):
+        if not has_value:
             is_first_ballot = not (self._ballot_count or self.is_fallback)
             return replicas.is_active and is_first_ballot and priority is not Priority.BULK
         self._value_time = now if self._value_time is None else self._value_time
@@ -219,7 +223,9 @@ class Proposer:
         self._preemption_count += 1
         self._attempt = None
 
-    def _choose_value(self, attempt: _Attempt, register: Register, priority: Priority, now: float) -> None:
+    def _choose_value(
+        self, attempt: _Attempt, register: Register, offer: Offer | None, priority: Priority, now: float
+    ) -> None:
         """Reported bytes are requested once. If they do not come, a new ballot finds their current holder."""
         if register.accepted_ballot < attempt.reported_ballot:
             if attempt.fetch_deadline is None:
@@ -230,12 +236,8 @@ class Proposer:
                 self._transfer_count += 1
         elif register.accepted and register.value:
             attempt.value = Value(register.accepted.header, register.value)
-        elif self.candidate and not self._is_withdrawn(self.candidate.batch.manifest):
-            attempt.value = self.candidate
-        elif self.offer and not self._is_withdrawn(self.offer.manifest):
-            attempt.value = Value.from_batch(self.offer.create_batch())
-        else:
-            self.candidate = None  # The next CandidateQuery then requests a new one.
+        elif offer:
+            attempt.value = Value.from_batch(offer.create_batch())
 
     def _send_requests(
         self, attempt: _Attempt, priority: Priority, now: float, *, has_timed_out: bool

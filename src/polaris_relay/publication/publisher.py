@@ -32,6 +32,7 @@ from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.result_choice import Offer, count_crashes
 from polaris_relay.publication.voter import Voter
 from polaris_relay.publication.waits import explain_quorum_wait
 from polaris_relay.security.generations import GenerationTable
@@ -281,7 +282,11 @@ class Publisher:
         if self._voter and may_offer and not image.is_offered:
             image.is_offered = True
             self._record_stage(image, "proposed")
-            self._voter.offer_result(image.batch_manifest, lambda: self._create_value(image), now)
+            crash_counts = count_crashes(
+                image.results.by_task[task] for task in image.batch_manifest.list_tasks()
+            )
+            offer = Offer(image.batch_manifest, lambda: self._create_value(image), crash_counts)
+            self._voter.offer_result(image.batch_manifest, offer, now)
 
     def _apply_failover_policy(self, image: OpenImage, now: float) -> None:
         reason = self._policy.find_reason(

@@ -60,9 +60,10 @@ from polaris_relay.publication.peers import (
     list_quorum_sites,
     select_priority,
 )
-from polaris_relay.publication.proposer import Offer, Proposer, Value
+from polaris_relay.publication.proposer import Proposer, Value
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.result_choice import Offer
 from polaris_relay.publication.vote_log import VoteLog
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
@@ -149,16 +150,14 @@ class Voter:
             commit.readout_monotonic = readout_monotonic
         self._advance_commit(commit, now)
 
-    def offer_result(
-        self, manifest: BatchManifest, create_batch: Callable[[], CommittedBatch] | None, now: float
-    ) -> None:
+    def offer_result(self, manifest: BatchManifest, offer: Offer | None, now: float) -> None:
         """Propose this site's result, or send it to the proposing site. None withdraws the last offer."""
         commit, site = self._open_commit(manifest), get_proposing_site(self._config, manifest.partner)
-        commit.offer = Offer(manifest, create_batch) if create_batch else None
+        commit.offer = offer
         if commit.proposer:
             commit.proposer.offer = commit.offer
         if site != self._replicas.site:
-            commit.sender = CandidateSender(self._context, site, create_batch) if create_batch else None
+            commit.sender = CandidateSender(self._context, site, offer.create_batch) if offer else None
         self._advance_commit(commit, now)
 
     def send_preview(self, manifest: BatchManifest, now: float) -> None:
@@ -299,7 +298,7 @@ class Voter:
         age_s = None if commit.readout_monotonic is None else now - commit.readout_monotonic
         priority = select_priority(self._config, age_s)
         if commit.proposer and self.may_vote(commit.proposer.partner):
-            commit.proposer.advance_ballot(priority, now)
+            commit.proposer.advance_ballot(age_s, now)
         if commit.sender:
             commit.sender.advance_transfer(commit.preview, age_s, priority, now)
 
@@ -359,7 +358,7 @@ class Voter:
         if commit.readout_monotonic is None and candidate.age_s is not None:
             commit.readout_monotonic = envelope.sent_time - candidate.age_s
         if commit.proposer:
-            commit.proposer.candidate = Value.from_batch(candidate.batch)
+            commit.proposer.candidate = Offer.from_batch(candidate.batch)
         else:
             commit.sibling_value = Value.from_batch(candidate.batch)
         if not self.may_vote(manifest.partner):
