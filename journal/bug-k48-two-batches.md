@@ -27,3 +27,8 @@ new waits once for both `base` and `main`. A summit ledger that cannot write `cr
 
 **Remaining.** If the log itself is rolled back, the ledger's state equals that after a harmless restart. Any rule then either
 commits the rival or blocks every backlog in an ocean outage.
+
+That needs no rival. A site that [replaces an absent partner](bug-k63-absent-partner.md) also gives an ID both partners: an image names `base`, commits with `main` while `base` is down, and
+commits again if the summit's host is rolled back and then reaches only a `base` that has heard from nobody. The summit and `base` are then exactly as after a power cut in an ocean outage. The
+reverse order fails too, and both are expected failures in `tests/publication/test_open_faults.py`. Only giving up the replacement of partners would remove this trigger, and images would
+then wait without limit for a dead site. It stays, because the trigger is still a rolled-back log, and deleting the log after a restore still prevents it.

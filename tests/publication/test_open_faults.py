@@ -72,17 +72,11 @@ def test_image_commits_if_its_partner_dies_during_the_ballot_and_the_summit_rest
     cluster.wait_for_commit()
 
 
-@expect_violation("K63: an ID without a partner may have votes from release 0.4, and needs all three sites")
-def test_resubmitted_image_commits_in_an_ocean_outage():
+@expect_violation("K63: after a restart, an ID without a partner may have forgotten votes from release 0.4")
+@pytest.mark.parametrize("ledger", [SUMMIT, BASE])
+def test_resubmitted_image_commits_after_a_restart_in_an_ocean_outage(ledger):
     cluster = RecordingCluster()
     cluster.cut_links(*OCEAN_LINKS)
+    cluster.restart_ledger(ledger)
     cluster.camera.resubmit_object(cluster.camera.create_submission())
-    cluster.wait_for_commit()
-
-
-@expect_violation("K63: the other site proposes only if the heartbeats of the partner stop")
-def test_image_commits_if_its_partner_receives_nothing_from_the_summit():
-    cluster = RecordingCluster()
-    cluster.network.add_filter(source=SUMMIT, destination=BASE)
-    cluster.submit_image_once(Partner.STANDBY)
     cluster.wait_for_commit()

@@ -16,6 +16,7 @@ from polaris_relay.protocol.publication_messages import (
 )
 from polaris_relay.publication.membership import Membership
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
+from polaris_relay.testbed.simulation.counterexamples import _commit_under_old_release
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 
@@ -262,3 +263,42 @@ def test_no_site_replaces_the_partner_while_the_summit_runs_a_release_without_a_
     assert not cluster.checker.published
     monkeypatch.undo()
     cluster.wait_for_commit()
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+@pytest.mark.parametrize("absent_site", ["base", "main"])
+def test_resubmitted_image_commits_without_the_absent_site(absent_site, ledger_count):
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    for process in cluster.list_site_processes(absent_site):
+        process.crash_process()
+    cluster.camera.resubmit_object(cluster.camera.create_submission())
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=20.0)
+
+
+@pytest.mark.parametrize(("emptied_ledger", "absent_ledger"), [(BASE, MAIN), (MAIN, BASE)])
+def test_image_that_release_0_4_committed_without_the_summit_gets_no_second_batch(
+    emptied_ledger, absent_ledger
+):
+    cluster = RecordingCluster()
+    _commit_under_old_release(cluster)
+    cluster.ledgers[absent_ledger].crash_process()
+    cluster.scheduler.advance_clock(1.0)
+    cluster.lose_disk(emptied_ledger)
+    cluster.connect_only(SUMMIT, emptied_ledger)
+    cluster.scheduler.advance_clock(30.0)
+    assert not cluster.ledgers[emptied_ledger].batches.sequences
+    cluster.network.filters.clear()
+    cluster.ledgers[absent_ledger].start_process()
+    cluster.wait_until(lambda: cluster.ledgers[emptied_ledger].batches.sequences, "the committed batch")
+
+
+@pytest.mark.parametrize("is_inbound_cut", [False, True])
+@pytest.mark.parametrize(("partner", "ledger"), [(Partner.STANDBY, BASE), (Partner.PRIMARY, MAIN)])
+def test_image_commits_during_a_one_way_cut_between_its_partner_and_the_summit(
+    partner, ledger, is_inbound_cut
+):
+    cluster = RecordingCluster()
+    source, destination = (SUMMIT, ledger) if is_inbound_cut else (ledger, SUMMIT)
+    cluster.network.add_filter(source=source, destination=destination)
+    cluster.submit_image_once(partner)
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=20.0)

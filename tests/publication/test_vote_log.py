@@ -94,7 +94,6 @@ def test_two_intact_siblings_commit_while_a_replacement_lacks_its_log():
     assert cluster.publish_image([BASE_GATEWAY])[1] < 5.0
 
 
-@pytest.mark.xfail(strict=True, reason="K196")
 def test_rejected_ballot_of_the_absent_partner_causes_no_wait_after_a_restart():
     cluster = RecordingCluster()
     prepares = cluster.network.add_filter(PrepareRequest, source=BASE, destination=SUMMIT)

@@ -160,7 +160,7 @@ class _BaseBatchManifest(_BaseManifest, frozen=True, kw_only=True):
     partner: Partner | None = None
     """The site that commits the image with the summit. It may be dropped, but never changed, for an image ID.
 
-    An image without a partner needs the votes of all three sites. See docs/commit.md.
+    An image without a partner normally needs the votes of all three sites. See docs/commit.md.
     """
 
     def list_tasks(self) -> list[DetectorTask]:

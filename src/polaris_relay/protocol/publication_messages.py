@@ -98,6 +98,8 @@ class VoterHeartbeat(Message, frozen=True):
     is_writable: bool = True
     """False while the sender cannot store batches or manifests."""
     protocol_version: int = 1
+    silent_sites: tuple[str, ...] = ()
+    """Of the sites that can share a quorum of two with the sender, those whose majority it does not hear."""
 
 
 class ContactProbe(Message, frozen=True):
@@ -136,6 +138,8 @@ class PrepareRequest(Message, frozen=True):
     """Determines the sites of the ballot's quorum."""
     image_id: str
     ballot: Ballot
+    needs_synchronization: bool = False
+    """Only ledgers that are synchronized with the site outside the quorum may vote."""
 
 
 class AcceptRequest(Message, frozen=True):
@@ -147,6 +151,11 @@ class AcceptRequest(Message, frozen=True):
     proposal: Proposal
     batch: CommittedBatch | None
     """None in a repeat."""
+    needs_synchronization: bool = False
+
+    @property
+    def ballot(self) -> Ballot:
+        return self.proposal.ballot
 
     @property
     def image_id(self) -> str:

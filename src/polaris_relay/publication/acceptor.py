@@ -47,11 +47,19 @@ class Acceptor:
         register = self.get_register(header.image_id)
         return register.value if register.accepted and register.accepted.header == header else None
 
+    def would_refuse(self, request: VoteRequest) -> bool:
+        """Return whether `cast_vote` would reject the ballot, or report that it lacks the bytes."""
+        if request.ballot < self.get_register(request.image_id).promised:
+            return True
+        return not (
+            isinstance(request, PrepareRequest) or request.batch or self.find_value(request.proposal.header)
+        )
+
     def cast_vote(self, request: VoteRequest, origin: Origin) -> VoteReply | None:
         """Vote on an image for which `find_decision` has no result. Returns None to abstain."""
         register = self.get_register(request.image_id)
         fields = origin, request.number, request.origin.incarnation, request.image_id
-        ballot = request.ballot if isinstance(request, PrepareRequest) else request.proposal.ballot
+        ballot = request.ballot
         if ballot < register.promised:
             return VoteRejection(*fields, register.promised)
         if isinstance(request, PrepareRequest):

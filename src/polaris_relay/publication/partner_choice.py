@@ -62,7 +62,7 @@ class PartnerChooser:
 
 
 class FallbackPolicy:
-    """Decides when a processing site proposes the images that name the other one as their partner."""
+    """Decides when a processing site proposes the images whose quorum includes the other one."""
 
     def __init__(self, config: ClusterConfig, replicas: ReplicaMonitor) -> None:
         self.partner = Partner(config.sites[replicas.site].role)
@@ -71,12 +71,19 @@ class FallbackPolicy:
         (self._other_site,) = set(config.processing_sites) - {replicas.site}
         self._timeout_s = _FALLBACK_TIMEOUT_MULTIPLE * config.settings.link_timeout_s
         self._start_time = math.inf
-        """Since when the summit has had a live majority, and the other site has not."""
+        """Since when the summit has had contact in both directions with this site, and not with the other."""
 
     def handle_tick(self, now: float) -> None:
-        has_majority = self._replicas.has_majority
-        is_absent = has_majority(self._summit_site) and not has_majority(self._other_site)
-        self._start_time = min(self._start_time, now) if is_absent else math.inf
+        replicas, summit_site, other_site = self._replicas, self._summit_site, self._other_site
+        has_contact = replicas.has_majority(summit_site) and not replicas.reports_silence(
+            summit_site, replicas.site
+        )
+        is_absent = (
+            not replicas.has_majority(other_site)
+            or replicas.reports_silence(other_site, summit_site)
+            or replicas.reports_silence(summit_site, other_site)
+        )
+        self._start_time = min(self._start_time, now) if has_contact and is_absent else math.inf
 
     def is_due(self, now: float) -> bool:
         return now >= self._start_time + self._timeout_s

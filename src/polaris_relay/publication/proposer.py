@@ -97,7 +97,9 @@ class Proposer:
     ) -> None:
         self.partner = partner
         self.is_fallback = False
-        """Whether the image names the other partner. Only the summit's vote logs make such a ballot safe."""
+        """Whether the image does not name `partner`. Only the summit's vote logs make such a ballot safe."""
+        self.needs_synchronization = False
+        """Set in a fallback for an image without a partner, which any two sites of 0.4 may have committed."""
         self.candidate: Offer | None = None
         """The result of the other processing site."""
         self.offer: Offer | None = None
@@ -117,6 +119,10 @@ class Proposer:
     @property
     def proposed_batch(self) -> CommittedBatch | None:
         return self._attempt.value.batch if self._attempt and self._attempt.value else None
+
+    @property
+    def is_for_image_without_partner(self) -> bool:
+        return self.partner is None or self.needs_synchronization
 
     def reset_backoff(self) -> None:
         if self._attempt:
@@ -247,16 +253,21 @@ class Proposer:
         ledgers = [ledger for site in self._sites for ledger in self._config.list_ledgers(site)]
         if attempt.value is None:
             for ledger in ledgers:
-                self._outbox.send(ledger, PrepareRequest(*fields, self._image_id, attempt.ballot))
+                self._outbox.send(
+                    ledger,
+                    PrepareRequest(*fields, self._image_id, attempt.ballot, self.needs_synchronization),
+                )
             return
         proposal, batch = Proposal(attempt.ballot, attempt.value.header), attempt.value.batch
         recipients = self._choose_recipients(attempt, batch, now) if has_timed_out else []
         for ledger in recipients:
-            self._outbox.send(ledger, AcceptRequest(*fields, proposal, batch), priority)
+            self._outbox.send(
+                ledger, AcceptRequest(*fields, proposal, batch, self.needs_synchronization), priority
+            )
         for ledger in ledgers:
             # The reply of a remote recipient shows that it is alive while the bytes are in transit.
             if ledger not in recipients or self._config.nodes[ledger].site != self._replicas.site:
-                self._outbox.send(ledger, AcceptRequest(*fields, proposal, None))
+                self._outbox.send(ledger, AcceptRequest(*fields, proposal, None, self.needs_synchronization))
 
     def _choose_recipients(self, attempt: _Attempt, batch: CommittedBatch, now: float) -> list[str]:
         """Return the ledgers that get the bytes with the next request, and record the transfers."""

@@ -109,6 +109,10 @@ class Publisher:
         return [site for site, catch_up in self._catch_ups.items() if not catch_up.is_recovered]
 
     @property
+    def unsynchronized_sites(self) -> list[str]:
+        return [site for site, catch_up in self._catch_ups.items() if not catch_up.is_synchronized]
+
+    @property
     def unjoined_sites(self) -> list[str]:
         return [site for site, catch_up in self._catch_ups.items() if catch_up.is_joining]
 

@@ -11,7 +11,7 @@ Siblings exchange heartbeats. Only the active replica sends them to other sites,
 import math
 from typing import NamedTuple
 
-from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import COMMIT_PROTOCOL_VERSION, VoterHeartbeat
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
@@ -38,6 +38,11 @@ class ReplicaMonitor:
         self._config = config
         self._outbox = outbox
         self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
+        summit_site = config.get_site(SiteRole.SOURCE)
+        quorum_peers = dict.fromkeys(config.processing_sites, (summit_site,))
+        self._quorum_peer_sites = (
+            config.processing_sites if self.site == summit_site else quorum_peers.get(self.site, ())
+        )
         self._reports: dict[str, _Report] = {}
         self._live_ledgers: dict[str, list[str]] = {site: [] for site in config.sites}
         self._live_ledgers[self.site] = [node_name]
@@ -58,6 +63,11 @@ class ReplicaMonitor:
         heartbeat = self.get_heartbeat(self.get_active_ledger(site))
         site_size = 1 + len(self.siblings) if site == self.site else heartbeat.site_size if heartbeat else 1
         return 2 * len(self._live_ledgers[site]) > site_size
+
+    def reports_silence(self, site: str, other_site: str) -> bool:
+        """Return whether the last heartbeat of `site` says that it hears no majority of `other_site`."""
+        heartbeat = self.get_heartbeat(self.get_active_ledger(site))
+        return heartbeat is not None and other_site in heartbeat.silent_sites
 
     def get_heartbeat(self, ledger: str) -> VoterHeartbeat | None:
         """Return the last heartbeat of `ledger`, however old it is."""
@@ -112,6 +122,7 @@ class ReplicaMonitor:
             is_recovered=self.is_recovered,
             is_writable=self.is_writable,
             protocol_version=COMMIT_PROTOCOL_VERSION,
+            silent_sites=tuple(site for site in self._quorum_peer_sites if not self.has_majority(site)),
         )
 
     def _is_sibling_live(self, name: str, now: float) -> bool:

@@ -3,6 +3,7 @@
 Invariants:
 - It votes in a ballot, or starts one, only after it has caught up with the ballot's other sites.
 - At the summit, it votes in a ballot with a partner only if its vote log permits that.
+- It votes with a partner on an image that names none only if it is synchronized with the third site.
 - It answers a catch-up whether or not it has caught up itself, unless it is still joining that site.
 - A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
   reports it as committed.
@@ -77,8 +78,8 @@ class _OpenCommit:
     readout_monotonic: float | None = None
     offer: Offer | None = None
     proposer: Proposer | None = None
-    names_other_site: bool = False
-    """Whether a manifest names the other processing site as the partner."""
+    partners: set[Partner | None] = dataclasses.field(default_factory=set)
+    """Those that the manifests of the image name."""
     sender: CandidateSender | None = None
     sibling_value: Value | None = None
     """The candidate that a sibling has sent to the proposing site."""
@@ -247,8 +248,9 @@ class Voter:
             self._chooser.handle_tick(now)
         if self._fallback:
             self._fallback.handle_tick(now)
-            if self._fallback.is_due(now):
-                self._take_over_images(self._fallback.partner)
+            partner = self._fallback.partner if self._fallback.is_due(now) else None
+            for image_id, commit in self._commits.items():
+                self._update_fallback(commit, image_id, partner)
         if now >= self._resolution_time:
             self._resolution_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
@@ -264,10 +266,9 @@ class Voter:
         """A manifest that names this site replaces the proposer of one that names no partner."""
         commit = self._commits.setdefault(manifest.object_id, _OpenCommit())
         previous, partner = commit.proposer, manifest.partner
-        is_better = previous is None or (previous.partner is None and partner is not None)
-        if get_proposing_site(self._config, partner) != self._replicas.site:
-            commit.names_other_site |= partner is not None
-        elif is_better:
+        commit.partners.add(partner)
+        is_better = previous is None or (partner is not None and previous.is_for_image_without_partner)
+        if is_better and get_proposing_site(self._config, partner) == self._replicas.site:
             self._create_proposer(commit, manifest.object_id, partner)
         return commit
 
@@ -278,11 +279,21 @@ class Voter:
         commit.proposer = proposer
         return proposer
 
-    def _take_over_images(self, partner: Partner) -> None:
-        """Propose the images of the absent site, with this site as the partner of their ballots."""
-        for image_id, commit in self._commits.items():
-            if commit.names_other_site and not (commit.proposer and commit.proposer.partner):
-                self._create_proposer(commit, image_id, partner).is_fallback = True
+    def _update_fallback(self, commit: _OpenCommit, image_id: str, partner: Partner | None) -> None:
+        """Propose the image with this site as `partner`, which is None unless the other site is absent."""
+        previous = commit.proposer
+        if not commit.partners or (previous and not previous.is_for_image_without_partner):
+            return
+        needs_synchronization = commit.partners == {None}
+        was_fallback = previous is not None and previous.is_fallback
+        if partner and not (was_fallback and needs_synchronization):
+            proposer = self._create_proposer(commit, image_id, partner)
+            proposer.is_fallback, proposer.needs_synchronization = True, needs_synchronization
+        elif not partner and was_fallback:  # A ballot of all three sites needs no synchronized ledgers.
+            if get_proposing_site(self._config, None) == self._replicas.site:
+                self._create_proposer(commit, image_id, None)
+            else:
+                commit.proposer = None
 
     def _resume_accepted_value(self, image_id: str) -> None:
         """The proposer of an accepted value may fail, and the value may be the only copy of its manifest."""
@@ -419,7 +430,11 @@ class Voter:
 
     def _record_vote(self, request: VoteRequest) -> bool:
         """A ballot of all three sites overlaps every other quorum at two sites, and ignores the vote log."""
-        if self.vote_log is None or request.partner is None:
+        if request.needs_synchronization:
+            absent_sites = self.catch_ups.keys() - list_quorum_sites(self._config, request.partner)
+            if not all(self.catch_ups[site].is_synchronized for site in absent_sites):
+                return False
+        if self.vote_log is None or request.partner is None or self._acceptor.would_refuse(request):
             return True
         return self.vote_log.record_vote(request.partner, request.image_id)
 

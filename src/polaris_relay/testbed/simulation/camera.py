@@ -44,7 +44,6 @@ class Submission:
     """The only files that the running client process declares and uploads. None means all."""
     adds_files: bool = False
     """Whether the first declaration lacked `subset_names`."""
-    start_time: float = 0.0
 
 
 class SimulatedCamera:
@@ -78,7 +77,7 @@ class SimulatedCamera:
             if self.renames_files:
                 self._checker.header_detectors[files[name]] = detector.partition(".")[0]
         self._checker.replaced_references[key.object_id] = self._list_replaced_references()
-        self.submissions.append(Submission(key, files, start_time=self._scheduler.now))
+        self.submissions.append(Submission(key, files))
         return self.submissions[-1]
 
     def _list_replaced_references(self) -> set[str]:

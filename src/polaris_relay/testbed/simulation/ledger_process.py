@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import sys
 from functools import partial
 
 from polaris_relay.ledger.core import LedgerCore
@@ -10,7 +11,7 @@ from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import Envelope, Outgoing
-from polaris_relay.protocol.publication_messages import VoteRequest
+from polaris_relay.protocol.publication_messages import AcceptReply, PrepareReply, VoteRequest
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.simulation.commit_core import CommitCore
@@ -77,16 +78,17 @@ class LedgerProcess(BatchHolderProcess):
         self.is_replaced = False
         """Whether another host has taken over the name. This one may still run."""
         self.membership_records = MemoryMembershipRecords()
-        self.first_recovery_times: dict[str, float] = {}
-        """By site, when the ledger first recovered from it with its present vote log."""
-        self.requested_votes: set[tuple[str, str]] = set()
-        """The proposing site and the image ID of each ballot with a partner that has reached this host."""
+        self.logged_sites: set[str] = set()
+        """The sites with which the ledger has been synchronized since it got its present vote log."""
+        self.possible_votes: set[tuple[str, str]] = set()
+        """The (partner site, image ID) of each vote, and of each ID that it held at that synchronization."""
 
     def erase_vote_log(self) -> None:
         """Call this only while the process is down."""
         self._scheduler.trace_event(self.name, "loses its vote log")
         self.membership_records.logs.clear()
-        self.first_recovery_times.clear()
+        self.logged_sites.clear()
+        self.possible_votes.clear()
 
     def destroy_host(self) -> None:
         super().destroy_host()
@@ -132,11 +134,27 @@ class LedgerProcess(BatchHolderProcess):
             self._scrub_batches()
 
     def _handle_message(self, envelope: Envelope) -> None:
+        if envelope.source not in self.running_config.nodes:
+            return
+        message_count = len(self._outbox._messages)
+        super()._handle_message(envelope)
         if isinstance(request := envelope.message, VoteRequest) and request.partner:
             site = self._environment.config.nodes[request.origin.ledger].site
-            self.requested_votes.add((site, request.image_id))
-        if envelope.source in self.running_config.nodes:
-            super()._handle_message(envelope)
+            for reply in (outgoing.message for outgoing in self._outbox._messages[message_count:]):
+                if isinstance(reply, PrepareReply) or (isinstance(reply, AcceptReply) and reply.is_accepted):
+                    self.possible_votes.add((site, request.image_id))
+        self._record_synchronization()
+
+    def _handle_tick(self) -> None:
+        super()._handle_tick()
+        self._record_synchronization()
+
+    def _record_synchronization(self) -> None:
+        for site in self.running_config.processing_sites if self.site == "summit" else ():
+            if site not in self.logged_sites and site not in self.machine.publisher.unsynchronized_sites:
+                self.logged_sites.add(site)
+                image_ids = [*self._stores[0].registers, *self.batches.list_decided_ids("", sys.maxsize)]
+                self.possible_votes.update((site, image_id) for image_id in image_ids)
 
     def _record_disk_loss(self, replacement: LedgerDisk) -> None:
         replacement.fails_sync = False
@@ -161,9 +179,7 @@ class LedgerProcess(BatchHolderProcess):
             self._checker.losses.record_recovery(
                 self.name, publisher.unrecovered_sites, publisher.unjoined_sites
             )
-            for site in self.running_config.processing_sites:
-                if site not in self.first_recovery_times and site not in publisher.unrecovered_sites:
-                    self.first_recovery_times[site] = self._scheduler.now
+        self._record_synchronization()
         self._checker.check_ledger_commit(self.name)
         if isinstance(self.machine, LedgerCore):
             for sequence, manifest in self.disk.manifests.items():

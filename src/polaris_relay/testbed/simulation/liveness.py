@@ -1,18 +1,18 @@
 """Judges the liveness of the commit by P4 and by the table of waits in docs/commit.md.
 
 It calls no production logic. After the random faults, one site stays unavailable. Every new image must then
-be on time at the other processing site, and so must every earlier image that has a partner.
+be on time at the other processing site, and so must every earlier image.
 """
 
 import enum
 import itertools
-import math
 
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
 from polaris_relay.testbed.simulation.deadline import DEADLINE_S, check_deadline
 from polaris_relay.testbed.simulation.faults import FaultInjector
+from polaris_relay.testbed.simulation.ledger_process import LedgerProcess
 
 SETTLING_TIME_S = 10.0
 """Longer than any failure detection, and than a catch-up that nothing blocks."""
@@ -65,7 +65,7 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
     earlier = [item for item in cluster.camera.submissions if _must_commit(cluster, item, site, sites)]
     references = [item for item in cluster.camera.submissions if item.key.kind is ObjectKind.REFERENCE]
     submission = cluster.submit_object()
-    if not _has_summit_majority(cluster, submission, site):
+    if not _has_quorum(cluster, submission, site):
         injector.counts["outage_without_vote_logs"] += 1
     elif references and not _has_files(cluster, references[-1], sites):
         injector.counts["outage_without_reference"] += 1  # Some alerts follow in a supplementary image.
@@ -86,42 +86,40 @@ def _has_files(cluster: SimulatedCluster, submission: Submission, sites: set[str
     return all(cluster.checker.find_file_sites(file) & sites for file in files)
 
 
-def _has_summit_majority(cluster: SimulatedCluster, submission: Submission, site: str) -> bool:
-    """Whether most summit ledgers can tell if they have voted on the image with the site other than `site`.
+def _has_quorum(cluster: SimulatedCluster, submission: Submission, site: str) -> bool:
+    """Whether the summit and `site` can tell if the absent site has committed the image.
 
-    A ledger can if it has recovered from that site since its start. Otherwise it must have done so with its
-    log and before the image, and must never have been asked for such a vote.
+    A ledger can if it has been synchronized with that site since its start. With a partner, only the summit's
+    ledgers need to, and each also can if its log is complete for that site and cannot hold a vote with it.
     """
     absent_site = "main" if site == "base" else "base"
-    ledgers = [ledger for ledger in cluster.camera.ledgers if ledger.name not in cluster.added_ledgers]
-    voter_count = sum(
-        (
-            ledger.first_recovery_times.get(absent_site, math.inf) <= submission.start_time
-            and (absent_site, submission.key.object_id) not in ledger.requested_votes
+    has_partner = None not in map(get_token_partner, submission.sent_tokens)
+
+    def can_vote(ledger: LedgerProcess) -> bool:
+        return absent_site not in ledger.machine.publisher.unsynchronized_sites or (
+            has_partner
+            and absent_site in ledger.logged_sites
+            and (absent_site, submission.key.object_id) not in ledger.possible_votes
         )
-        or absent_site not in ledger.machine.publisher.unrecovered_sites
-        for ledger in ledgers
-        if not ledger.is_destroyed
-    )
-    return 2 * voter_count > len(ledgers)
 
+    def has_majority(voting_site: str) -> bool:
+        names = set(cluster.config.list_ledgers(voting_site)).difference(cluster.added_ledgers)
+        ledgers = [cluster.ledgers[name] for name in names]
+        return 2 * sum(not ledger.is_destroyed and can_vote(ledger) for ledger in ledgers) > len(ledgers)
 
-def _is_batch_unreachable(cluster: SimulatedCluster, submission: Submission, sites: set[str]) -> bool:
-    """Whether the image was published, and faults have destroyed each copy at the ledgers of `sites`."""
-    header = cluster.checker.published.get(submission.key.object_id)
-    holders = cluster.checker.find_batch_holders(header) if header else set()
-    return header is not None and not any(cluster.ledgers[name].site in sites for name in holders)
+    return has_majority("summit") and (has_partner or has_majority(site))
 
 
 def _must_commit(cluster: SimulatedCluster, submission: Submission, site: str, file_sites: set[str]) -> bool:
-    """An image may wait for the vote logs, for a third site if it had no partner, or for its bytes."""
-    partners = set(map(get_token_partner, submission.sent_tokens))
-    ledger_sites = file_sites - {"base"} if site == "main" else file_sites
-    return bool(
-        submission.key.kind is ObjectKind.IMAGE
-        and partners
-        and None not in partners
-        and _has_summit_majority(cluster, submission, site)
-        and _has_files(cluster, submission, file_sites)
-        and not _is_batch_unreachable(cluster, submission, ledger_sites)
-    )
+    """An open image may wait for its quorum, a published one for its batch, and either for its files."""
+    if submission.key.kind is not ObjectKind.IMAGE or not _has_files(cluster, submission, file_sites):
+        return False
+    if header := cluster.checker.published.get(submission.key.object_id):
+        ledger_sites = file_sites - {"base"} if site == "main" else file_sites
+        holders = [cluster.ledgers[name] for name in cluster.checker.find_batch_holders(header)]
+        disks = [holder.disk for holder in holders if holder.site in ledger_sites]
+        if not disks:
+            return False
+        if any(disk.knows_decision(header) for disk in disks):
+            return True
+    return bool(submission.sent_tokens) and _has_quorum(cluster, submission, site)

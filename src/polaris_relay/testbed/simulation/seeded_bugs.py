@@ -23,6 +23,7 @@ from polaris_relay.publication.membership import Membership
 from polaris_relay.publication.poll import Poll
 from polaris_relay.publication.proposer import Proposer
 from polaris_relay.publication.publisher import Publisher
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.vote_log import VoteLog
 from polaris_relay.publication.voter import Voter
 from polaris_relay.testbed.simulation import commit_bugs, commit_core
@@ -128,6 +129,7 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.NO_PARTNER_MEANS_BASE, voter_module, "list_quorum_sites", commit_bugs.default_to_standby),
     (SeededBug.PARTNER_DURING_UPGRADE, Voter, "issue_token", commit_bugs.name_partner_while_upgrading),
     (SeededBug.HEARTBEATS_CHOOSE_PARTNER, Voter, "issue_token", commit_bugs.choose_by_heartbeats),
+    (SeededBug.HEARTBEATS_CHOOSE_PARTNER, ReplicaMonitor, "reports_silence", lambda *arguments: False),
     (SeededBug.REGISTER_PER_PARTNER, Acceptor, "cast_vote", commit_bugs.keep_register_per_partner),
     (SeededBug.DELETE_WITHOUT_BATCH, Voter, "_resolve_decisions", commit_bugs.delete_for_advertised_batch),
     (SeededBug.FIXED_FIRST_BALLOT, Proposer, "_create_ballot", commit_bugs.use_fixed_first_ballot),
