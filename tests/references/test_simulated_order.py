@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 from tests.references.test_simulated_references import (
@@ -46,3 +48,37 @@ def test_reference_from_an_emptied_summit_with_a_slow_clock_is_the_newest(refere
     cluster.cut_links()
     cluster.wait_for_convergence()
     assert len(cluster.ledgers[BASE].machine.manifests.list_manifests(reference.key)) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="K202")
+@pytest.mark.parametrize("name_prefix", ["", "other-"])
+@pytest.mark.parametrize("clock_error_s", [0, -86_400])
+def test_other_files_under_a_distributed_reference_id_are_refused_and_never_used(clock_error_s, name_prefix):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    (confirmed,), summit = cluster.camera.submissions, cluster.ledgers[SUMMIT]
+    cluster.cut_links("summit-base")
+    summit.clock_error_s = clock_error_s
+    replace_disks(cluster, {process.name: None for process in cluster.list_site_processes("summit")})
+    files = [
+        replace(file, name=name_prefix + file.name, digest=file.digest[::-1])
+        for file in confirmed.files.values()
+    ]
+    rival = Submission(confirmed.key, {file.name: file for file in files})
+    for _ in range(15):
+        cluster.camera.submit_once(rival)
+        cluster.scheduler.advance_clock(1.0)
+    assert summit.machine.manifests.list_manifests(rival.key)
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(15.0)
+
+    image_id, batches = seal_image(cluster).object_id, cluster.ledgers[BASE].batches
+    cluster.wait_until(lambda: batches.find_sequence(image_id), "the batch")
+    tasks = batches.get_batch(batches.find_sequence(image_id)).manifest.list_tasks()
+    assert {task.reference for task in tasks} == set(confirmed.files.values())
+    for ledger in cluster.ledgers.values():
+        named = ledger.machine.references.find_named_reference(FIRST_ID)
+        assert {entry.file for entry in named.entries} == set(confirmed.files.values())
+    cluster.camera.submit_once(confirmed)
+    assert confirmed.is_finished
+    with pytest.raises(ConflictError):
+        cluster.camera.submit_once(rival)
