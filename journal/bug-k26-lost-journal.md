@@ -1,4 +1,4 @@
-# K26: A watcher without its journal published changed files again
+# K26: A watcher without its journal published changed files again (partly open)
 
 Found by a review of the manual. If all files of an exposure had been renamed or edited, it got a second batch under
 another ID.
@@ -11,14 +11,31 @@ image, the watcher looks its keys up, and restores the journal entries of a matc
 manifest was rejected: an older ledger would drop that field, and ledgers compare provenances for equality. Downloading
 the stored files would need read access for the camera's certificate.
 
-Files without time cards that are tile-compressed after the loss are still not recognized. A key from the path and a
-coarse pixel sample was rejected: under a reused path it would match other exposures of the field, and drop their alerts.
+Three further triggers were fixed later:
 
-**Cost.** One request and nine catalog rows for each image. Images of release 0.5 have no keys, and a summit that is
-emptied and cut off knows none.
+- **Undated files that are tile-compressed.** A key from the path and a coarse pixel sample was rejected: under a reused path it would match
+  other exposures of the field, and drop their alerts. The path now only selects candidates. The keys that an undated image does not use
+  hold a signature, the sum of its files' samples modulo a small range, which is compared within the quantization.
+- **Renamed files of an earlier release.** A summit ledger indexes five file digests of every image without keys, also of those that it has stored.
+- **A summit that is emptied and cut off.** Files that predate the journal wait until the summit has read a processing site's manifests. They
+  could be neither saved nor published before. Newer files do not wait.
+
+A lookup also returns the rival images of each ID.
+
+**Open.**
+
+- Files of an earlier release that are edited or compressed. Its manifests have only digests of whole files and of samples that include the header, and no
+  header time. Such a file therefore equals a new exposure under a reused path in everything that the camera's certificate may read, and
+  taking it for a version would drop that exposure's alerts. A fix needs a site to decode every stored image again.
+- Undated files that are tile-compressed and also moved, or whose tiles are not Rice-coded rows. The first leaves no exact key to select candidates
+  by, and the client has no decoder for the second. A watcher with its journal does not recognize the first either.
+
+**Cost.** One request and nine catalog rows for each watched image, and five rows for any other. A new watcher's backlog waits while a restarted summit
+is cut off, and after an upgrade until the summit has indexed 8 manifests in each tick.
 
 **Tests.**
 
-- `tests/client/test_watch_delivery.py::test_watcher_without_its_journal_does_not_process_changed_files_again`
-- `tests/client/test_watch_delivery.py::test_watcher_without_its_journal_processes_new_pixels_beside_a_dead_detector`
+- `tests/client/test_watch_delivery.py::test_watcher_without_its_journal_*`. Those that end in `of_release_0_5` and `without_a_signature` are expected to fail.
+- `tests/client/test_watch_signatures.py`
+- `tests/deployment/test_watcher_journal_loss.py`
 - `tests/end_to_end/test_ingest_commands.py::test_watcher_without_its_journal_recognizes_renamed_and_edited_files`

@@ -116,3 +116,14 @@ def test_late_file_that_is_refused_for_another_cause_stays_pending(watch):
     with pytest.raises(ConflictError):
         refuse_submission(watch, watch.pending[-1])
     assert [file.name for file in watch.pending[-1].files] == ["C.fits"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K29: the image has no digest of its pixels")
+def test_late_file_with_new_pixels_under_a_taken_name_is_processed(watch):
+    for name in "BC":
+        watch.write(f"E/{name}.fits", 1, DETECTOR=name)
+    watch.plan_changes()
+    for _ in range(2):
+        refuse_submission(watch, watch.pending[-1])
+        watch.plan_after(2)
+    assert not watch.archive_only_ids

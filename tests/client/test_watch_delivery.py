@@ -2,7 +2,6 @@
 
 import asyncio
 import gzip
-import itertools
 import json
 import os
 import shutil
@@ -468,23 +467,9 @@ async def change_files_without_journal(camera, cards, change_file, late_names=()
 TIME_CARDS = {"DATE-OBS": "2027-01-08T03:00:00"}
 
 
+@pytest.mark.parametrize("cards", [{}, TIME_CARDS])
 @pytest.mark.parametrize(
-    ("cards", "change_file"),
-    [
-        *itertools.product(
-            [{}, TIME_CARDS], [rename_file, rename_and_edit_file, edit_header, replace_by_gzip]
-        ),
-        (TIME_CARDS, replace_by_tiles),
-        pytest.param(
-            {},
-            replace_by_tiles,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="K26: no lookup key of undated files survives tile compression",
-            ),
-        ),
-    ],
+    "change_file", [rename_file, rename_and_edit_file, edit_header, replace_by_gzip, replace_by_tiles]
 )
 async def test_watcher_without_its_journal_does_not_process_changed_files_again(camera, cards, change_file):
     await change_files_without_journal(camera, cards, change_file)
@@ -506,4 +491,45 @@ async def test_watcher_without_its_journal_processes_new_pixels_beside_a_dead_de
 
 async def test_watcher_without_its_journal_recognizes_a_compressed_image_with_a_late_file(camera):
     await change_files_without_journal(camera, TIME_CARDS, replace_by_tiles, late_names=["b.fits"])
+    assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
+
+
+async def test_watcher_without_its_journal_processes_new_undated_tiles_under_the_same_paths(camera):
+    def write_new_tiles(path):
+        if path.name == "c.fits":
+            write_fits(path, camera.generator.normal(1000, 10, (20, 300)).astype(np.float32))
+        return replace_by_tiles(path)
+
+    await change_files_without_journal(camera, {}, write_new_tiles)
+    assert any("c.fits.fz" in names for names in camera.list_processed_files().values())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K26: release 0.5 recorded no digest of the pixels"
+)
+@pytest.mark.parametrize("change_file", [edit_header, replace_by_gzip, replace_by_tiles])
+async def test_watcher_without_its_journal_does_not_process_changed_files_of_release_0_5(camera, change_file):
+    def change_file_of_release_0_5(path):
+        camera.summit.camera_ids["E"] = "submission-without-lookup-keys"
+        return change_file(path)
+
+    await change_files_without_journal(camera, TIME_CARDS, change_file_of_release_0_5)
+    assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
+
+
+def replace_by_gzip_tiles(path):
+    hdu = fits.CompImageHDU(fits.getdata(path), compression_type="GZIP_1")
+    hdu.writeto(compressed_path := path.with_suffix(".fits.fz"))
+    path.unlink()
+    return compressed_path
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: a signature needs Rice rows and the path")
+@pytest.mark.parametrize(
+    "change_file", [replace_by_gzip_tiles, lambda path: rename_file(replace_by_tiles(path))]
+)
+async def test_watcher_without_its_journal_does_not_process_undated_tiles_without_a_signature(
+    camera, change_file
+):
+    await change_files_without_journal(camera, {}, change_file)
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}

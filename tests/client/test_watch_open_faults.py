@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -67,5 +68,20 @@ async def test_notice_of_a_moved_file_names_its_rival_image(camera):
     summit.rival_ids["E"], summit.is_linked = ["E+rival1"], True
     await wait_until(lambda: camera.has_notice(path))
     moved_path = path.parent.rename(camera.directory / "done") / path.name
+    await wait_until(lambda: camera.has_notice(moved_path))
+    assert {notice["image_id"] for notice in camera.read_notices()} == {"E+rival1"}
+
+
+async def test_watcher_without_its_journal_recognizes_the_moved_files_of_a_rival_image(camera):
+    summit, path = camera.summit, await camera.hold_exposure("E")
+    await camera.stop_watchers()
+    for table in (summit.exposures, summit.camera_ids, summit.declared, summit.stored):
+        table["E+rival1"] = table["E"]
+    summit.stored["E"] = {"a.fits": msgspec.structs.replace(summit.stored["E"]["a.fits"], digest=bytes(32))}
+    summit.rival_ids["E"], summit.camera_ids["E"], summit.is_linked = ["E+rival1"], "winner", True
+    summit.find_image_ids = AsyncMock(return_value=["E"])  # A ledger indexes the declared ID.
+    summit.journal.path = camera.root / "other.sqlite"
+    moved_path = path.parent.rename(camera.directory / "done") / path.name
+    camera.start_watcher()
     await wait_until(lambda: camera.has_notice(moved_path))
     assert {notice["image_id"] for notice in camera.read_notices()} == {"E+rival1"}

@@ -1,4 +1,4 @@
-"""A watcher that has lost its journal finds renamed files, of which the summit has no lookup keys at first."""
+"""A watcher that has lost its journal finds renamed files, which the summit cannot look up at first."""
 
 import asyncio
 import json
@@ -45,7 +45,6 @@ async def save_and_rename_exposure(deployment):
     directory.rename(directory.with_name("renamed"))
 
 
-@pytest.mark.xfail(strict=True, reason="K26")
 async def test_renamed_files_of_release_0_5_are_recognized(tmp_path, release_0_5_environment):
     async with run_deployment(write_loopback_config(tmp_path), release_0_5_environment) as deployment:
         await save_and_rename_exposure(deployment)
@@ -56,7 +55,6 @@ async def test_renamed_files_of_release_0_5_are_recognized(tmp_path, release_0_5
         assert list_reported_ids(watcher) == ["original"]
 
 
-@pytest.mark.xfail(strict=True, reason="K26")
 async def test_only_files_that_predate_the_journal_wait_for_an_emptied_and_isolated_summit(tmp_path):
     async with run_deployment(write_loopback_config(tmp_path)) as deployment:
         await save_and_rename_exposure(deployment)

@@ -48,6 +48,8 @@ class DurableSets:
     """The manifests of a rival that was never complete, and whose ID has the batch of another exposure."""
     complete_rivals = _DurableSet("contents/complete-rivals")
     """The manifests of the other rivals, whose files get their alerts in rival images."""
+    lookup_indexed = _DurableSet("lookup-indexed")
+    """The manifests whose lookup keys are in the catalog."""
     searched = _DurableSet("searched")
     """Partial images for which no relay has a file that release 0.3.0 left out."""
     examined_for_owed_alerts = _DurableSet("examined-for-owed-alerts")

@@ -71,6 +71,8 @@ class Migration:
         for sequence in itertools.islice(reversed(self._contents.list_unexamined()), _MAX_EXAMINED_PER_TICK):
             if manifest := manifests.get_manifest(sequence):
                 self._contents.examine_object(manifest.object_key)
+        if self._ingest is not None:
+            manifests.index_earlier_manifests(_MAX_EXAMINED_PER_TICK)
         if self._ingest is not None and self._holdings.has_no_pending_relays:
             self._search_next_image(now)
         if self._context.sets.migrated_evictions and now >= self._notice_time:

@@ -1,5 +1,6 @@
 """The heartbeat by which the summit's ledgers know that a camera's watcher runs, and its lookup keys."""
 
+from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
@@ -8,6 +9,8 @@ WATCHERS_PATH = "/v1/watchers"
 IMAGE_LOOKUPS_PATH = "/v1/image-lookups"
 WATCHER_TIMEOUT_MULTIPLE = 5
 """A watcher is down after this many times `link_timeout_s` without a heartbeat. It sends one in each."""
+COMPLETE_LOOKUP_KEY = "f" * 16
+"""With this key, a lookup fails while the ledger may not know every saved image."""
 _LOOKUP_KEYS_SEPARATOR = ";lookup="
 
 
@@ -25,6 +28,11 @@ class ImageLookup(msgspec.Struct, frozen=True):
     keys: Annotated[
         list[Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]], msgspec.Meta(max_length=256)
     ]
+
+
+def list_digest_keys(file_digests: Iterable[bytes], max_count: int) -> list[str]:
+    """Return the lookup keys of an image whose camera ID has none, such as one of release 0.5."""
+    return sorted({digest[:8].hex() for digest in file_digests})[:max_count]
 
 
 def format_camera_id(submission_id: str, lookup_keys: list[str]) -> str:

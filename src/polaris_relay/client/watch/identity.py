@@ -81,6 +81,11 @@ class PixelIdentity(msgspec.Struct, frozen=True):
     is_lossy: bool = False
     """Whether a program that edits the header may also quantize the pixels again."""
 
+    @property
+    def has_noise(self) -> bool:
+        """Whether the sample varies enough to distinguish exposures."""
+        return bool(self.sample and self.sample.matches(self.sample))
+
     def has_same_content(self, other: "PixelIdentity") -> bool:
         return (self.digest, self.content_key) == (other.digest, other.content_key)
 

@@ -9,6 +9,7 @@ import fcntl
 import itertools
 import os
 import sqlite3
+import time
 from collections.abc import Collection, Iterator
 from pathlib import Path
 
@@ -37,6 +38,7 @@ CREATE INDEX IF NOT EXISTS fits_records_by_pixels ON fits_records (pixel_digest)
 CREATE TABLE IF NOT EXISTS saved_contents (
     digest BLOB, modification_time_ns TEXT, image_id TEXT, PRIMARY KEY (digest, modification_time_ns)
 ) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS watch_start (id INTEGER PRIMARY KEY, start_time REAL);
 CREATE TABLE IF NOT EXISTS closed_images (image_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS exposure_times (submission_id TEXT PRIMARY KEY, time_s REAL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS record_times (
@@ -192,6 +194,11 @@ class WatchJournal(IngestJournal):
         with self._open_transaction() as database:
             database.executescript(_SCHEMA)
             _migrate_records(database)
+            query = "SELECT 1 FROM saved_files UNION ALL SELECT 1 FROM watch_submissions LIMIT 1"
+            start_time = 0.0 if database.execute(query).fetchall() else time.time()
+            database.execute("INSERT OR IGNORE INTO watch_start VALUES (0, ?)", (start_time,))
+            self.start_time: float = database.execute("SELECT start_time FROM watch_start").fetchall()[0][0]
+            """A file from before this Unix time may have been submitted with another journal."""
 
     @contextlib.contextmanager
     def acquire_lock(self) -> Iterator[None]:

@@ -9,6 +9,7 @@ Invariants:
 
 import collections
 import logging
+import math
 import os
 import re
 import secrets
@@ -43,7 +44,14 @@ from polaris_relay.client.watch.journal import (
     SubmittedImage,
     WatchJournal,
 )
-from polaris_relay.client.watch.recovery import LookupKeys, get_provenance, restore_image
+from polaris_relay.client.watch.recovery import (
+    LookupKeys,
+    get_provenance,
+    get_submission_id,
+    has_identical_files,
+    list_file_digest_keys,
+    restore_image,
+)
 from polaris_relay.client.watch.scanner import FileState, WatchedFile
 from polaris_relay.client.watch.spool import ExposureSnapshot, ExposureSpool
 from polaris_relay.client.watch.versions import ReportSavedFiles, VersionSelector
@@ -53,7 +61,7 @@ from polaris_relay.model.api import Declaration, DeclaredFile, ObjectStatus
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
-from polaris_relay.model.watchers import format_camera_id, parse_camera_id
+from polaris_relay.model.watchers import COMPLETE_LOOKUP_KEY, format_camera_id, parse_camera_id
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +75,7 @@ _TRUNCATED_SUFFIX = "+truncated"
 _REFUSED_SUFFIX = "/refused"
 """Separates the late files that their image has refused from the rest of their source."""
 _REFERENCE_CACHE_S = 10.0
+_LOOKUP_RETRY_DELAY_S = 1.0
 _PROBE_KEY = ObjectKey(ObjectKind.IMAGE, "watched-file")
 
 _Argument = TypeVar("_Argument")
@@ -150,6 +159,9 @@ class ImagePlanner:
         """By source, when its first sidecar appeared. A log that is rewritten does not restart the wait."""
         self._refused_files = {} if refused_files is None else refused_files
         self._find_images = find_images
+        self._lookup_retry_monotonic = -math.inf
+        self._deferred_digests, self._deferred_paths = set[bytes](), set[tuple[bytes, bool]]()
+        """By these, a file that waits for a complete lookup is recognized after an edit or a compression."""
 
     def plan_images(
         self,
@@ -275,10 +287,15 @@ class ImagePlanner:
                 continue
             records = [record for file in exposure.images if (record := members[file].record)]
             keys = LookupKeys(records, self._directory) if records and not parent else None
-            if keys and is_new and (restored := self._restore_image(source_path, exposure, members, keys)):
-                self._spool.remove_files(set(exposure.files))
-                yield restored
-                continue
+            if keys and is_new:
+                files = {file: members[file] for file in exposure.files if file.is_final}
+                if (statuses := self._find_earlier_images(files, keys, now, can_wait=not is_due)) is None:
+                    self._spool_exposure(source, exposure, members, now)
+                    continue
+                if restored := self._restore_image(source_path, exposure, files, keys, statuses):
+                    self._spool.remove_files(files)
+                    yield restored
+                    continue
             is_one_of_many = has_siblings or bool(exposure.images and nearest and nearest.records)
             is_in_directory = exposure.files[0].path.parent != self._directory
             name = name_exposure(exposure, self._directory) if is_in_directory and is_one_of_many else ""
@@ -313,19 +330,49 @@ class ImagePlanner:
             ExposureSnapshot(source, files, now + self._exposure_timeout_s - age_s)
         )
 
+    def _find_earlier_images(
+        self, files: dict[WatchedFile, Inspection], keys: LookupKeys, now: float, *, can_wait: bool
+    ) -> list[ObjectStatus] | None:
+        """Look up an exposure. Return None if it may predate the journal, and the summit cannot tell yet."""
+        records = {file: item.record for file, item in files.items() if item.record}
+        lookup_keys = keys.list_queried_keys()
+        if not can_wait or not all(
+            file.readout_time < self._journal.start_time
+            or record.pixels.digest in self._deferred_digests
+            or (record.stem_path, not record.pixels.is_tile_compressed) in self._deferred_paths
+            for file, record in records.items()
+        ):
+            return self._request_from_summit(self._find_images, lookup_keys)
+        if now >= self._lookup_retry_monotonic:
+            lookup_keys += [*keys.list_path_keys(), *list_file_digest_keys(files)]
+            try:
+                return self._find_images([*lookup_keys, COMPLETE_LOOKUP_KEY])
+            except RetryableError as error:
+                if not self._deferred_digests:
+                    logger.warning("cannot ingest the files that predate the journal: %s; retrying", error)
+                self._lookup_retry_monotonic = now + _LOOKUP_RETRY_DELAY_S
+        self._deferred_digests.update(record.pixels.digest for record in records.values())
+        self._deferred_paths.update(
+            (item.stem_path, item.pixels.is_tile_compressed) for item in records.values()
+        )
+        return None
+
     def _restore_image(
         self,
         source_path: Path,
         exposure: ExposureFiles,
-        members: dict[WatchedFile, Inspection],
+        files: dict[WatchedFile, Inspection],
         keys: LookupKeys,
+        statuses: list[ObjectStatus],
     ) -> PendingImage | None:
         """Journal and return the image of `exposure` if a watcher with another journal has submitted it."""
-        files = {file: members[file] for file in exposure.files if file.is_final}
         candidates = []
-        for status in self._request_from_summit(self._find_images, keys.list_queried_keys()):
+        for status in statuses:
             submission_id, declared_keys = parse_camera_id(get_provenance(status).camera_id)
-            if keys.matches(declared_keys) and not self._journal.has_submission(submission_id):
+            is_match = keys.matches(declared_keys) if declared_keys else has_identical_files(status, files)
+            if is_match and not any(
+                map(self._journal.has_submission, (submission_id, get_submission_id(status)))
+            ):
                 candidates.append(restore_image(status, files, keys.has_same_files(declared_keys)))
         if not candidates:
             return None

@@ -17,16 +17,18 @@ from polaris_relay.client.watch.exposures import get_stem
 from polaris_relay.client.watch.inspector import Inspection
 from polaris_relay.client.watch.journal import FitsRecord, PendingImage
 from polaris_relay.client.watch.scanner import WatchedFile
+from polaris_relay.client.watch.signatures import compute_signature, matches_signature
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
 from polaris_relay.model.api import Declaration, DeclaredFile, ObjectStatus
 from polaris_relay.model.manifest import FileEntry, ImageManifest, Provenance, ReferenceSelection
 from polaris_relay.model.unnamed_files import is_placeholder
-from polaris_relay.model.watchers import parse_camera_id
+from polaris_relay.model.watchers import list_digest_keys, parse_camera_id
 
 _KEY_BYTES = 8
 _DECLARED_FILE_KEY_COUNT = 5
 """With the four keys of the whole exposure, this fills the 200 characters of a camera ID."""
 _QUERIED_FILE_KEY_COUNT = 64
+_QUERIED_DIGEST_KEY_COUNT = 32
 _QUERIED_SAMPLE_COUNT = 8
 """The declaration had only the files that were on time, so its sample may be of another file."""
 _QUERIED_EXTREME_COUNT = 3
@@ -67,12 +69,27 @@ class LookupKeys:
         """These survive the deletion or the addition of other files."""
         dated.sort(key=lambda record: _hash_key(os.path.basename(record.stem_path)))
         self._sampled_records = dated[:_QUERIED_SAMPLE_COUNT]
+        self._undated_records = [] if times_s else records
+        self._stem_paths = sorted(path for path, _ in paths)
 
     def list_declared_keys(self) -> list[str]:
         keys = [self._time_key, *self._exposure_keys, *self._file_keys[:_DECLARED_FILE_KEY_COUNT]]
         for record in self._sampled_records[:1]:
             keys += _list_sample_keys(record, record.pixels.is_tile_compressed, 1)
+        if signature := compute_signature([record.pixels.sample for record in self._undated_records]):
+            has_tiles = any(record.pixels.is_tile_compressed for record in self._undated_records)
+            keys += [_hash_key(self._stem_paths, has_tiles), *signature.hex(",", _KEY_BYTES).split(",")]
         return keys
+
+    def list_path_keys(self) -> list[str]:
+        """Return the keys of the undated images with these paths that only a signature can match."""
+        return sorted(
+            {
+                _hash_key(self._stem_paths, has_tiles)
+                for has_tiles in (False, True)
+                if any(_may_change_pixels(record, has_tiles) for record in self._undated_records)
+            }
+        )
 
     def list_queried_keys(self) -> list[str]:
         return self._list_decisive_keys() + self._file_keys[:_QUERIED_FILE_KEY_COUNT]
@@ -82,6 +99,12 @@ class LookupKeys:
         shared_count = len(set(self._file_keys).intersection(declared_keys))
         comparable_count = min(len(self._file_keys), len(declared_keys) - len(self._exposure_keys) - 2)
         has_majority = 2 * shared_count > max(comparable_count, 0)
+        if (
+            path_key := next((key for key in self.list_path_keys() if key in declared_keys), None)
+        ) is not None:
+            signature = bytes.fromhex("".join(declared_keys[declared_keys.index(path_key) + 1 :]))
+            if matches_signature([record.pixels.sample for record in self._undated_records], signature):
+                return True
         return has_majority or not set(self._list_decisive_keys()).isdisjoint(declared_keys)
 
     def has_same_files(self, declared_keys: list[str]) -> bool:
@@ -92,9 +115,36 @@ class LookupKeys:
         keys = self._exposure_keys.copy()
         for record in self._sampled_records:
             for has_tiles in (False, True):
-                if has_tiles != record.pixels.is_tile_compressed or record.pixels.is_lossy:
+                if _may_change_pixels(record, has_tiles):
                     keys += _list_sample_keys(record, has_tiles, _QUERIED_EXTREME_COUNT)
         return keys
+
+
+def _may_change_pixels(record: FitsRecord, had_tiles: bool) -> bool:
+    """Whether an earlier version of `record`, with or without tiles, may have another pixel digest."""
+    return had_tiles != record.pixels.is_tile_compressed or record.pixels.is_lossy
+
+
+def list_file_digest_keys(files: dict[WatchedFile, Inspection]) -> list[str]:
+    """Return the keys by which the summit finds `files` in an image that declared no lookup keys."""
+    records = {item.digest: item.record for item in files.values() if item.record}
+    digests = [digest for digest, record in records.items() if record.pixels.has_noise]
+    return list_digest_keys(digests or records, _QUERIED_DIGEST_KEY_COUNT)
+
+
+def has_identical_files(status: ObjectStatus, files: dict[WatchedFile, Inspection]) -> bool:
+    """Whether the image `status` has the bytes of all FITS `files`, or of one with a time and with noise."""
+    digests = {entry.file.digest for manifest in status.manifests for entry in manifest.entries}
+    records = {item.digest: item.record for item in files.values() if item.record}
+    return digests >= records.keys() or any(
+        _rank_sample_indexes(records[key]) for key in digests & records.keys()
+    )
+
+
+def get_submission_id(status: ObjectStatus) -> str:
+    """Several images can share a camera ID that has no lookup keys."""
+    submission_id, lookup_keys = parse_camera_id(get_provenance(status).camera_id)
+    return submission_id if lookup_keys else str(status.summary.object_key)
 
 
 def _list_sample_keys(record: FitsRecord, has_tiles: bool, extreme_count: int) -> list[str]:
@@ -106,9 +156,14 @@ def _list_sample_keys(record: FitsRecord, has_tiles: bool, extreme_count: int) -
     ]
 
 
+def _find_image_manifest(status: ObjectStatus) -> ImageManifest | None:
+    """That of a rival image follows its SupplementaryManifest."""
+    return next((item for item in status.manifests if isinstance(item, ImageManifest)), None)
+
+
 def get_provenance(status: ObjectStatus) -> Provenance:
-    first = next(iter(status.manifests), None)
-    return (first.provenance if isinstance(first, ImageManifest) else None) or Provenance()
+    first = _find_image_manifest(status)
+    return (first.provenance if first else None) or Provenance()
 
 
 def has_same_time(image: PendingImage, status: ObjectStatus) -> bool:
@@ -147,7 +202,7 @@ def restore_image(
 
     `has_same_files` means that the image has the pixels of all FITS `files`, whatever their names.
     """
-    first, provenance = status.manifests[0], get_provenance(status)
+    first, provenance = _find_image_manifest(status), get_provenance(status)
     assert isinstance(first, ImageManifest)
     entries = list({entry.file.name: entry for item in status.manifests for entry in item.entries}.values())
     pairs = _pair_files(files, entries)
@@ -185,4 +240,4 @@ def restore_image(
         is_single_host=len(pending_files) == file_count,
         file_count=file_count if file_count > len(declared_files) else None,
     )
-    return PendingImage(parse_camera_id(provenance.camera_id)[0], declaration, pending_files), records
+    return PendingImage(get_submission_id(status), declaration, pending_files), records

@@ -92,7 +92,7 @@ class VersionSelector:
             }
             # Dead detectors may have equal files, but not with one detector's cards or with noise.
             is_new_copy = is_selected(record) and (
-                _has_noise(record) or self._is_paired_by_cards(file, record)
+                record.pixels.has_noise or self._is_paired_by_cards(file, record)
             )
             has_new_time = not is_new_copy and _has_new_time(record, [other for _, other in versions])
             may_be_dead_detector = (
@@ -193,7 +193,7 @@ class VersionSelector:
         """Whether `versions` are copies above the directory of `file` that pair with its reference."""
         return (
             bool(versions)
-            and (record.header.has_time_of_day or _has_noise(record))
+            and (record.header.has_time_of_day or record.pixels.has_noise)
             and all(
                 Path(os.fsdecode(other.path)).parent in file.path.parent.parents
                 and other.header == record.header
@@ -221,11 +221,6 @@ def _list_keys(record: FitsRecord) -> list[bytes]:
     if header.time_s is not None and any(header.detector_names):
         keys.append(msgspec.msgpack.encode((header.time_s, header.detector_names)))
     return keys
-
-
-def _has_noise(record: FitsRecord) -> bool:
-    sample = record.pixels.sample
-    return bool(sample and sample.matches(sample))
 
 
 def _has_new_time(record: FitsRecord, versions: list[FitsRecord]) -> bool:

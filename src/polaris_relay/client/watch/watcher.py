@@ -60,6 +60,7 @@ _MIN_POLL_DELAY_S = 0.02
 _MAX_POLL_DELAY_S = 1.0
 _IDLE_POLL_INTERVAL_S = 0.1
 """Between the polls of all images that make no progress, so that a long outage causes a constant load."""
+_MAX_LOOKUP_IMAGE_COUNT = 64
 _MOVE_TIMEOUT_S = 2.0
 """The time, beyond `settle_s`, for a scan to find a vanished file under another path."""
 _LOSS_TIMEOUT_S = 10.0
@@ -230,8 +231,14 @@ class DirectoryWatcher:
                     await asyncio.sleep(min(max(_SCAN_INTERVAL_S, cpu_time_s), _MAX_SCAN_INTERVAL_S))
 
     async def _find_images(self, lookup_keys: list[str]) -> list[ObjectStatus]:
-        image_ids = await self._client.find_image_ids(lookup_keys)
-        return [await self._client.get_object_status(ObjectKey(ObjectKind.IMAGE, item)) for item in image_ids]
+        """Return the matching images and their rivals. Of a reused path's IDs, the last are the newest."""
+
+        async def list_statuses(ids: list[str]) -> list[ObjectStatus]:
+            return [await self._client.get_object_status(ObjectKey(ObjectKind.IMAGE, item)) for item in ids]
+
+        image_ids = sorted(await self._client.find_image_ids(lookup_keys), key=lambda item: (len(item), item))
+        statuses = await list_statuses(image_ids[-_MAX_LOOKUP_IMAGE_COUNT:])
+        return statuses + await list_statuses([item for status in statuses for item in status.rival_ids])
 
     async def _deliver_image(
         self,
