@@ -123,9 +123,9 @@ def test_outage_of_a_removed_link_ends_at_the_next_start():
     assert LinkOutage("removed-link", 10, 20) in restarted_log.list_outages()
 
 
-def commit_without_gateways():
+def commit_without_gateways(ledger_count=1):
     """Return a cluster whose gateways are down, as soon as `summit` has the first batch of `main`."""
-    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=ledger_count)
     cluster.submit_object()
     for gateway in cluster.gateways.values():
         gateway.crash_process()
@@ -204,4 +204,57 @@ def test_gateway_behind_an_ocean_outage_does_not_end_the_latency():
     assert not cluster.gateways[MAIN_GATEWAY].batches.durable
     delivery_time = cluster.ledgers[SUMMIT].get_wall_time()
     cluster.cut_links()
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K210")
+@pytest.mark.parametrize("remaining_s", [0, 15])
+def test_latency_includes_an_outage_whose_site_loses_its_disk_behind_an_ocean_outage(remaining_s):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.gateways[BASE_GATEWAY].crash_process()
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    cluster.submit_object()
+    cluster.wait_until(lambda: cluster.ledgers[SUMMIT].batches.durable, "the commit")
+    cluster.scheduler.advance_clock(30)
+    cluster.lose_disk(BASE)
+    cluster.scheduler.advance_clock(remaining_s)
+    cluster.gateways[BASE_GATEWAY].start_process()
+    delivery_time = cluster.ledgers[SUMMIT].get_wall_time()
+    cluster.wait_until(lambda: cluster.gateways[BASE_GATEWAY].batches.durable, "the batch")
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K210")
+def test_batch_stays_undelivered_after_its_site_loses_its_disk():
+    cluster = commit_without_gateways()
+    cluster.scheduler.advance_clock(6)
+    cluster.lose_disk(MAIN)
+    cluster.scheduler.advance_clock(10)
+    assert get_reported_delivery_time(cluster) == pytest.approx(
+        cluster.ledgers[SUMMIT].get_wall_time(), abs=1
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K211")
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_latency_ends_at_the_other_site_while_every_ledger_is_down_or_cut_off(ledger_count):
+    cluster = commit_without_gateways(ledger_count)
+    ledgers = [cluster.ledgers[name] for name in cluster.config.list_ledgers("main")]
+    cluster.scheduler.advance_clock(6)
+    for ledger in ledgers:
+        ledger.crash_process()
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    cluster.restart_ledger(BASE)
+    cluster.scheduler.advance_clock(6)
+    cluster.gateways[BASE_GATEWAY].start_process()
+    cluster.wait_until(lambda: cluster.gateways[BASE_GATEWAY].batches.durable, "the batch")
+    delivery_time = cluster.ledgers[SUMMIT].get_wall_time()
+    for action in ("start_process", "crash_process", "start_process"):
+        cluster.scheduler.advance_clock(8)
+        for ledger in ledgers:
+            getattr(ledger, action)()
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(5)
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+    cluster.lose_disk(BASE)
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)

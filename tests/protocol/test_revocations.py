@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import shutil
+from functools import partial
 from unittest.mock import Mock
 
 import aiohttp
@@ -12,12 +13,14 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment import certificates, token_keys
 from polaris_relay.deployment.bundles import write_bundles
 from polaris_relay.gateway.browser_access import TicketIssuer
+from polaris_relay.gateway.state import GatewayState
+from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.model.errors import AuthenticationError
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.security.credentials import create_client_context, create_server_context
-from polaris_relay.security.tokens import compute_holder_id, list_tokens
+from polaris_relay.security.tokens import compute_holder_id, issue_token, list_tokens
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
 GATEWAY, LEDGER = "main-gateway-0", "base-ledger"
@@ -124,3 +127,49 @@ async def test_revocation_ends_an_open_download(config):
             await asyncio.wait_for(reader.read(), 30)
         admin.content.read_nowait()
         assert await admin.content.readany()
+
+
+def connect_nodes(configs):
+    def send_message(source, destination, message, priority):
+        if destination in nodes:
+            nodes[destination].handle_message(Envelope(source, message, 0.0))
+
+    nodes = {name: RevocationSet(item, name, partial(send_message, name)) for name, item in configs.items()}
+    return nodes
+
+
+@pytest.mark.xfail(strict=True, reason="K209")
+def test_host_from_a_backup_before_a_key_rotation_learns_later_revocations(config, tmp_path):
+    names = GATEWAY, "main-relay-0", "main-ledger"
+    configs = {name: install_bundle(config, name, tmp_path / "backup") for name in names}
+    rotate_key(config)
+    certificates.revoke_reader(config, "reader")
+    nodes = connect_nodes(configs | {LEDGER: config})
+    nodes[GATEWAY].query_peers()
+    assert [name for name in names if not nodes[name].token_ids >= REVOKED_IDS] == []
+
+
+@pytest.mark.xfail(strict=True, reason="K209")
+async def test_host_from_a_backup_before_a_key_rotation_refuses_the_retired_key(config, tmp_path):
+    restored_config, token = install_bundle(config, GATEWAY, tmp_path / "backup"), issue_token(config, "old")
+    rotate_key(config)
+    rotate_key(config)
+    nodes = connect_nodes(
+        {GATEWAY: restored_config, LEDGER: install_bundle(config, LEDGER, tmp_path / "new")}
+    )
+    nodes[GATEWAY].query_peers()
+    restored, current = (WorkerState(item, GATEWAY, Mock(), Mock()) for item in (restored_config, config))
+    assert restored.authenticate_token(token).subject == "old"
+    for worker in (restored, current):
+        await worker.apply_update(GatewayState(revoked_token_ids=nodes[GATEWAY].token_ids), [])
+    assert current.authenticate_token(issue_token(config, "new")).subject == "new"
+    with pytest.raises(AuthenticationError, match="retired"):
+        restored.authenticate_token(token)
+
+
+def test_revocation_with_an_unknown_key_is_not_accepted_from_a_gateway(config, tmp_path):
+    ledger_config = install_bundle(config, LEDGER, tmp_path / "bundles")
+    rotate_key(config)
+    nodes = connect_nodes({GATEWAY: config, LEDGER: ledger_config})
+    nodes[GATEWAY].add_revocation(certificates.revoke_reader(config, "reader"))
+    assert nodes[LEDGER].token_ids == set()
