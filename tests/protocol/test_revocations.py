@@ -20,7 +20,13 @@ from polaris_relay.node.http_server import create_application, refuse_revoked_re
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.security.credentials import create_client_context, create_server_context
-from polaris_relay.security.tokens import compute_holder_id, issue_token, list_tokens
+from polaris_relay.security.tokens import (
+    compute_holder_id,
+    issue_token,
+    list_tokens,
+    list_trusted_key_ids,
+    read_revocations,
+)
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
 GATEWAY, LEDGER = "main-gateway-0", "base-ledger"
@@ -72,16 +78,19 @@ def test_revocation_outlives_its_key_and_reaches_an_empty_node(config, tmp_path,
         name: RevocationSet(install_bundle(config, name, tmp_path / name), name, send_message)
         for name in (GATEWAY, LEDGER)
     }
-    assert (nodes[LEDGER].token_ids, nodes[GATEWAY].token_ids) == (REVOKED_IDS, set())
+    key_ids = set(read_revocations(config))
+    assert len(key_ids - REVOKED_IDS) == len(key_ids) == earlier_rotation_count + 1
+    assert (nodes[LEDGER].token_ids, nodes[GATEWAY].token_ids) == (REVOKED_IDS | key_ids, key_ids)
     nodes[GATEWAY].query_peers()
-    assert nodes[GATEWAY].token_ids == REVOKED_IDS
+    assert nodes[GATEWAY].token_ids == REVOKED_IDS | key_ids
 
 
 def test_stored_revocation_outlives_credentials_that_never_had_its_key(config, tmp_path):
     restored_config = install_bundle(config, LEDGER, tmp_path / "backup")
     rotate_key(config)
     RevocationSet(config, LEDGER, Mock()).add_revocation(create_unrecorded_revocation(config))
-    assert RevocationSet(restored_config, LEDGER, Mock()).token_ids == REVOKED_IDS
+    key_ids = set(list_trusted_key_ids(restored_config))
+    assert RevocationSet(restored_config, LEDGER, Mock()).token_ids == REVOKED_IDS | key_ids
 
 
 def test_emptied_node_keeps_its_revocations_without_a_peer(config, tmp_path):
@@ -138,7 +147,6 @@ def connect_nodes(configs):
     return nodes
 
 
-@pytest.mark.xfail(strict=True, reason="K209")
 def test_host_from_a_backup_before_a_key_rotation_learns_later_revocations(config, tmp_path):
     names = GATEWAY, "main-relay-0", "main-ledger"
     configs = {name: install_bundle(config, name, tmp_path / "backup") for name in names}
@@ -146,10 +154,10 @@ def test_host_from_a_backup_before_a_key_rotation_learns_later_revocations(confi
     certificates.revoke_reader(config, "reader")
     nodes = connect_nodes(configs | {LEDGER: config})
     nodes[GATEWAY].query_peers()
+    nodes[GATEWAY].query_peers()  # The next round informs the peers that had answered before LEDGER.
     assert [name for name in names if not nodes[name].token_ids >= REVOKED_IDS] == []
 
 
-@pytest.mark.xfail(strict=True, reason="K209")
 async def test_host_from_a_backup_before_a_key_rotation_refuses_the_retired_key(config, tmp_path):
     restored_config, token = install_bundle(config, GATEWAY, tmp_path / "backup"), issue_token(config, "old")
     rotate_key(config)
@@ -167,9 +175,9 @@ async def test_host_from_a_backup_before_a_key_rotation_refuses_the_retired_key(
         restored.authenticate_token(token)
 
 
-def test_revocation_with_an_unknown_key_is_not_accepted_from_a_gateway(config, tmp_path):
+def test_revocation_with_an_unknown_key_from_a_gateway_is_not_stored(config, tmp_path):
     ledger_config = install_bundle(config, LEDGER, tmp_path / "bundles")
     rotate_key(config)
     nodes = connect_nodes({GATEWAY: config, LEDGER: ledger_config})
     nodes[GATEWAY].add_revocation(certificates.revoke_reader(config, "reader"))
-    assert nodes[LEDGER].token_ids == set()
+    assert RevocationSet(ledger_config, LEDGER, Mock()).token_ids == set()

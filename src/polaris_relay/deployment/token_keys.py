@@ -39,7 +39,9 @@ def use_key(config: ClusterConfig, write_bundles: Callable[[], None] = lambda: N
         raise ConflictError("no key has been added: run `polaris token add-key` first")
     write_private_file(get_credential_path(config, TOKEN_PRIVATE_KEY_FILE), next_path.read_bytes())
     tokens.mark_tokens_outdated(config)
-    for token_id in tokens.read_revocations(config):
+    for token_id in tokens.read_revocations(config).keys() & {
+        claims.token_id for claims in tokens.list_tokens(config)
+    }:
         tokens.revoke_token(config, token_id)
     certificates.issue_bundled_tokens(config)
     write_bundles()
@@ -57,6 +59,8 @@ def retire_keys(config: ClusterConfig) -> None:
         write_private_file(
             get_credential_path(config, RETIRED_TOKEN_KEYS_FILE), b"".join(sorted(retired_keys))
         )
+    for key in retired_keys:
+        tokens.revoke_key(config, key)
     _write_trusted_keys(config, [signing_key])
 
 

@@ -29,7 +29,13 @@ from polaris_relay.model.errors import AuthenticationError, NotFoundError, Retry
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.times import format_time
 from polaris_relay.runtime.rpc import RpcChannel
-from polaris_relay.security.tokens import TOKEN_AUDIENCE, TokenClaims, read_public_keys, verify_claims
+from polaris_relay.security.tokens import (
+    TOKEN_AUDIENCE,
+    TokenClaims,
+    list_trusted_key_ids,
+    read_public_keys,
+    verify_claims,
+)
 
 BATCH_CACHE_BYTES = 80 * 1024**2
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
@@ -74,8 +80,9 @@ class WorkerState:
         self.announcer = Announcer(self.scheduler, self.check_claims)
         self.tickets = TicketIssuer(config, node_name)
         self.public_keys = read_public_keys(config)
+        self._keys_by_id = dict(zip(list_trusted_key_ids(config), self.public_keys, strict=True))
         self._verify_token = lru_cache(maxsize=16_384)(
-            partial(verify_claims, public_keys=self.public_keys, audience=TOKEN_AUDIENCE)
+            lambda token: verify_claims(token, self.public_keys, TOKEN_AUDIENCE)
         )
         self._reported_is_current = False
         self._delivery_delays_s = deque([0.0], maxlen=2)
@@ -113,6 +120,12 @@ class WorkerState:
         self.cursors.knows_old_epochs |= state.is_current
         if (state.held, state.known, state.fresh) != (previous.held, previous.known, previous.fresh):
             self.cursors.set_state(state)
+        if retired_ids := self._keys_by_id.keys() & state.revoked_token_ids:
+            self._keys_by_id = {
+                name: key for name, key in self._keys_by_id.items() if name not in retired_ids
+            }
+            self.public_keys = list(self._keys_by_id.values())
+            self._verify_token.cache_clear()
         if (state.held, state.revoked_token_ids) != (previous.held, previous.revoked_token_ids):
             for listener in self.listeners:
                 listener.handle_change()

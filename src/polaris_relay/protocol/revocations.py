@@ -1,8 +1,10 @@
 """The grow-only set of revoked tokens, replicated among all nodes. A reader's certificate has a token's ID.
 
-Invariants: only a revocation with a valid signature enters the set, and none ever leaves it, even if its key
-is retired. Gateways query their peers; after one exchange both sides hold the union. A wiped node therefore
-recovers the set from any one peer. If it is cut off, it has the copy in its host's membership records.
+Invariants: only a revocation whose signature some ledger or this node has checked enters the set, and none
+ever leaves it, even if its key is retired. An outdated bundle may lack that key.
+
+Gateways query their peers; after one exchange both sides hold the union. A wiped node therefore recovers
+the set from any one peer. If it is cut off, it has the copy in its host's membership records.
 """
 
 import contextlib
@@ -45,6 +47,9 @@ class RevocationSet:
             revocation: parse_token_id(revocation) for revocation in self._read_file()
         }
         """By signed revocation. Restored credentials may lack the key of a stored one."""
+        self._unverified_ids: set[str] = set()
+        """From a peer that is no ledger, with an unknown key. They are enforced, and not stored or sent."""
+        self._ledgers = {name for name, node in config.nodes.items() if node.role is NodeRole.LEDGER}
         site = config.nodes[node_name].site
         self._remote_peers = {
             name
@@ -58,7 +63,7 @@ class RevocationSet:
 
     @property
     def token_ids(self) -> frozenset[str]:
-        return frozenset(self._token_ids.values())
+        return frozenset(self._token_ids.values()) | self._unverified_ids
 
     def add_revocation(self, revocation: str) -> None:
         """Raises AuthenticationError unless the cluster's key signed `revocation`."""
@@ -85,7 +90,7 @@ class RevocationSet:
                     self._send(envelope.source, update, Priority.BULK if differs else Priority.CONTROL)
             case RevocationUpdate(revocations, is_complete):
                 self.has_remote_reply |= envelope.source in self._remote_peers
-                self._merge_revocations(revocations)
+                self._merge_revocations(revocations, envelope.source)
                 if is_complete and (missing := sorted(self._token_ids.keys() - revocations)):
                     self._send(envelope.source, RevocationUpdate(missing, is_complete=False), Priority.BULK)
 
@@ -97,12 +102,17 @@ class RevocationSet:
             revocation, self._public_keys, REVOCATION_AUDIENCE
         ).token_id
 
-    def _merge_revocations(self, revocations: list[str]) -> None:
+    def _merge_revocations(self, revocations: list[str], source: str | None = None) -> None:
         for revocation in revocations - self._token_ids.keys():
             try:
                 self._insert_revocation(revocation)
             except AuthenticationError as error:
-                logger.warning("ignoring a revocation: %s", error)
+                logger.warning("cannot verify a revocation, so install the current bundle: %s", error)
+                with contextlib.suppress(AuthenticationError):
+                    if source in self._ledgers:
+                        self._token_ids[revocation] = parse_token_id(revocation)
+                    else:
+                        self._unverified_ids.add(parse_token_id(revocation))
         self._write_file()
 
     def _read_file(self) -> list[str]:

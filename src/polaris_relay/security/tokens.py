@@ -71,6 +71,17 @@ def get_trusted_keys_name(config: ClusterConfig) -> str:
     return TRUSTED_TOKEN_KEYS_FILE if has_rotated else TOKEN_PUBLIC_KEY_FILE
 
 
+def compute_key_id(public_key_pem: bytes) -> str:
+    """Return the token ID whose revocation retires the key."""
+    return blake3(public_key_pem).hexdigest(8)
+
+
+def list_trusted_key_ids(config: ClusterConfig) -> list[str]:
+    """Return the ID of each key of `read_public_keys`."""
+    content = get_credential_path(config, get_trusted_keys_name(config)).read_bytes()
+    return list(map(compute_key_id, split_pem_blocks(content)))
+
+
 def read_public_keys(config: ClusterConfig) -> list[jwt.Key]:
     return _read_keys(config, get_trusted_keys_name(config))
 
@@ -89,10 +100,12 @@ def read_revocation_keys(config: ClusterConfig) -> list[jwt.Key]:
 
 
 def parse_token_id(signed_claims: str) -> str:
-    """Return the token ID in `signed_claims`, which `verify_claims` has accepted earlier."""
-    return msgspec.convert(
-        jwt.decode(signed_claims, options={"verify_signature": False}), TokenClaims
-    ).token_id
+    """Return the token ID in `signed_claims`, without a check of the signature."""
+    try:
+        payload = jwt.decode(signed_claims, options={"verify_signature": False})
+        return msgspec.convert(payload, TokenClaims).token_id
+    except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError) as error:
+        raise AuthenticationError(f"invalid token: {error}") from error
 
 
 def compute_holder_id(holder_name: str) -> str:
@@ -170,8 +183,17 @@ def revoke_token(config: ClusterConfig, token_id: str) -> str:
     claims = next((claims for claims in list_tokens(config) if claims.token_id == token_id), None)
     if claims is None:
         raise NotFoundError(f"unknown token ID {token_id[:40]!r}: {directory} has no record of it")
+    return _record_revocation(config, claims)
+
+
+def revoke_key(config: ClusterConfig, public_key_pem: bytes) -> None:
+    """Record the retirement of a key as a revocation, which also reaches nodes with an outdated bundle."""
+    _record_revocation(config, TokenClaims(compute_key_id(public_key_pem), "retired key", 0, 1, 1, False))
+
+
+def _record_revocation(config: ClusterConfig, claims: TokenClaims) -> str:
     revocation = _sign_claims(config, claims, REVOCATION_AUDIENCE)
-    write_atomically(directory / f"{token_id}.revoked", revocation.encode())
+    write_atomically(_get_registry_directory(config) / f"{claims.token_id}.revoked", revocation.encode())
     return revocation
 
 
