@@ -6,8 +6,7 @@
 
 **Cause.** Inventories carried only finished outages.
 
-**Fix.** An inventory also has the start of an unfinished outage. When the site no longer reports one, each receiver records
-it up to the next return of a gateway that either of them saw.
+**Fix.** An inventory also has the start of an unfinished outage. Each receiver records it, and ends it as K210 describes.
 
 **Test.** `tests/health/test_delivery_outages.py::test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end`.
 

@@ -51,24 +51,6 @@ def list_reconciled_outages(cluster):
     return [item for item in reconcile_outages(records) if item.link == get_delivery_outage_name("main")]
 
 
-@pytest.mark.parametrize(
-    ("fault", "recovery"), [("crash_process", "start_process"), ("pause_process", "resume_process")]
-)
-def test_outage_ends_while_the_only_ledger_of_its_site_is_down(fault, recovery):
-    cluster = RecordingCluster(Scope.SYSTEM)
-    for gateway in cluster.gateways.values():
-        gateway.pause_process()
-    cluster.scheduler.advance_clock(6)
-    getattr(cluster.ledgers[MAIN], fault)()
-    for gateway in cluster.gateways.values():
-        gateway.resume_process()
-    cluster.scheduler.advance_clock(30)
-    getattr(cluster.ledgers[MAIN], recovery)()
-    cluster.scheduler.advance_clock(5)
-    (outage,) = list_reconciled_outages(cluster)
-    assert outage.end_time - outage.start_time == pytest.approx(6, abs=1)
-
-
 def test_outage_continues_after_a_restart_if_the_other_site_saw_a_gateway_before_the_crash():
     cluster = RecordingCluster(Scope.SYSTEM)
     for gateway in cluster.gateways.values():
@@ -176,13 +158,16 @@ def test_latency_includes_an_outage_in_which_the_site_loses_its_disk(outage_s):
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
 
 
-def test_latency_ends_when_a_gateway_gets_the_batch_from_the_other_site():
+@pytest.mark.parametrize(
+    ("fault", "recovery"), [("crash_process", "start_process"), ("pause_process", "resume_process")]
+)
+def test_latency_ends_when_a_gateway_gets_the_batch_from_the_other_site(fault, recovery):
     cluster = commit_without_gateways()
     cluster.scheduler.advance_clock(6)
-    cluster.ledgers[MAIN].crash_process()
+    getattr(cluster.ledgers[MAIN], fault)()
     delivery_time = restart_gateways(cluster)
-    cluster.scheduler.advance_clock(8)
-    cluster.ledgers[MAIN].start_process()
+    cluster.scheduler.advance_clock(30)
+    getattr(cluster.ledgers[MAIN], recovery)()
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
 
 
@@ -207,7 +192,6 @@ def test_gateway_behind_an_ocean_outage_does_not_end_the_latency():
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K210")
 @pytest.mark.parametrize("remaining_s", [0, 15])
 def test_latency_includes_an_outage_whose_site_loses_its_disk_behind_an_ocean_outage(remaining_s):
     cluster = RecordingCluster(Scope.SYSTEM)
@@ -224,7 +208,6 @@ def test_latency_includes_an_outage_whose_site_loses_its_disk_behind_an_ocean_ou
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K210")
 def test_batch_stays_undelivered_after_its_site_loses_its_disk():
     cluster = commit_without_gateways()
     cluster.scheduler.advance_clock(6)
@@ -235,7 +218,6 @@ def test_batch_stays_undelivered_after_its_site_loses_its_disk():
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K211")
 @pytest.mark.parametrize("ledger_count", [1, 3])
 def test_latency_ends_at_the_other_site_while_every_ledger_is_down_or_cut_off(ledger_count):
     cluster = commit_without_gateways(ledger_count)

@@ -82,6 +82,7 @@ def evaluate_images(
     """`outages` may lack records of `silent_sites`, so the other processing site's count for them too."""
     merged, sites = merge_outages(outages), config.processing_sites
     outages_by_site = {}
+    relayed = [outage for outage in merged if outage.relayed_commit_time]
     for site, other_site in (sites, sites[::-1]):
         names = {
             get_delivery_outage_name(name) for name in (site, other_site if site in silent_sites else site)
@@ -94,7 +95,11 @@ def evaluate_images(
 
     def evaluate_image(summary: ObjectSummary) -> ImageHealth:
         batch, deadline_s = summary.batch, config.settings.deadline_s
-        time = _get_delivery_time(batch, outages_by_site.get(batch.processing_site, [])) if batch else None
+        time = (
+            _get_delivery_time(batch, outages_by_site.get(batch.processing_site, []), relayed)
+            if batch
+            else None
+        )
         elapsed_s = (wall_time if time is None else time) - summary.exposure.readout_time
         image_id = summary.object_key.object_id
         repaired_statuses = find_repaired_statuses(image_id, outcomes.get(image_id), outcomes.get)
@@ -201,8 +206,17 @@ def find_current_latency(images: list[ImageHealth], wall_time: float) -> ImageHe
     return waiting
 
 
-def _get_delivery_time(batch: BatchSummary, outages: list[LinkOutage]) -> float | None:
+def _get_delivery_time(
+    batch: BatchSummary, outages: list[LinkOutage], relayed: list[LinkOutage]
+) -> float | None:
+    """A batch that is committed during one of `outages` waits until either site has it and a gateway."""
     for outage in outages:
         if outage.start_time <= batch.availability_time < (outage.end_time or math.inf):
-            return outage.end_time
+            end_times = (
+                item.end_time
+                for item in relayed
+                if item.link != get_delivery_outage_name(batch.processing_site)
+                and batch.availability_time <= item.relayed_commit_time
+            )
+            return min(filter(None, (outage.end_time, *end_times)), default=None)
     return batch.availability_time

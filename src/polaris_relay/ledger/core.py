@@ -199,7 +199,7 @@ class LedgerCore:
         )
         self._backups = BackupScheduler(context, images, holdings, timeline, self.publisher)
         self.outages = OutageLog(config, site, catalog, get_wall_time())
-        self.deliveries = DeliveryMonitor(context, self.outages)
+        self.deliveries = DeliveryMonitor(context, self.outages, self.batches)
         self.recent_batches = RecentBatchSelector(batches)
         self._has_caught_up = False
         self._timeline_inventories: list[Inventory] = []

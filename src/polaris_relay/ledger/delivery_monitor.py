@@ -11,12 +11,16 @@ from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.outages import get_delivery_outage_name
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchHeader
+from polaris_relay.storage.batch_store import BatchStore
+
+_HEADER_LIMIT = 128
 
 logger = logging.getLogger(__name__)
 
 
 class DeliveryMonitor:
-    def __init__(self, context: LedgerContext, outages: OutageLog) -> None:
+    def __init__(self, context: LedgerContext, outages: OutageLog, batches: BatchStore) -> None:
+        self._batches = batches
         self._context = context
         self._outages = outages
         self._gateway_message_time = self._tick_time = -math.inf
@@ -61,8 +65,18 @@ class DeliveryMonitor:
         camera_time = self._context.timeline.camera_clock.estimate_age(
             0.0, self._context.get_wall_time(), now
         )
-        self._outages.record_observation(camera_time)
+        outage_name = get_delivery_outage_name(self._context.site)
         if not self.has_live_gateway:
-            self._outages.open_outage(get_delivery_outage_name(self._context.site), camera_time - silence_s)
-        elif self._gateway_message_time >= self._listening_time:
-            self._outages.close_outage(get_delivery_outage_name(self._context.site), camera_time)
+            self._outages.open_outage(outage_name, camera_time - silence_s)
+        if not self.has_live_gateway or self._gateway_message_time < self._listening_time:
+            self._outages.gateway_contact_time = None
+        elif self._outages.gateway_contact_time is None:
+            self._outages.gateway_contact_time = camera_time
+            self._outages.close_outage(outage_name, camera_time, self._get_relayed_commit_time())
+
+    def _get_relayed_commit_time(self) -> float:
+        summaries = (header.summary for header in self._batches.list_headers(None, None, _HEADER_LIMIT))
+        return max(
+            (item.availability_time for item in summaries if item.processing_site != self._context.site),
+            default=0.0,
+        )

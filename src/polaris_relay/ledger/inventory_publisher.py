@@ -72,6 +72,7 @@ class InventoryPublisher:
             offloaded=self._holdings.offloaded,
             delivery_outages=outages.shared_intervals,
             delivery_outage_start_time=outages.get_delivery_outage_start_time(),
+            gateway_contact_time=outages.gateway_contact_time,
             bucket_id=format_bucket_id(self._context.config.sites[self._context.site].object_store),
         )
         self._inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)

@@ -290,10 +290,12 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """Objects with a receipt, of which some file is only in the object store."""
     bucket_id: str | None = None
     """The bucket that `in_object_store` describes. Release 0.5.0 omits it."""
-    delivery_outages: tuple[tuple[float, float], ...] = ()
+    delivery_outages: tuple[tuple[float, float, float], ...] = ()
     """`OutageLog.shared_intervals`."""
     delivery_outage_start_time: float | None = None
     """Of the site's unfinished delivery outage."""
+    gateway_contact_time: float | None = None
+    """`OutageLog.gateway_contact_time`."""
 
 
 class ScrubProgress(msgspec.Struct, frozen=True, array_like=True):
