@@ -57,6 +57,21 @@ def test_crowded_defocused_frame_is_registered(tmp_path):
     assert process_files(*write_pair(tmp_path, *frames)).result
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: hot pixels confirm")
+@pytest.mark.parametrize("star_seed", [2, 22])
+def test_hot_pixels_do_not_register_rings_that_are_too_wide_to_measure(tmp_path, star_seed):
+    frames = observe_defocused_cluster(28, star_seed, 1, (11, -5)), observe_defocused_cluster(28, 2, 2)
+    reply = process_files(*write_pair(tmp_path, *frames))
+    assert reply.result is None and "cannot register" in reply.reason
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K204: the noise map rejects its cells")
+def test_narrow_amplifier_with_twice_the_noise_gives_no_alert(tmp_path):
+    noise = np.where(np.arange(256) // 32 == 4, 10, 5)
+    frames = np.random.default_rng(0).normal(200, noise, (2, 256, 256)).astype("f4")
+    assert_detections_match(get_detections(process_files(*write_pair(tmp_path, *frames))), [])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K66: corrections changed the results")
 def test_batch_of_release_0_3_0_can_be_recomputed(tmp_path):
     with tarfile.open(Path(__file__).parents[1] / "node" / "data-dfd21cb.tar.xz") as archive:
