@@ -30,7 +30,7 @@ without dithering, and half of the frame at 1, 1/5 or 1/30 of the other's noise.
 | False alerts, transient found | 716, all silent | 326 | 32 |
 
 Of the 576 pairs with one noise level, 38 have false alerts, against 210 before, and all are named. The 32 silent pairs have two noise
-levels and two thirds of the frame padded; such a pair has false alerts with NaN and no compression too (K103).
+levels and two thirds of the frame padded; such a pair has false alerts with NaN and no compression too (K204).
 
 **Cost.** To read and mask a quantized image of 16 megapixels with padding takes about 2.4 s of CPU instead of 1.4 s on a busy
 machine, and up to 39 bytes a pixel instead of 11. Quiet sky with a gradient at `-q 1` takes 6 s instead of 2 s. A quantized image without

@@ -23,7 +23,7 @@ frames from the Donuts project (NITES, about 8 pixels wide) register.
 
 Wrong guess: that the binned match is better whenever it has more stars. On the DECam pair it had 7 against 6, but a flux
 scale 4% higher and a variance 20% higher, and the pair's one real source was lost. No test asserted that source; one does
-now. The binned match must now be twice as wide, or the unbinned one must have fewer than four stars.
+now. The binned match must now be twice as wide, or the unbinned one must have fewer than two stars (K103).
 
 Frames of two different clusters were accepted in 6 of 40 trials, because up to four hot pixels on the rings passed for
 paired sources. Five pairs or fewer now confirm nothing in such a field unless they can be measured as stars in both images.

@@ -8,7 +8,7 @@ width, a point source's flux is 1.59 times too high, and its error does not show
 | Read the seeing from a card such as `FWHM` | Not built. Its unit differs by instrument, and it is often absent. |
 | Require several sources of one width | Catches real galaxies, which differ from each other. Misses equal ones, and warns in every sparse field. |
 | Fit each alert with a free width and report that flux | Not built. It doubles the error of faint alerts, drops the correction for the wings, and gives two kinds of flux in one column. |
-| Compare the 8 most significant alerts with the profile, and require that three sources or one bright alert confirm it | Chosen. It gives a warning, and changes no flux. |
+| Compare the 8 most significant alerts with the profile, and require that three sources or one bright alert confirm it | Chosen. It gives a warning, and since K103 corrects the alerts that are bright enough. |
 
 A cosmic ray is also narrower than the profile. `reliability` depends on the profile that is in doubt, so the test is that all
 eight neighbors of the unfiltered peak hold a tenth of it.

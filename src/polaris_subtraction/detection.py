@@ -21,7 +21,7 @@ from polaris_subtraction.difference import Difference, subtract_images
 from polaris_subtraction.masked_sources import fit_masked_sources
 from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.peaks import find_peaks
-from polaris_subtraction.profile_check import describe_profile_bias
+from polaris_subtraction.profile_check import check_profile
 from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.registration.transforms import measure_pixel_size
 from polaris_subtraction.reliability import rate_peaks
@@ -237,7 +237,9 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         warning = _describe_unmeasured_changes(difference, x[is_change], y[is_change])
     is_near_limit = ~is_change & (2 * np.abs(scores) > residuals[: len(x)])
     near_peaks = np.array([x, y, scores, threshold * noise])[:, is_near_limit]
-    flux_warning = describe_profile_bias(difference, match, np.array([x, y, scores, noise])[:, is_change])
+    flux_biases, flux_warning = check_profile(
+        difference, match, np.array([x, y, scores, noise])[:, is_change]
+    )
     if is_change.any() and not _MIN_APERTURE_CORRECTION < aperture_correction < _MAX_APERTURE_CORRECTION:
         flux_warning = (
             "psfFlux and magnitude may be wrong: the stars' profile is far from a Gaussian, and "
@@ -245,6 +247,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         )
     warning = warning or _describe_small_changes(difference, match, near_peaks, cell_noise.min(), settings)
     columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])[:, is_change]
+    columns[2:] /= flux_biases
     if not match.is_measured or match.psf_variance.min() < _MIN_TRUSTED_PSF_VARIANCE:
         columns[2:] *= _measure_width_factors(difference.score, *columns)
     reliability = rate_peaks(difference, match, x[is_change], y[is_change], scores[is_change])

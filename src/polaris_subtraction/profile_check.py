@@ -63,11 +63,35 @@ def _is_resolved(difference: Difference, x: float, y: float, score: float) -> bo
     return bool(core.min() > _MIN_NEIGHBOR_RATIO * core.max())
 
 
-def describe_profile_bias(difference: Difference, match: Match, peaks: Column) -> str | None:
-    """Return why the fluxes may be too high, or None. `peaks` has the rows x, y, score and noise."""
-    if peaks.size == 0 or match.point_source_count == 0:
-        return None
-    peaks = peaks[:, np.argsort(-np.abs(peaks[2]) / peaks[3], kind="stable")[:_CHECKED_PEAK_COUNT]]
+def _estimate_ratio_error(difference: Difference) -> float:
+    """Return the standard deviation of a flux ratio, times its peak's signal-to-noise ratio."""
+    return difference.point_sigma**2 / (2 * math.sqrt(difference.filter_variance.prod()))
+
+
+def _measure_biases(difference: Difference, match: Match, peaks: Column) -> Column:
+    """Return the factor by which the profile overstates each peak's flux, or 1 unless it alone shows that."""
+    biases, ratio_error = np.ones(peaks.shape[1]), _estimate_ratio_error(difference)
+    snrs = np.abs(peaks[2]) / peaks[3]
+    for index, peak in enumerate(peaks[:3].T.tolist()):
+        ratio = _measure_flux_ratio(difference, match, *peak)
+        limit = 1 + math.hypot(_MEAN_BIAS_LIMIT[1], _SINGLE_BIAS_LIMIT[0] * ratio_error / snrs[index])
+        if ratio > limit and _is_resolved(difference, *peak):
+            biases[index] = ratio
+    return biases
+
+
+def check_profile(
+    difference: Difference, match: Match, all_peaks: Column
+) -> tuple[Column | float, str | None]:
+    """Return the divisor of each flux, and why the fluxes may still be too high.
+
+    `all_peaks` has the rows x, y, score and noise.
+    """
+    if all_peaks.size == 0 or match.point_source_count == 0:
+        return 1.0, None
+    peaks = all_peaks[
+        :, np.argsort(-np.abs(all_peaks[2]) / all_peaks[3], kind="stable")[:_CHECKED_PEAK_COUNT]
+    ]
     ratios = np.array([_measure_flux_ratio(difference, match, *peak) for peak in peaks[:3].T.tolist()])
     for index in np.flatnonzero(ratios > 1 + _MAX_FLUX_BIAS):
         if not _is_resolved(difference, *peaks[:3, index].tolist()):
@@ -75,20 +99,21 @@ def describe_profile_bias(difference: Difference, match: Match, peaks: Column) -
     is_measured = np.isfinite(ratios)
     ratios, snrs = ratios[is_measured], (np.abs(peaks[2]) / peaks[3])[is_measured]
     if ratios.size:
-        # The standard deviation of a ratio, times its peak's signal-to-noise ratio.
-        ratio_error = difference.point_sigma**2 / (2 * math.sqrt(difference.filter_variance.prod()))
+        ratio_error = _estimate_ratio_error(difference)
         estimates = [(np.average(ratios, weights=snrs**2), math.hypot(*snrs), _MEAN_BIAS_LIMIT)]
         estimates += [(ratio, snr, _SINGLE_BIAS_LIMIT) for ratio, snr in zip(ratios, snrs, strict=True)]
         for ratio, snr, (sigma, allowance) in estimates:
             if ratio > 1 + math.hypot(allowance, sigma * ratio_error / snr):
-                return (
+                biases = _measure_biases(difference, match, all_peaks)
+                return biases, (
                     f"psfFlux and magnitude may be too bright, by a factor of about {ratio:.2f}: alerts "
                     "are narrower than the sources that gave the point-source profile, which may be galaxies"
+                    f"; those bright enough to show it are corrected: count={np.count_nonzero(biases > 1)}"
                 )
     is_confirming = (snrs >= _MIN_CONFIRMING_SNR) & (ratios < 1 + _MAX_FLUX_BIAS)
     if match.point_source_count >= _MIN_CONFIRMING_STAR_COUNT or is_confirming.any():
-        return None
-    return (
+        return 1.0, None
+    return 1.0, (
         f"psfFlux and magnitude may be too bright: fewer than {_MIN_CONFIRMING_STAR_COUNT} sources share the "
         "width of the point-source profile, so it may be that of a galaxy"
     )

@@ -39,16 +39,26 @@ def test_change_of_a_lone_star_is_named_as_doubtful(tmp_path, seed):
     assert any("fewer than 2 stars" in problem.reason for problem in problems)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: a residual exceeds the tolerance")
-@pytest.mark.parametrize("seed", [182, 355])
+PHOTON_NOISE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: a star's photon noise")
+LONE_STAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: no star gives the scale")
+FAINT_ALERT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: its width is too uncertain")
+
+
+@pytest.mark.parametrize(
+    "seed", [pytest.param(182, marks=PHOTON_NOISE), pytest.param(353, marks=LONE_STAR), 355]
+)
 def test_rotated_field_has_no_false_alert(tmp_path, seed):
     assert_detections_match(get_detections(process_rotated_field(tmp_path, seed)), [TRANSIENT])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: galaxies give the point-source profile")
-def test_flux_among_galaxies_is_right(tmp_path):
-    reply = magnitudes.process_field(tmp_path, 10, 3.0, render_gaussians(magnitudes.SIDE, [(150, 200, 8000)]))
-    assert get_detections(reply)["psfFlux"] == pytest.approx([8000], rel=0.1)
+@pytest.mark.parametrize(
+    ("galaxy_sigma", "flux"),
+    [(3.0, 8000), (3.0, -8000), (2.0, 8000), pytest.param(2.0, 1000, marks=FAINT_ALERT)],
+)
+def test_flux_among_galaxies_is_right(tmp_path, galaxy_sigma, flux):
+    change = render_gaussians(magnitudes.SIDE, [(150, 200, flux)])
+    reply = magnitudes.process_field(tmp_path, 10, galaxy_sigma, change)
+    assert get_detections(reply)["psfFlux"] == pytest.approx([flux], rel=0.1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: wide rings blend")
@@ -57,7 +67,6 @@ def test_crowded_defocused_frame_is_registered(tmp_path):
     assert process_files(*write_pair(tmp_path, *frames)).result
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: hot pixels confirm")
 @pytest.mark.parametrize("star_seed", [2, 22])
 def test_hot_pixels_do_not_register_rings_that_are_too_wide_to_measure(tmp_path, star_seed):
     frames = observe_defocused_cluster(28, star_seed, 1, (11, -5)), observe_defocused_cluster(28, 2, 2)

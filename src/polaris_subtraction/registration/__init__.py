@@ -1,6 +1,7 @@
 """Brings a reference onto the pixel grid of a science image. See journal/registration.md."""
 
 import contextlib
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -16,7 +17,7 @@ from polaris_subtraction.registration.transforms import (
     get_translation,
     measure_pixel_size,
 )
-from polaris_subtraction.stars import find_star_candidates, get_positions
+from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE, find_star_candidates, get_positions
 
 __all__ = ["align_by_headers", "register_and_match", "register_reference"]
 
@@ -58,13 +59,16 @@ def _match_by_search(
     )
 
 
+def _generate_binned_images(science: Image, reference: Image) -> Iterator[tuple[int, tuple[Image, Image]]]:
+    for factor in _BINNING_FACTORS:
+        if min(science.pixels.shape + reference.pixels.shape) >= factor * _MIN_BINNED_SIDE:
+            yield factor, (bin_image(science, factor), bin_image(reference, factor))
+
+
 def _match_binned_images(science: Image, reference: Image, match: Match) -> Match | None:
     """Return the match at the binning factor that measures the most stars, if it measures enough."""
     best = None
-    for factor in _BINNING_FACTORS:
-        if min(science.pixels.shape + reference.pixels.shape) < factor * _MIN_BINNED_SIDE:
-            break
-        images = bin_image(science, factor), bin_image(reference, factor)
+    for factor, images in _generate_binned_images(science, reference):
         with contextlib.suppress(InvalidInputError):
             binned = match_images(*images)
             if not binned.is_uniform:
@@ -72,6 +76,28 @@ def _match_binned_images(science: Image, reference: Image, match: Match) -> Matc
             if binned.is_measured and binned.star_count >= (best.star_count + 1 if best else _MIN_STAR_COUNT):
                 best = unbin_match(binned, factor, match)
     return best
+
+
+def _refuse_hot_pixel_pairs(science: Image, reference: Image, registration: Registration) -> None:
+    """Raise InvalidInputError if binned images, which have no hot pixels, only contradict `registration`."""
+    is_contradicted = False
+    for factor, images in _generate_binned_images(science, reference):
+        try:
+            binned = find_registration(*images, match_images(*images))
+        except InvalidInputError:
+            is_contradicted = True
+            continue
+        if len(points := binned.paired_sources) > len(registration.paired_sources):
+            center = (factor - 1) / 2 * (1 + 1j)
+            expected = (registration.transform(factor * points + center) - center) / factor
+            if np.median(np.abs(binned.transform(points) - expected)) < _MAX_SUBPIXEL_SHIFT:
+                return
+            is_contradicted = True
+    if is_contradicted:
+        raise InvalidInputError(
+            "cannot register the reference: only sources that cannot be measured as stars match: "
+            "it shows another field, or the stars are too defocused"
+        )
 
 
 def _may_be_defocused(reference: Image, registration: Registration, match: Match) -> bool:
@@ -86,7 +112,7 @@ def _may_be_defocused(reference: Image, registration: Registration, match: Match
 def _shows_defocus(binned: Match, unbinned: Match) -> bool:
     """Binning biases the width of an ordinary star, so it must reveal stars that were not measured before."""
     is_wider = bool(binned.source_variance.mean() > _MIN_DEFOCUS_RATIO * unbinned.source_variance.mean())
-    return binned.star_count > unbinned.star_count and (is_wider or unbinned.star_count < _MIN_STAR_COUNT)
+    return binned.star_count > unbinned.star_count and (is_wider or not unbinned.is_measured)
 
 
 def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
@@ -110,6 +136,9 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
         if binned is None and registration.has_few_pairs and not refined.is_measured:
             # A few pairs that are not stars are hot pixels, which match whatever the field.
             registration.refuse_another_field(science.pixels.shape)
+        has_hot_pixels = refined.psf_variance.min() <= MIN_RESOLVED_VARIANCE
+        if binned is None and has_hot_pixels and len(registration.paired_sources) and not refined.is_measured:
+            _refuse_hot_pixel_pairs(science, reference, registration)
         if binned is None or not _shows_defocus(binned, refined):
             return registered, refined
     if binned.resampling_transform:
