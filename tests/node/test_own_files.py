@@ -174,3 +174,22 @@ async def test_restarted_coordinator_of_the_losing_exposure_is_not_told_saved(ti
         async with AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as restarted:
             with pytest.raises(ConflictError):
                 await restarted.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
+
+
+@pytest.mark.xfail(strict=True, reason="K193: readout times within 10 s count as one exposure")
+async def test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_files(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        retaken_paths = SKY.write_exposure(tmp_path / "other", 1).paths
+        files = [DeclaredFile(path.name) for path in paths]
+        for image_id, camera_id in (("journal-id", None), ("explicit-id", "camera")):
+            key = create_key(image_id)
+            first, second = (
+                Declaration(key, Exposure(time.time() + offset_s), files, camera_id=camera_id)
+                for offset_s in (-1, 0)
+            )
+            await camera.upload_files(await camera.declare_object(first), paths[:-1])
+            await camera.upload_files(await camera.declare_object(second), retaken_paths[-1:])
+            assert (await camera.get_object_status(key)).missing_files
+            await camera.upload_files(await camera.declare_object(second), retaken_paths[:-1])
+            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            assert await fetch_contents(tiny_cluster, image_id) == read_contents(retaken_paths)

@@ -174,3 +174,14 @@ def test_retaken_exposure_that_wins_the_id_gets_no_conflict():
     for loser in (first, create_host(cluster, submission, 35, camera_id="camera")):
         with pytest.raises(ConflictError):
             upload_once(cluster, loser)
+
+
+@pytest.mark.xfail(strict=True, reason="K193: an equal camera_id inherits the sealed files")
+def test_aborted_exposure_does_not_fill_the_partial_image_of_its_retake():
+    cluster = create_cluster()
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_host(cluster, submission, -15, camera_id="camera"), stalled=NAMES[1:])
+    retaken = create_host(cluster, create_rival(submission), 0, camera_id="camera")
+    upload_once(cluster, retaken, stalled=NAMES[:1])
+    cluster.scheduler.advance_clock(70.0)
+    assert list_files(*get_status(cluster, retaken).manifests) == [retaken.files[name] for name in NAMES[1:]]

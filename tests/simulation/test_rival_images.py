@@ -20,7 +20,7 @@ from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from polaris_relay.testbed.simulation.network import MessageFilter
-from tests.simulation.test_declarations import declare_again, seal_rivals_at_two_replicas
+from tests.simulation.test_declarations import create_host, declare_again, seal_rivals_at_two_replicas
 from tests.simulation.test_own_files import abandon_files
 from tests.simulation.test_rival_sidecar import (
     NAMES,
@@ -38,6 +38,7 @@ from tests.simulation.test_sealing import (
     list_files,
     list_manifests,
     upload_once,
+    wait_for_manifest,
     wait_until_saved,
 )
 
@@ -228,3 +229,46 @@ def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
     wait_until_saved(cluster, upload_once(cluster, rival))
     cluster.wait_until(lambda: not core.losses.find_lost(), "the repair")
     assert find_wait_retry_time(core, rival.key, cluster.scheduler.now) is None
+
+
+def submit_copy(cluster, rival, **labels):
+    """Submit the files of `rival` under another ID."""
+    key = ObjectKey(ObjectKind.IMAGE, "copy")
+    exposure = replace(rival.declaration.exposure, **labels)
+    declaration = replace(rival.declaration, object_key=key, exposure=exposure, reference_id=None)
+    files = {name: replace(file, object_key=key) for name, file in rival.files.items()}
+    return upload_once(cluster, Submission(key, files, declaration=declaration))
+
+
+def seal_labeled_rival(reference_id=None, **labels):
+    cluster, winner, rival = create_exposures()
+    submit_files(cluster, winner, winner.files, "first")
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    rival = create_host(cluster, rival, 0, camera_id="second", reference_id=reference_id)
+    rival.declaration = replace(rival.declaration, exposure=replace(rival.declaration.exposure, **labels))
+    wait_for_manifest(cluster, upload_once(cluster, rival))
+    return cluster, rival, f"{rival.key.object_id}+rival1"
+
+
+@pytest.mark.xfail(strict=True, reason="K194: only the digests identify a copy")
+@pytest.mark.parametrize(
+    "mistake", [{"field": "other"}, {"band": "other"}, {"is_calibration": True}, {"reference_id": "other"}]
+)
+def test_mislabeled_rival_gets_its_alerts_when_it_is_submitted_with_the_right_labels(mistake):
+    cluster, rival, rival_id = seal_labeled_rival(**mistake)
+    cluster.cut_links()
+    cluster.wait_until(lambda: rival_id in cluster.checker.published, "the empty batch", 700)
+    assert list_subtracted_files(wait_for_image(cluster, rival_id)[1]) == []
+    copy = submit_copy(cluster, rival, field=None, band=None, is_calibration=False)
+    assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[name] for name in NAMES]
+
+
+@pytest.mark.xfail(strict=True, reason="K194: only the digests identify a copy")
+def test_rival_gets_its_alerts_although_a_calibration_frame_has_its_bytes():
+    cluster, rival, rival_id = seal_labeled_rival()
+    submit_copy(cluster, rival, is_calibration=True)
+    cluster.cut_links()
+    assert list_subtracted_files(wait_for_image(cluster, rival_id)[1]) == [
+        rival.files[name] for name in NAMES
+    ]
