@@ -35,11 +35,16 @@ class HttpCamera:
     def __init__(self, pool, image_id, camera_id):
         self.pool, self.key, self.camera_id = pool, create_key(image_id), camera_id
 
-    async def declare_image(self):
+    async def declare_image(self, **fields):
         summit = await self.request_json(Request("GET", "/v1/incarnation"), SummitIdentity)
         files = [DeclaredFile(name, name.endswith(".fits")) for name in NAMES]
         self.declaration = Declaration(
-            self.key, Exposure(time.time()), files, token=summit.incarnation, camera_id=self.camera_id
+            self.key,
+            Exposure(time.time()),
+            files,
+            token=summit.incarnation,
+            camera_id=self.camera_id,
+            **fields,
         )
         await self.repeat_declaration()
 
@@ -55,8 +60,8 @@ class HttpCamera:
             request = Request("PUT", "/v1/files", headers=headers, body=content)
             await self.pool.send_request(self.uploads[name].relays[0], request)
 
-    async def wait_until_saved(self):
-        request = Request("GET", f"/v1/objects/{self.key}", {"wait": "saved"}, timeout_s=TIMEOUT_S)
+    async def wait_until_saved(self, **query):
+        request = Request("GET", f"/v1/objects/{self.key}", {"wait": "saved", **query}, timeout_s=TIMEOUT_S)
         assert Milestone.SAVED in (await self.request_json(request, ObjectStatus)).milestones
 
     async def request_json(self, request, reply_type):
@@ -64,10 +69,10 @@ class HttpCamera:
 
 
 async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(tiny_cluster, tmp_path):
-    async def start_race(image_id, loser_names):
+    async def start_race(image_id, loser_names, **fields):
         winner, loser = (HttpCamera(pool, image_id, camera_id) for camera_id in ("winner", "loser"))
         await winner.declare_image()
-        await loser.declare_image()
+        await loser.declare_image(**fields)
         await loser.upload_files(loser_names)
         return winner, loser
 
@@ -79,18 +84,21 @@ async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(
                 with pytest.raises((ConflictError, RetryableError)):
                     await loser.upload_files([last_name])
 
+            winner, loser = await start_race("single-host", NAMES[:1], is_single_host=True)
+            await winner.upload_files(NAMES)
+            await winner.wait_until_saved()
+
             winner, loser = await start_race("waiting-host", NAMES[:1])
             waiting = asyncio.create_task(loser.wait_until_saved())
             await winner.upload_files(NAMES)
             with pytest.raises(RetryableError, match="repeat the declaration"):
                 await waiting
+            await winner.wait_until_saved(compares_digests=1)
             await winner.repeat_declaration()
-            await winner.wait_until_saved()
             with pytest.raises(RetryableError, match="repeat the declaration"):
                 await loser.wait_until_saved()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K177: a wait names only the image ID")
 async def test_losing_http_host_that_waits_right_after_the_winners_declaration_gets_an_error(
     tiny_cluster, tmp_path
 ):
@@ -110,12 +118,18 @@ async def test_losing_http_host_that_waits_right_after_the_winners_declaration_g
 async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         key, files = create_key("image"), [DeclaredFile(path.name) for path in paths]
-        first, second = (Declaration(key, Exposure(time.time() + offset_s), files) for offset_s in (-1, 0))
+        first, second = (
+            Declaration(key, Exposure(time.time() + offset_s), files, camera_id="camera")
+            for offset_s in (-1, 0)
+        )
         await camera.upload_files(await camera.declare_object(first), paths)
         await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        await camera.declare_object(second)
-        with pytest.raises(ConflictError, match="readout_time"):
-            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        with pytest.raises(ConflictError, match="another camera or exposure"):
+            await camera.declare_object(second)
+        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "journal") as restarted:
+            await restarted.declare_object(second)
+            with pytest.raises(ConflictError, match="readout_time"):
+                await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
         await camera.declare_object(first)
         await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
         with pytest.raises(ConflictError, match="is_calibration=False"):
@@ -165,7 +179,6 @@ async def test_abandonment_does_not_apply_to_another_cameras_exposure(tiny_clust
             assert not status.abandoned_files
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K186: a wait ignores the journal")
 async def test_restarted_coordinator_of_the_losing_exposure_is_not_told_saved(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         async with AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as loser:
@@ -176,7 +189,6 @@ async def test_restarted_coordinator_of_the_losing_exposure_is_not_told_saved(ti
                 await restarted.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
-@pytest.mark.xfail(strict=True, reason="K193: readout times within 10 s count as one exposure")
 async def test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_files(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         retaken_paths = SKY.write_exposure(tmp_path / "other", 1).paths

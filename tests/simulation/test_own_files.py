@@ -176,7 +176,6 @@ def test_retaken_exposure_that_wins_the_id_gets_no_conflict():
             upload_once(cluster, loser)
 
 
-@pytest.mark.xfail(strict=True, reason="K193: an equal camera_id inherits the sealed files")
 def test_aborted_exposure_does_not_fill_the_partial_image_of_its_retake():
     cluster = create_cluster()
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)

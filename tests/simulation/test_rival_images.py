@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from polaris_relay.ledger.ingest.sealing import Sealer
 from polaris_relay.ledger.ingest.tickets import decode_ticket
-from polaris_relay.ledger.status import find_wait_retry_time, get_object_status
+from polaris_relay.ledger.status import get_object_status, is_wait_ambiguous
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
@@ -224,11 +224,10 @@ def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
     cluster.wait_until(cluster.ledgers[SUMMIT].machine.losses.find_lost, "the loss", 120)
     cluster.scheduler.advance_clock(60.0)
     core = cluster.ledgers[SUMMIT].machine
-    core.ingest.disputes.record_declaration(rival.key, cluster.scheduler.now)
-    assert find_wait_retry_time(core, rival.key, cluster.scheduler.now) is not None
+    assert is_wait_ambiguous(core, rival.key)
     wait_until_saved(cluster, upload_once(cluster, rival))
     cluster.wait_until(lambda: not core.losses.find_lost(), "the repair")
-    assert find_wait_retry_time(core, rival.key, cluster.scheduler.now) is None
+    assert not is_wait_ambiguous(core, rival.key)
 
 
 def submit_copy(cluster, rival, **labels):
@@ -251,7 +250,6 @@ def seal_labeled_rival(reference_id=None, **labels):
     return cluster, rival, f"{rival.key.object_id}+rival1"
 
 
-@pytest.mark.xfail(strict=True, reason="K194: only the digests identify a copy")
 @pytest.mark.parametrize(
     "mistake", [{"field": "other"}, {"band": "other"}, {"is_calibration": True}, {"reference_id": "other"}]
 )
@@ -264,7 +262,6 @@ def test_mislabeled_rival_gets_its_alerts_when_it_is_submitted_with_the_right_la
     assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[name] for name in NAMES]
 
 
-@pytest.mark.xfail(strict=True, reason="K194: only the digests identify a copy")
 def test_rival_gets_its_alerts_although_a_calibration_frame_has_its_bytes():
     cluster, rival, rival_id = seal_labeled_rival()
     submit_copy(cluster, rival, is_calibration=True)

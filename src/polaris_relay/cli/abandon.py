@@ -21,6 +21,10 @@ def abandon_files(
     file_names: Annotated[
         list[str] | None, typer.Argument(metavar="FILE_NAME", help="Default: every missing file.")
     ] = None,
+    force: Annotated[
+        bool,
+        typer.Option("--force", help="If the ID has had several exposures, use the one that `status` shows."),
+    ] = False,
     wait: WaitOption = Milestone.HELD,
     timeout_s: TimeoutOption = None,
     journal_directory: JournalDirectoryOption = None,
@@ -28,11 +32,11 @@ def abandon_files(
 ) -> None:
     """Give up declared files that will never arrive, so that the image can be saved without them."""
     with IngestClient(load_config(config_path), journal_directory) as client:
-        status = client.abandon_files(image_id, file_names or None, timeout_s=timeout_s)
+        status = client.abandon_files(image_id, file_names or None, timeout_s=timeout_s, force=force)
         if status.missing_files:
             raise ConflictError(
                 f"abandoned the named files, but image {image_id} still lacks {len(status.missing_files)} "
                 f"more, such as {status.missing_files[0]!r}"
             )
-        status = client.wait_for_milestone(status.summary.object_key, wait, timeout_s=timeout_s)
+        status = client.wait_for_milestone(status.summary.object_key, wait, timeout_s=timeout_s, force=force)
     print_submission(status, as_json)

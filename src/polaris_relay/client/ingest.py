@@ -71,6 +71,8 @@ _SLOW_WAIT_S = 30.0
 """After waiting this long for a milestone, the client logs the summit's reason once."""
 _MAX_CLOCK_ERROR_S = 0.25
 _MAX_REMEMBERED_DECLARATIONS = 1024
+_MAX_CAMERA_PREFIX_LENGTH = 170
+"""Leaves room for a readout time in `Declaration.camera_id`."""
 _MAX_WAITING_OBJECTS = 4096
 _MIN_RETRY_DELAY_S = 0.02
 _MAX_RETRY_DELAY_S = 0.25
@@ -244,9 +246,10 @@ class AsyncIngestClient(AsyncClient):
         """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
         exposure = declaration.exposure
         declaration = await asyncio.to_thread(self._complete_declaration, declaration)
-        if declaration.camera_id is None:
-            camera_id = await asyncio.to_thread(self.journal.get_camera_id)
-            declaration = msgspec.structs.replace(declaration, camera_id=camera_id)
+        camera_id = await asyncio.to_thread(
+            self._choose_camera_id, declaration, self._own_files.get(declaration.object_key)
+        )
+        declaration = msgspec.structs.replace(declaration, camera_id=camera_id)
 
         async def attempt_declaration() -> Declaration:
             token, clocks = await self._fetch_token(declaration.object_key, resubmit)
@@ -258,6 +261,26 @@ class AsyncIngestClient(AsyncClient):
             return journaled
 
         return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
+
+    def _choose_camera_id(self, declaration: Declaration, own: OwnFiles | None) -> str:
+        """Return a separate ID for each further readout time that this coordinator declares for an image.
+
+        The summit would take it for the clock of another host, which may share an explicit `camera_id`.
+        """
+        camera_id, readout_time = declaration.camera_id, declaration.exposure.readout_time
+        if camera_id is None:
+            camera_id = self.journal.get_camera_id()
+        elif own is None or (own.declaration.camera_id, own.exposure.readout_time) == (
+            camera_id,
+            readout_time,
+        ):
+            return camera_id
+        first = self.journal.find_declaration(declaration.object_key)
+        if first is None or (first.camera_id, first.exposure.readout_time) == (camera_id, readout_time):
+            return camera_id
+        prefix = f"{camera_id[:_MAX_CAMERA_PREFIX_LENGTH]}@"
+        is_own = first.camera_id == camera_id or (first.camera_id or "").startswith(prefix)
+        return f"{prefix}{readout_time:.6f}" if is_own else camera_id
 
     async def upload_files(
         self,
@@ -299,17 +322,28 @@ class AsyncIngestClient(AsyncClient):
         own.uploaded_files |= uploader.list_file_keys()
 
     async def wait_for_milestone(
-        self, object_key: ObjectKey, milestone: Milestone, *, timeout_s: float | None = None
+        self,
+        object_key: ObjectKey,
+        milestone: Milestone,
+        *,
+        timeout_s: float | None = None,
+        force: bool = False,
     ) -> ObjectStatus:
         """Return the summit's view of `object_key` when it reaches `milestone`. Uploads nothing.
 
         An image reaches no milestone while a declared file is missing and not abandoned. Raises
-        ConflictError if the ID names another exposure than this client has declared or uploaded.
+        ConflictError if the ID names another exposure than this client has declared or uploaded. If it
+        has done neither, it raises ConflictError for an ID with several exposures, unless `force` is set.
         """
 
         async def attempt_wait() -> ObjectStatus:
             if (own := self._own_files.get(object_key)) is None:
-                return await self._poll_milestone(object_key, milestone)
+                status = await self._poll_milestone(object_key, milestone)
+                if status.has_other_exposures and not force:
+                    raise ConflictError(
+                        f"{object_key} has had several exposures: repeat declare_object before waiting for it"
+                    )
+                return status
             await self._request_plan(own.declaration)  # The summit may have forgotten it.
             status = await self._poll_milestone(object_key, milestone)
             plan = await self._request_plan(
@@ -333,16 +367,22 @@ class AsyncIngestClient(AsyncClient):
                 raise create_rival_error(status.summary.object_key, rival_id)
 
     async def abandon_files(
-        self, image_id: str, file_names: Iterable[str] | None = None, *, timeout_s: float | None = None
+        self,
+        image_id: str,
+        file_names: Iterable[str] | None = None,
+        *,
+        timeout_s: float | None = None,
+        force: bool = False,
     ) -> ObjectStatus:
         """Give up `file_names`, by default every missing file, so that the image can be saved without them.
 
         Returns the summit's view of the image. A file that arrives all the same is stored and processed.
+        An ID with several exposures needs `force`, unless this client has declared or uploaded the image.
         """
         object_key = ObjectKey(ObjectKind.IMAGE, image_id)
         own = self._own_files.get(object_key)
         abandonment = Abandonment(
-            None if file_names is None else list(file_names), own.declaration if own else None
+            None if file_names is None else list(file_names), own.declaration if own else None, force
         )
         request = Request.with_json("POST", f"/v1/objects/{object_key}/abandonment", abandonment)
         return await _retry_operation(

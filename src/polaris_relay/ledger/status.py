@@ -29,7 +29,7 @@ from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import list_detector_problems
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, Exposure, ImageManifest, Manifest
+from polaris_relay.model.manifest import BatchManifest, Contention, Exposure, ImageManifest, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.publication.waits import describe_partner
 from polaris_relay.storage.catalog import CatalogRow
@@ -38,7 +38,6 @@ from polaris_relay.transport.routing import list_neighbors
 _MAX_SUMMED_OBJECTS = 5000
 _MAX_LISTED_LOSSES = 32
 _MAX_LISTED_WAITS = 32
-_LOST_RIVAL_RETRY_DELAY_S = 1.0
 
 
 def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[Milestone]:
@@ -67,15 +66,14 @@ def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
     return milestone in list_milestones(core, core.contents.list_complete_sequences(key))
 
 
-def find_wait_retry_time(core: LedgerCore, key: ObjectKey, start_time: float) -> float | None:
-    """Return None if a wait that identifies only `key` may succeed, or else when to declare again."""
+def is_wait_ambiguous(core: LedgerCore, key: ObjectKey) -> bool:
+    """Whether a client may be waiting for `key` with files that the milestones of `key` do not cover."""
     if core.ingest is None:
-        return None
-    sequences = core.contents.list_complete_sequences(key)
-    rivals = core.contents.find_rival_manifests(sequences[0]) if sequences else None
-    if rivals and rivals & core.losses.find_lost():  # `list_milestones` ignores these manifests.
-        return start_time + _LOST_RIVAL_RETRY_DELAY_S
-    return core.ingest.disputes.admit_wait(key, start_time)
+        return False
+    contents = core.contents.get_contents(key)
+    if rivals := SequenceSet.from_numbers(manifest.sequence for manifest in contents.rivals):
+        rivals -= core.contents.find_rival_manifests(contents.sequences[0]) - core.losses.find_lost()
+    return bool(rivals) or core.ingest.find_contention(key, contents) is Contention.MULTI_HOST
 
 
 def _may_have_unknown_manifest(core: LedgerCore, sequence: SequenceNumber) -> bool:
@@ -139,6 +137,7 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         else None,
         supplement_ids=core.manifests.list_supplement_ids(key),
         unsealed_files=unsealed_files,
+        has_other_exposures=core.ingest is not None and core.ingest.has_other_exposures(key, contents),
         rival_ids=[item.object_id for item in core.manifests.list_rival_keys(key)],
         rival_files=sorted(
             {entry.file.name for m in contents.rivals for entry in m.entries if entry.detector}

@@ -87,7 +87,9 @@ class Abandonment(msgspec.Struct, frozen=True):
     file_names: Annotated[list[str], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] | None = None
     """None means every file that is missing."""
     declaration: Declaration | None = None
-    """Identifies the exposure. None means the sealed one, or else the one with the most files."""
+    """Identifies the exposure. An ID that has had several needs this or `force`."""
+    force: bool = False
+    """Without `declaration`, applies to the sealed exposure, or else to the one with the most files."""
 
 
 class Upload(msgspec.Struct):
@@ -223,6 +225,8 @@ class ObjectStatus(msgspec.Struct):
     """The images that complete exposures became after they had lost this ID."""
     unsealed_files: list[FileKey] = []
     """Files that have reached the summit, and that no manifest lists yet."""
+    has_other_exposures: bool = False
+    """Whether the summit knows that another exposure has been submitted under this ID."""
 
     def __post_init__(self) -> None:
         self.manifests = list(map(convert_record, self.manifests))

@@ -124,6 +124,16 @@ class ReferenceSelection(enum.StrEnum):
     """The newest reference of the image's field and band."""
 
 
+class Contention(enum.IntEnum):
+    """Which clients have submitted another exposure under an ID, without it being sealed."""
+
+    NONE = 0
+    SINGLE_HOST = 1
+    """Only clients that upload every file. Their uploads fail before they wait for a milestone."""
+    MULTI_HOST = 2
+    """A coordinator or a readout host, which may be waiting for a milestone of the ID."""
+
+
 Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
 
 
@@ -179,6 +189,7 @@ class ImageManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="image"):
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Set by the proposer of a resubmitted image: the reference's detectors that it has no file for."""
+    contention: Contention | msgspec.UnsetType = msgspec.UNSET
     parent_image_id: ClassVar[None] = None
 
 
@@ -188,6 +199,7 @@ class LateFilesManifest(_BaseManifest, frozen=True, kw_only=True, tag="late_file
     missing_files: tuple[str, ...] = ()
     abandoned_files: tuple[str, ...] = ()
     provenance: Provenance | None = None
+    contention: Contention | msgspec.UnsetType = msgspec.UNSET
     is_supplement: bool = True
     """Identifies this kind in the stored form."""
 
@@ -218,6 +230,7 @@ class ReferenceManifest(_BaseManifest, frozen=True, kw_only=True, tag="reference
     replaced_ids: tuple[str, ...] | None = None
     """The references of the same field and band that precede this one. None before release 0.6.0."""
     provenance: Provenance | None = None
+    contention: Contention | msgspec.UnsetType = msgspec.UNSET
 
 
 class RetirementManifest(_BaseManifest, frozen=True, kw_only=True, tag="retirement"):
@@ -263,6 +276,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     partner: Partner | None = None
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    contention: Contention | msgspec.UnsetType = msgspec.UNSET
 
 
 def convert_record(record: ManifestRecord | Manifest) -> Manifest:

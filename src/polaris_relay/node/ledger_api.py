@@ -19,7 +19,6 @@ from polaris_relay.model.api import (
     PipelineActivation,
     SiteStatus,
     SummitIdentity,
-    UploadPlan,
     VerifyProblem,
     VerifyReport,
     VerifyRequest,
@@ -41,8 +40,8 @@ from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.credentials import CredentialRole
 
 MAX_WAIT_S = 60.0
-_TIMER_MARGIN_S = 0.01
-"""The event loop may end a sleep a millisecond early."""
+_AMBIGUOUS_WAIT_DELAY_S = 1.0
+"""Limits the request rate of a client that repeats a refused wait at once."""
 _REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
@@ -99,14 +98,10 @@ class LedgerApi:
 
     async def _declare_object(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
-
-        def declare_object(core: LedgerCore, now: float) -> UploadPlan:
-            plan = (ingest := _require_ingest(core)).declare_object(declaration, now)
-            if "compares_digests" not in request.query:
-                ingest.disputes.record_declaration(declaration.object_key, now)
-            return plan
-
-        return create_json_response(await self._driver.call_core(declare_object, is_write=True))
+        plan = await self._driver.call_core(
+            lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
+        )
+        return create_json_response(plan)
 
     async def _predict_reference(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
@@ -135,7 +130,6 @@ class LedgerApi:
 
     async def _get_object(self, request: web.Request) -> web.Response:
         key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
-        start_time = time.monotonic()
         if (wait := request.query.get("wait")) is not None:
             if wait not in list(Milestone):
                 raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
@@ -146,15 +140,18 @@ class LedgerApi:
 
         relies_on_id = wait is not None and "compares_digests" not in request.query
 
-        def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, float | None]:
+        def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, bool]:
             status = ledger_status.get_object_status(core, key, now)
-            return status, ledger_status.find_wait_retry_time(core, key, start_time) if relies_on_id else None
+            return status, relies_on_id and bool(status.milestones) and ledger_status.is_wait_ambiguous(
+                core, key
+            )
 
-        status, retry_time = await self._driver.call_core(get_status)
-        if retry_time is not None:
-            await asyncio.sleep(retry_time - time.monotonic() + _TIMER_MARGIN_S)
+        status, is_ambiguous = await self._driver.call_core(get_status)
+        if is_ambiguous:
+            await asyncio.sleep(_AMBIGUOUS_WAIT_DELAY_S)
             raise RetryableError(
-                f"{key} has had several submissions: repeat the declaration, or set compares_digests=1"
+                f"{key} has had several exposures: wait with compares_digests=1, then repeat the declaration "
+                "and compare its digests, as clients do from release 0.6.0"
             )
         return create_json_response(status)
 

@@ -65,7 +65,10 @@ class UploadConfirmations:
                     raise ConflictError(
                         f"{file.object_key} already has a file {file.name!r} with other bytes"
                     )
-                if any(reply.is_recorded for reply in replies) or (self._outdated_ledgers and not replies):
+                if any(reply.is_contested for reply in replies):
+                    await asyncio.sleep(_REQUEST_INTERVAL_S)
+                    request = self._requests[request_id] = _Request()
+                elif any(reply.is_recorded for reply in replies) or (self._outdated_ledgers and not replies):
                     return
         finally:
             del self._requests[request_id]

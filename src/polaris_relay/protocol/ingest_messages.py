@@ -67,6 +67,8 @@ class UploadConfirmation(Message, frozen=True):
     """The file is sealed, or belongs to a submission that lacks other files and can still be sealed."""
     is_conflict: bool = False
     """The ID finally names other bytes."""
+    is_contested: bool = False
+    """Another submission is sealed, or may be sealed first. Overrides `is_recorded` of any other ledger."""
 
 
 class SubmissionUpdate(Message, frozen=True):

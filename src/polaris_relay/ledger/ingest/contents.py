@@ -8,6 +8,8 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
     AmendingManifest,
+    Contention,
+    Exposure,
     FileEntry,
     ImageManifest,
     LateFilesManifest,
@@ -19,6 +21,9 @@ from polaris_relay.model.manifest import (
 from polaris_relay.model.rival_ids import is_rival_id
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
+
+MAX_READOUT_DIFFERENCE_S = 10.0
+"""Exceeds the difference between the clocks of one camera's hosts, and is less than its cadence."""
 
 _CameraManifest = ImageManifest | LateFilesManifest
 
@@ -63,6 +68,13 @@ class ObjectContents:
     def sequences(self) -> list[SequenceNumber]:
         return [manifest.sequence for manifest in self.manifests]
 
+    @property
+    def contention(self) -> Contention:
+        """The highest that a manifest of any exposure has recorded."""
+        known = (item for item in (*self.manifests, *self.rivals) if isinstance(item, SubmittedManifest))
+        levels = (item.contention for item in known if isinstance(item.contention, Contention))
+        return max(levels, default=Contention.NONE)
+
     def list_complete_rivals(self) -> list["ObjectContents"]:
         """Return each other image in `rivals` that has had all its files, and so may have been held."""
         exposures, rival = [], self
@@ -89,6 +101,21 @@ def find_conflict(entries: dict[str, FileEntry], files: Iterable[FileKey]) -> Fi
     return next((file for file in files if file.name in entries and entries[file.name].file != file), None)
 
 
+def is_retake(
+    provenance: Provenance, exposure: Exposure, earlier: Provenance | None, earlier_exposure: Exposure
+) -> bool:
+    """Return whether a declaration of every file has an `exposure` that contradicts `earlier_exposure`.
+
+    Equal fingerprints take precedence, and so does the client's statement that the image is the same.
+    """
+    if provenance.adds_files or provenance.is_resubmission or provenance.has_equal_files(earlier):
+        return False
+    if earlier and provenance.declared_count < earlier.declared_count:
+        return False
+    is_simultaneous = abs(exposure.readout_time - earlier_exposure.readout_time) <= MAX_READOUT_DIFFERENCE_S
+    return not is_simultaneous or exposure.has_other_labels(earlier_exposure)
+
+
 def _is_continuation(manifest: _CameraManifest, earlier: _CameraManifest) -> bool:
     """Return whether `manifest`, which has no science file in common with `earlier`, adds files to it."""
     provenance, is_late = manifest.provenance, isinstance(manifest, LateFilesManifest)
@@ -97,6 +124,8 @@ def _is_continuation(manifest: _CameraManifest, earlier: _CameraManifest) -> boo
         # Release 0.4 did not record `adds_files`. A file without a detector header may be a renamed copy.
         has_unnamed_detector = any(entry.detector == entry.file.name for entry in manifest.entries)
         return is_declared or is_late or (earlier.provenance is None and not has_unnamed_detector)
+    if earlier.provenance and is_retake(provenance, manifest.exposure, earlier.provenance, earlier.exposure):
+        return False
     if provenance.adds_files or (is_late and provenance == earlier.provenance):
         return True
     return is_declared and provenance.continues(earlier.provenance)

@@ -50,7 +50,7 @@ from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.api import Abandonment, Declaration, Upload, UploadPlan
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Manifest, ReferenceManifest
+from polaris_relay.model.manifest import Contention, Manifest, ReferenceManifest
 from polaris_relay.model.rival_ids import create_rival_error, is_rival_id
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
@@ -99,11 +99,12 @@ class IngestCore:
         self._acquirer = acquirer
         self._is_token_issuer = is_token_issuer
         self._open_objects = OpenObjects(context, holdings, contents)
-        self._sealer = Sealer(context, manifests, holdings, images, offers, self._open_objects, sequences)
+        self._sealer = Sealer(
+            context, manifests, holdings, images, offers, contents, self._open_objects, sequences
+        )
         self._space_grants = SpaceGrants(
             self._count_missing_files, self._sum_stored_bytes, self._estimate_missing_bytes
         )
-        self.disputes = self._open_objects.disputes
         self.activations = ActivationExchange(context, pipelines)
         self._tick_time = self._unready_time = context.start_time
         self._has_read_declarations = self._has_synchronized = False
@@ -122,6 +123,13 @@ class IngestCore:
     def has_pending_additions(self, key: ObjectKey) -> bool:
         open_object = self._open_objects.objects.get(key)
         return open_object is not None and open_object.has_pending_additions()
+
+    def find_contention(self, key: ObjectKey, contents: ObjectContents) -> Contention:
+        open_object = self._open_objects.objects.get(key)
+        return max(contents.contention, open_object.find_contention() if open_object else Contention.NONE)
+
+    def has_other_exposures(self, key: ObjectKey, contents: ObjectContents) -> bool:
+        return bool(contents.rivals or self.find_contention(key, contents))
 
     def find_extended_manifests(self) -> SequenceSet:
         """Return the manifests of the complete images for which a camera may have further files."""
@@ -180,7 +188,18 @@ class IngestCore:
         submission = self._identify_submission(declaration, contents, own, now)
         if not contents.entries.keys() >= set(names):
             self._open_submission(submission, declaration, now)
+            if declaration.is_single_host and self._is_racing(submission, contents):
+                raise RetryableError(
+                    f"{declaration.object_key} has several submissions, and none is sealed yet"
+                )
         return self._grant_space(declaration, self._create_upload_plan(names, submission, contents, now), now)
+
+    def _is_racing(self, submission: Submission, contents: ObjectContents) -> bool:
+        """Whether the open `submission` has all its files, and one with other bytes may be sealed first."""
+        submissions = self._open_objects.objects[submission.object_key].list_extending_submissions()
+        return len(submission.files) == len(submission.assignments) > len(contents.entries) and not all(
+            item.is_same_exposure(submission) for item in submissions if item is not submission
+        )
 
     def _identify_submission(
         self, declaration: Declaration, contents: ObjectContents, own: ObjectContents | None, now: float
@@ -209,6 +228,11 @@ class IngestCore:
             if own and own is not contents:
                 return  # A complete rival has no missing file.
             submission = self._identify_submission(declaration, contents, own, now)
+        elif not abandonment.force and self.has_other_exposures(key, contents):
+            raise ConflictError(
+                f"{key} has had several exposures: send the camera's declaration, or set force (--force) "
+                "to abandon files of the exposure that `polaris status` shows"
+            )
         submission = submission or convert_contents(contents)
         declared_names = submission.list_declared_names(contents)
         names = declared_names if abandonment.file_names is None else frozenset(abandonment.file_names)
@@ -284,12 +308,14 @@ class IngestCore:
     def _confirm_upload(
         self, request_id: bytes, submission_id: bytes, file: FileKey
     ) -> UploadConfirmation | None:
-        """Return None while the submission has all its files, and another may still be sealed first."""
+        """Return None while the only exposure has all its files, and is not sealed yet."""
         key = file.object_key
         submissions = (item.submissions.get(submission_id) for item in self._open_objects.list_objects(key))
         submission = next(filter(None, submissions), None)
         contents = self._contents.get_contents(submission.object_key if submission else key)
         if submission and submission.extends(contents) and submission.files.get(file.name) == file:
+            if self._is_racing(submission, contents):
+                return UploadConfirmation(request_id, False, is_contested=True)
             is_due = len(submission.files) == len(submission.assignments) > len(contents.entries)
             return None if is_due else UploadConfirmation(request_id, True)
         entries = (
@@ -299,8 +325,10 @@ class IngestCore:
         # Two exposures can have equal sidecars.
         if any(entry.file == file and (is_sealed or entry.detector) for entry in entries):
             return UploadConfirmation(request_id, True)
+        has_other_bytes = bool(find_conflict(contents.entries, [file]))
+        is_contested = has_other_bytes or bool(contents.contention and file.name in contents.entries)
         return UploadConfirmation(
-            request_id, False, self._is_decided(contents) and bool(find_conflict(contents.entries, [file]))
+            request_id, False, has_other_bytes and self._is_decided(contents), is_contested
         )
 
     def _has_waited_for_peers(self, now: float) -> bool:
@@ -428,9 +456,17 @@ class IngestCore:
     def _open_submission(self, submission: Submission, declaration: Declaration, now: float) -> None:
         """Store `submission` with every file of `declaration`, unless it is stored so already."""
         key, objects = submission.object_key, self._open_objects.objects
+        was_single_host = submission.is_single_host
+        submission.is_single_host &= declaration.is_single_host and (
+            submission.assignments.keys() <= {file.name for file in declaration.files}
+        )
         if any(file.name not in submission.assignments for file in declaration.files):
             self._assign_new_files(submission, declaration)
-        elif key in objects and submission.submission_id in objects[key].submissions:
+        elif (
+            key in objects
+            and submission.submission_id in objects[key].submissions
+            and submission.is_single_host == was_single_host
+        ):
             return
         if (
             key not in objects

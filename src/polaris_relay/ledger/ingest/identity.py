@@ -6,7 +6,7 @@ milestones of another exposure for its own.
 
 from collections.abc import Collection
 
-from polaris_relay.ledger.ingest.contents import ObjectContents
+from polaris_relay.ledger.ingest.contents import ObjectContents, is_retake
 from polaris_relay.ledger.ingest.submission import (
     Submission,
     compute_declaration_digest,
@@ -16,21 +16,11 @@ from polaris_relay.ledger.ingest.submission import (
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.manifest import Exposure
 
-MAX_READOUT_DIFFERENCE_S = 10.0
-"""Exceeds the difference between the clocks of one camera's hosts, and is less than its cadence."""
-
 
 def is_later_exposure(declaration: Declaration, earlier: Submission) -> bool:
-    """Return whether the exposure of `declaration`, which has every file, contradicts that of `earlier`.
-
-    Equal fingerprints take precedence, and so does the client's statement that the image is the same.
-    """
+    """Return whether the exposure of `declaration`, which has every file, contradicts that of `earlier`."""
     provenance = get_provenance(declaration, is_subset=True)
-    if provenance.adds_files or provenance.is_resubmission or provenance.has_equal_files(earlier.provenance):
-        return False
-    exposure, other = declaration.exposure, earlier.exposure
-    is_simultaneous = abs(exposure.readout_time - other.readout_time) <= MAX_READOUT_DIFFERENCE_S
-    return not is_simultaneous or exposure.has_other_labels(other)
+    return is_retake(provenance, declaration.exposure, earlier.provenance, earlier.exposure)
 
 
 def choose_declaration_digest(declaration: Declaration, submissions: Collection[Submission]) -> bytes:

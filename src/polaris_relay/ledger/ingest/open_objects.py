@@ -15,11 +15,11 @@ from cachetools import FIFOCache
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.ingest.contention import compute_contention
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
-from polaris_relay.ledger.ingest.disputes import Disputes
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
-from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
-from polaris_relay.model.manifest import scale_retry_interval
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Contention, scale_retry_interval
 from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     ObjectClosed,
@@ -83,14 +83,30 @@ class OpenObject:
             return
         sealed = convert_contents(self.contents)
         for item in self.submissions.values():
-            if (
-                item.provenance
-                and sealed.provenance
-                and (item.provenance == sealed.provenance or item.provenance.continues(sealed.provenance))
-                and not find_conflict(self.contents.entries, item.files.values())
-            ):
+            if item.is_same_exposure(sealed):
                 item.assignments |= sealed.assignments
                 item.files |= sealed.files
+
+    def find_contention(self) -> Contention:
+        """Before an image is sealed, a file outside its submissions shows one that only a sibling knows."""
+        submissions = self.submissions.values()
+        if self.key.kind is ObjectKind.IMAGE and not self.contents.is_sealed:
+            known_files = {file for item in submissions for file in item.files.values()}
+            if not all(files <= known_files for files in self.files_by_relay.values()):
+                return Contention.MULTI_HOST
+        return compute_contention(submissions, self.find_leading_submission(), self.contents)
+
+    def has_unrecorded_contention(self) -> bool:
+        """Whether the replica that sealed the image did not know a submission that has lost."""
+        is_sealed_image = self.key.kind is ObjectKind.IMAGE and self.contents.is_sealed
+        return (
+            is_sealed_image
+            and self.key == self.storage_key
+            and self.find_contention() > self.contents.contention
+        )
+
+    def needs_manifest(self) -> bool:
+        return self.has_unsealed_files() or self.has_unrecorded_contention()
 
     def has_unsealed_files(self) -> bool:
         """Whether the object lacks a declared file, or a submission that can be sealed declares another."""
@@ -112,7 +128,9 @@ class OpenObject:
     def is_fully_recorded(self) -> bool:
         """Whether the manifests already list every name, file and abandonment of the submissions."""
         contents = self.contents
-        return contents.is_sealed and all(
+        if not contents.is_sealed or self.has_unrecorded_contention():
+            return False
+        return all(
             item.files.keys() <= contents.entries.keys()
             and item.assignments.keys() <= contents.entries.keys() | contents.absent_names
             and item.abandoned_names.isdisjoint(contents.missing_names)
@@ -142,8 +160,6 @@ class OpenObjects:
         """By object and declaration digest, each recent submission that lost, with one conflicting file."""
         self.sealed_submissions: FIFOCache[tuple[ObjectKey, bytes], None] = FIFOCache(MAX_OPEN_OBJECTS)
         """The object and the ID of each recently closed submission whose files are all sealed."""
-        self.disputes = Disputes()
-        self._tick_time = context.start_time
         self._unanswered_since: dict[str, float] = {}
         """For each relay that has not sent its DeclarationReport, when it was first asked."""
         self._recovered_relays: set[str] = set()
@@ -208,9 +224,7 @@ class OpenObjects:
             return False
         open_object.contents, open_object.check_time, open_object.due_time = contents, -math.inf, None
         open_object.inherit_sealed_files()
-        if not all(item.extends(contents) for item in open_object.submissions.values()):
-            self.disputes.record_dispute(key, self._tick_time)
-        if not open_object.has_unsealed_files():
+        if not open_object.needs_manifest():
             self.close_object(open_object)
         return True
 
@@ -234,6 +248,8 @@ class OpenObjects:
         if open_object and (submission := open_object.submissions.get(received.submission_id)):
             submission.assignments = received.assignments | submission.assignments
             self._add_files(open_object, submission, received.files.values(), now)
+            if submission.is_single_host and not received.is_single_host:
+                submission.is_single_host, open_object.has_unsaved_changes = False, True
             if received.abandoned_names - submission.abandoned_names:
                 submission.abandoned_names |= received.abandoned_names
                 open_object.record_progress(now)
@@ -249,6 +265,8 @@ class OpenObjects:
             stored = msgspec.msgpack.decode(record, type=Submission)
             open_object = self.objects.get(stored.object_key)
             if open_object is None or stored.submission_id not in open_object.submissions:
+                # A relay keeps only the first record, so other hosts may have joined an unsealed object.
+                stored.is_single_host &= self._contents.get_contents(stored.object_key).is_sealed
                 self._adopt_submission(stored, now)
             if stored.object_key not in self.objects:
                 self._context.outbox.send(relay, ObjectClosed(stored.storage_key))
@@ -278,12 +296,11 @@ class OpenObjects:
         probe = OpenObject(key, self._contents.get_contents(key), progress_time, {b"": submission})
         probe.inherit_sealed_files()
         # A rival image is never sealed from a submission, so its manifest must be known first.
-        if probe.has_unsealed_files() and (submission.storage_key == key or probe.contents.entries):
+        if probe.needs_manifest() and (submission.storage_key == key or probe.contents.entries):
             self.add_submission(submission, progress_time)
 
     def send_queries(self, now: float) -> None:
         """Query the relays and update the siblings about each object whose query is due."""
-        self._tick_time = now
         self._query_declarations(now)
         live_peers = self._context.view.live_peers
         has_new_peer, self._live_peers = bool(live_peers - self._live_peers), live_peers

@@ -10,19 +10,27 @@ Invariants:
 
 import logging
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
+from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
-from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
+from polaris_relay.ledger.ingest.submission import Submission, convert_contents, list_absent_names
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.references.order import list_replaced_ids, list_versions
 from polaris_relay.ledger.sequences import SequenceAllocator
-from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.model.manifest import ImageManifest, LateFilesManifest, Manifest, ReferenceManifest
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import (
+    ImageManifest,
+    LateFilesManifest,
+    Manifest,
+    ReferenceManifest,
+    ReferenceSelection,
+)
 from polaris_relay.model.partner import decode_partner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
 
@@ -40,6 +48,12 @@ _CATCH_UP_TURN_COUNT = 4
 _CHECK_INTERVAL_S = 0.25
 
 
+def _get_labels(submission: Submission) -> tuple[object, ...]:
+    """Return what the camera has stated about how to process the files."""
+    exposure, is_named = submission.exposure, submission.reference_selection is ReferenceSelection.NAMED
+    return exposure.field, exposure.band, exposure.is_calibration, is_named and submission.reference_id
+
+
 class Sealer:
     def __init__(
         self,
@@ -48,6 +62,7 @@ class Sealer:
         holdings: SiteHoldings,
         images: ImageTracker,
         offers: ManifestOffers,
+        contents: ContentsIndex,
         open_objects: OpenObjects,
         sequences: SequenceAllocator,
     ) -> None:
@@ -56,6 +71,7 @@ class Sealer:
         self._holdings = holdings
         self._images = images
         self._offers = offers
+        self._contents = contents
         self._open_objects = open_objects
         self._sequences = sequences
         self._ledgers = context.config.list_ledgers(context.site)
@@ -63,8 +79,8 @@ class Sealer:
         self._resume_time = context.start_time
         """When this process started or last resumed from a pause."""
         self._rival_sequences = EMPTY_SEQUENCES
-        self._rival_digests: set[bytes] = set()
-        """Of the science files of `_rival_sequences`."""
+        self._rival_keys: dict[bytes, ObjectKey] = {}
+        """By digest, the object of each science file of `_rival_sequences`."""
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
         """Return the new manifests. Call this in every step."""
@@ -89,6 +105,10 @@ class Sealer:
             open_object.progress_time = now
         idle_s = now - open_object.progress_time
         if submission is None or not self._is_manifest_due(open_object, submission, idle_s, now):
+            submission = (
+                convert_contents(open_object.contents) if open_object.has_unrecorded_contention() else None
+            )
+        if submission is None:
             open_object.due_time = None
             if idle_s >= self._context.config.settings.seal_timeout_s:
                 # An empty image or a partial reference is useless, and a later declaration opens it again.
@@ -159,10 +179,18 @@ class Sealer:
         rivals = self._context.sets.complete_rivals
         if rivals != self._rival_sequences:
             manifests = filter(None, map(self._manifests.get_manifest, rivals))
-            self._rival_digests = {e.file.digest for item in manifests for e in item.entries if e.detector}
+            entries = (entry for item in manifests for entry in item.entries if entry.detector)
+            self._rival_keys = {entry.file.digest: entry.file.object_key for entry in entries}
             self._rival_sequences = rivals
-        files = (file for name, file in submission.files.items() if submission.assignments[name].detector)
-        return bool(rivals) and all(file.digest in self._rival_digests for file in files)
+        digests = {
+            file.digest for name, file in submission.files.items() if submission.assignments[name].detector
+        }
+        return any(
+            digests <= {entry.file.digest for entry in rival.entries.values()}
+            and _get_labels(convert_contents(rival)) == _get_labels(submission)
+            for key in {self._rival_keys[digest] for digest in digests & self._rival_keys.keys()}
+            for rival in self._contents.get_contents(key).list_complete_rivals()
+        )
 
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         key, contents = open_object.key, open_object.contents
@@ -174,6 +202,7 @@ class Sealer:
         if is_image and key == submission.storage_key and self._repeats_rival(submission):
             entries = tuple(replace(entry, detector=None, reference=None) for entry in entries)
         sequence = self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed)
+        contention = open_object.find_contention() or UNSET
         manifest: Manifest
         if not is_image:
             manifest = ReferenceManifest(
@@ -186,6 +215,7 @@ class Sealer:
                     list_versions(self._context, self._manifests, submission.exposure)
                 ),
                 provenance=submission.provenance,
+                contention=contention,
             )
         elif contents.is_sealed:
             manifest = LateFilesManifest(
@@ -196,6 +226,7 @@ class Sealer:
                 missing_files=absent_names,
                 abandoned_files=tuple(abandoned_names),
                 provenance=contents.provenance,
+                contention=contention,
             )
         else:
             manifest = ImageManifest(
@@ -206,6 +237,7 @@ class Sealer:
                 missing_files=absent_names,
                 abandoned_files=tuple(abandoned_names),
                 provenance=submission.provenance,
+                contention=contention,
                 reference_id=submission.reference_id,
                 reference_selection=submission.reference_selection,
                 pipeline_id=submission.pipeline_id,

@@ -14,7 +14,7 @@ import msgspec
 from blake3 import blake3
 from msgspec.structs import replace
 
-from polaris_relay.ledger.ingest.contents import ObjectContents
+from polaris_relay.ledger.ingest.contents import ObjectContents, is_retake
 from polaris_relay.ledger.ingest.pairing import Assignment
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError
@@ -49,6 +49,8 @@ class Submission(msgspec.Struct):
     provenance: Provenance | None = None
     file_count: int = 0
     """`Declaration.file_count`, or 0."""
+    is_single_host: bool = False
+    """Whether each client that got tickets of this submission has every file."""
 
     @property
     def storage_key(self) -> ObjectKey:
@@ -58,6 +60,17 @@ class Submission(msgspec.Struct):
     def extends(self, contents: ObjectContents) -> bool:
         """Whether every sealed file of the object is also a file of this submission."""
         return all(self.files.get(name) == entry.file for name, entry in contents.entries.items())
+
+    def is_same_exposure(self, other: "Submission") -> bool:
+        """Whether the declarations allow the files of both submissions to form one image."""
+        provenance, earlier = self.provenance, other.provenance
+        return (
+            provenance is not None
+            and earlier is not None
+            and (provenance == earlier or provenance.continues(earlier))
+            and not is_retake(provenance, self.exposure, earlier, other.exposure)
+            and all(other.files.get(name, file) == file for name, file in self.files.items())
+        )
 
     def list_declared_names(self, contents: ObjectContents) -> frozenset[str]:
         return fit_placeholders(contents.absent_names.union(self.assignments), self.file_count)
@@ -98,6 +111,7 @@ def derive_submission(earlier: Submission, declaration_digest: bytes) -> Submiss
         earlier,
         submission_id=blake3(identity).digest(_ID_BYTES),
         declaration_digest=declaration_digest,
+        is_single_host=True,
         assignments=earlier.assignments.copy(),
         files=earlier.files.copy(),
         abandoned_names=earlier.abandoned_names.copy(),

@@ -51,8 +51,8 @@ def find_resubmitted_digests(rival: ObjectContents, catalog: Catalog, manifests:
         row.sequence
         for row in rows
         if row.object_key != key
-        and (row.total_bytes, row.exposure.field, row.exposure.band)
-        == (total_bytes, exposure.field, exposure.band)
+        and (row.total_bytes, row.exposure.field, row.exposure.band, row.exposure.is_calibration)
+        == (total_bytes, exposure.field, exposure.band, exposure.is_calibration)
     )
     candidates = filter(None, map(manifests.get_manifest, sequences))
     return {entry.file.digest for manifest in candidates for entry in manifest.entries if entry.detector}

@@ -1,0 +1,158 @@
+"""A request that names only an ID is refused if it may mean another exposure. All times are virtual."""
+
+import pytest
+
+from polaris_relay.ledger.ingest.tickets import decode_ticket
+from polaris_relay.ledger.status import is_wait_ambiguous
+from polaris_relay.model.api import Abandonment
+from polaris_relay.model.errors import ConflictError, RetryableError
+from polaris_relay.protocol.ingest_messages import SubmissionUpdate
+from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
+from tests.publication.recording import RecordingCluster
+from tests.simulation.test_declarations import NAMES, create_host, create_subset, declare_again
+from tests.simulation.test_own_files import abandon_files
+from tests.simulation.test_rival_sidecar import (
+    create_exposures,
+    empty_isolated_summit,
+    restore_links,
+    wait_for_batch,
+)
+from tests.simulation.test_sealing import (
+    FILE_SIZES,
+    REPLICAS,
+    create_cluster,
+    create_rival,
+    get_status,
+    list_files,
+    upload_once,
+    wait_for_manifest,
+    wait_until_saved,
+)
+
+
+def create_cameras(cluster, **loser_fields):
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    winner = create_host(cluster, submission, 0, camera_id="winner")
+    return winner, create_host(cluster, create_rival(submission), 0, camera_id="loser", **loser_fields)
+
+
+def is_ambiguous(cluster, submission, ledger=SUMMIT):
+    return is_wait_ambiguous(cluster.ledgers[ledger].machine, submission.key)
+
+
+@pytest.mark.parametrize("is_single_host", [False, True])
+@pytest.mark.parametrize("uploaded_count", [0, 1])
+def test_summit_remembers_a_loser_after_the_loss_of_every_disk(uploaded_count, is_single_host):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    winner, loser = create_cameras(cluster, is_single_host=is_single_host)
+    upload_once(cluster, loser, stalled=NAMES[uploaded_count:])
+    wait_until_saved(cluster, upload_once(cluster, winner))
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    restore_links(cluster)
+    assert is_ambiguous(cluster, winner) != is_single_host
+    with pytest.raises(ConflictError, match="several exposures"):
+        abandon_files(cluster, loser)
+
+
+@pytest.mark.parametrize("uploaded_count", [0, 1])
+def test_every_replica_learns_of_a_loser_that_only_one_knew(uploaded_count):
+    cluster = create_cluster(3)
+    cluster.network.add_filter(SubmissionUpdate)
+    winner, loser = create_cameras(cluster)
+    upload_once(cluster, loser, stalled=NAMES[uploaded_count:], ledger=REPLICAS[2])
+    if uploaded_count:  # The relays report the file.
+        cluster.ledgers[REPLICAS[2]].crash_process()
+    wait_until_saved(cluster, upload_once(cluster, winner))
+    cluster.scheduler.advance_clock(5.0)
+    assert all(is_ambiguous(cluster, winner, ledger) for ledger in REPLICAS[:2])
+    assert get_status(cluster, winner).summary.saved
+
+
+def test_readout_host_that_joins_a_single_host_makes_the_wait_ambiguous():
+    cluster = create_cluster()
+    loser = upload_once(cluster, stalled=NAMES[1:])
+    upload_once(cluster, create_subset(loser, NAMES[1:2]))
+    winner = create_host(cluster, create_rival(loser), 0, camera_id="winner")
+    wait_until_saved(cluster, upload_once(cluster, winner))
+    assert is_ambiguous(cluster, winner)
+
+
+@pytest.mark.parametrize(("camera_id", "uploaded_count"), [("first", 0), ("second", 1)])
+def test_replaced_declaration_without_other_bytes_is_no_other_exposure(camera_id, uploaded_count):
+    cluster = create_cluster()
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_host(cluster, image, -15, camera_id="first"), stalled=NAMES[uploaded_count:])
+    wait_until_saved(cluster, upload_once(cluster, create_host(cluster, image, 0, camera_id=camera_id)))
+    assert not get_status(cluster, image).has_other_exposures
+
+
+def test_forced_abandonment_seals_the_exposure_with_the_most_files():
+    cluster = create_cluster()
+    winner, loser = create_cameras(cluster)
+    upload_once(cluster, loser, stalled=NAMES[1:])
+    upload_once(cluster, winner, stalled=NAMES[2:])
+    with pytest.raises(ConflictError, match="--force"):
+        abandon_files(cluster, loser)
+    ingest = cluster.ledgers[SUMMIT].machine.ingest
+    ingest.abandon_files(winner.key, Abandonment(force=True), cluster.scheduler.now)
+    wait_until_saved(cluster, winner)
+    assert list_files(*get_status(cluster, winner).manifests) == [winner.files[name] for name in NAMES[:2]]
+
+
+def test_single_host_gets_no_confirmation_while_another_exposure_may_be_sealed_first():
+    cluster = create_cluster(3)
+    other, camera = create_cameras(cluster, is_single_host=True)
+    upload_once(cluster, other, stalled=NAMES)
+    upload_once(cluster, camera, stalled=NAMES[:1])
+    upload = declare_again(cluster, camera, REPLICAS[1]).uploads[0]
+    relay, ticket, file = (
+        cluster.relays[upload.relays[0]],
+        decode_ticket(upload.ticket),
+        camera.files[upload.name],
+    )
+    cluster.ledgers[SUMMIT].crash_process()  # The others wait for their turn to seal.
+    relay.run_event(relay.store_upload, file, ticket)
+    cluster.scheduler.advance_clock(0.3)
+    ingest = cluster.ledgers[REPLICAS[1]].machine.ingest
+    assert ingest._confirm_upload(b"request", ticket.submission_id, file).is_contested
+    with pytest.raises(RetryableError, match="none is sealed yet"):
+        declare_again(cluster, camera, REPLICAS[1])
+    wait_until_saved(cluster, camera)
+
+
+def test_partial_retake_at_an_emptied_summit_stays_apart_and_makes_the_wait_ambiguous():
+    cluster, first, retaken = create_exposures()
+    upload_once(cluster, create_host(cluster, first, 0, camera_id="camera"), stalled=NAMES[2:])
+    wait_for_batch(cluster, first)
+    empty_isolated_summit(cluster)
+    retaken = upload_once(cluster, create_host(cluster, retaken, 0, camera_id="camera"), stalled=NAMES[:2])
+    wait_for_manifest(cluster, retaken)
+    restore_links(cluster)
+    assert get_status(cluster, first).missing_files == NAMES[2:]
+    assert is_ambiguous(cluster, first)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K8: no node has the first declaration")
+@pytest.mark.parametrize("is_subset", [True, False], ids=["resubmitted subset", "other exposure"])
+def test_wait_for_an_exposure_that_an_emptied_summit_has_forgotten_is_refused(is_subset):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    first, other = create_cameras(cluster)
+    cluster.cut_links("summit-base", "public-internet")
+    upload_once(cluster, first, stalled=NAMES[1:])
+    empty_isolated_summit(cluster)
+    restore_links(cluster)
+    upload_once(cluster, create_subset(first, NAMES[1:], is_first=False) if is_subset else other)
+    cluster.scheduler.advance_clock(30.0)
+    assert not get_status(cluster, first).summary.saved or is_ambiguous(cluster, first)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K193: a retake looks like another host's clock"
+)
+def test_retake_within_10_s_under_an_explicit_camera_id_mixes_no_files():
+    cluster = create_cluster()
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_host(cluster, image, 0, camera_id="camera"), stalled=NAMES[3:])
+    upload_once(cluster, create_host(cluster, create_rival(image), 0, camera_id="camera"), stalled=NAMES[:3])
+    assert get_status(cluster, image).missing_files
