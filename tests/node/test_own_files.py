@@ -205,3 +205,11 @@ async def test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_file
             await camera.upload_files(await camera.declare_object(second), retaken_paths[:-1])
             await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
             assert await fetch_contents(tiny_cluster, image_id) == read_contents(retaken_paths)
+
+
+@pytest.mark.xfail(strict=True, reason="K206")
+async def test_repeated_reference_with_another_label_gets_a_conflict(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, _):
+        for label in ("field", "band"):
+            with pytest.raises(ConflictError, match=f"sealed with {label}="):
+                await camera.add_reference(tmp_path / "reference", "reference", **{label: "other"})

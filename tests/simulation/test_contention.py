@@ -118,7 +118,7 @@ def test_single_host_gets_no_confirmation_while_another_exposure_may_be_sealed_f
     assert ingest._confirm_upload(b"request", ticket.submission_id, file).is_contested
     with pytest.raises(RetryableError, match="none is sealed yet"):
         declare_again(cluster, camera, REPLICAS[1])
-    wait_until_saved(cluster, camera)
+    wait_until_saved(cluster, camera, REPLICAS[1])
 
 
 def test_partial_retake_at_an_emptied_summit_stays_apart_and_makes_the_wait_ambiguous():

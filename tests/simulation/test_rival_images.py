@@ -269,3 +269,22 @@ def test_rival_gets_its_alerts_although_a_calibration_frame_has_its_bytes():
     assert list_subtracted_files(wait_for_image(cluster, rival_id)[1]) == [
         rival.files[name] for name in NAMES
     ]
+
+
+@pytest.mark.parametrize(
+    "offset_s", [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="K205")), 15]
+)
+def test_late_file_of_a_rival_from_the_same_camera_stays_with_the_rival(offset_s):
+    cluster, winner, rival = create_exposures()
+    winner, rival = (
+        create_host(cluster, *item, camera_id="camera") for item in ((winner, 0), (rival, offset_s))
+    )
+    wait_for_batch(cluster, upload_once(cluster, winner, stalled=NAMES[3:]))
+    empty_isolated_summit(cluster)
+    wait_for_manifest(cluster, upload_once(cluster, rival, stalled=NAMES[3:]))
+    upload_once(cluster, rival)
+    cluster.cut_links()
+    cluster.scheduler.advance_clock(20.0)
+    assert list_files(*get_status(cluster, winner).manifests) == [winner.files[name] for name in NAMES[:3]]
+    _, batch = wait_for_image(cluster, f"{rival.key.object_id}+rival1")
+    assert list_subtracted_files(batch) == [rival.files[name] for name in NAMES]
