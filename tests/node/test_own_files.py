@@ -207,7 +207,6 @@ async def test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_file
             assert await fetch_contents(tiny_cluster, image_id) == read_contents(retaken_paths)
 
 
-@pytest.mark.xfail(strict=True, reason="K206")
 async def test_repeated_reference_with_another_label_gets_a_conflict(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, _):
         for label in ("field", "band"):

@@ -271,9 +271,7 @@ def test_rival_gets_its_alerts_although_a_calibration_frame_has_its_bytes():
     ]
 
 
-@pytest.mark.parametrize(
-    "offset_s", [pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="K205")), 15]
-)
+@pytest.mark.parametrize("offset_s", [1, 15])
 def test_late_file_of_a_rival_from_the_same_camera_stays_with_the_rival(offset_s):
     cluster, winner, rival = create_exposures()
     winner, rival = (

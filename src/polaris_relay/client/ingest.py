@@ -135,6 +135,14 @@ def _warn_of_unknown_declaration(status: ObjectStatus) -> None:
         )
 
 
+def _check_labels(status: ObjectStatus, **labels: str | bool | None) -> None:
+    """Raise ConflictError if one of `labels` is given, and differs from that of the sealed exposure."""
+    key, exposure = status.summary.object_key, status.summary.exposure
+    for name, value in labels.items():
+        if value not in (None, "", actual := getattr(exposure, name)):
+            raise ConflictError(f"{key} has these files, but was sealed with {name}={actual!r}")
+
+
 class AsyncIngestClient(AsyncClient):
     """Keeps its connections open between images. Several images may be in progress at once.
 
@@ -216,9 +224,7 @@ class AsyncIngestClient(AsyncClient):
         status = await self._submit_files(
             object_key, describe_files, files, Milestone(wait), resubmit, timeout_s, on_progress
         )
-        for name, value in (("field", field), ("band", band), ("is_calibration", is_calibration)):
-            if value not in (None, "", actual := getattr(status.summary.exposure, name)):
-                raise ConflictError(f"{object_key} has these files, but was sealed with {name}={actual!r}")
+        _check_labels(status, field=field, band=band, is_calibration=is_calibration)
         return status
 
     async def add_reference(
@@ -238,7 +244,9 @@ class AsyncIngestClient(AsyncClient):
         declaration = await asyncio.to_thread(
             create_declaration, object_key, files, field=field, band=band, keywords=self.config.keywords
         )
-        return await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
+        status = await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
+        _check_labels(status, field=field, band=band)
+        return status
 
     async def declare_object(
         self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None

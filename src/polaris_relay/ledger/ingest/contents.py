@@ -137,6 +137,15 @@ def _is_duplicate(manifest: _CameraManifest, other: _CameraManifest) -> bool:
     return files == other_files and manifest.provenance == other.provenance
 
 
+def _amends_any(manifest: Manifest, manifests: list[Manifest]) -> bool:
+    """Return whether `manifest` lists late files, with the exposure and provenance of one of `manifests`."""
+    return isinstance(manifest, LateFilesManifest) and any(
+        isinstance(item, ImageManifest)
+        and (item.exposure, item.provenance) == (manifest.exposure, manifest.provenance)
+        for item in manifests
+    )
+
+
 def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
     """Return whether `manifest` belongs with `manifests`, whose files are `entries`."""
     if find_conflict(entries, (entry.file for entry in manifest.entries)):
@@ -201,7 +210,8 @@ def _merge_manifests(known: list[Manifest], committed_sequence: SequenceNumber |
     rivals: list[Manifest] = []
     entries: dict[str, FileEntry] = {}
     for manifest in candidates:
-        if _is_same_exposure(manifest, manifests, entries):
+        amends_rival = _amends_any(manifest, rivals) and not _amends_any(manifest, manifests)
+        if not amends_rival and _is_same_exposure(manifest, manifests, entries):
             manifests.append(manifest)
             entries = {entry.file.name: entry for entry in manifest.entries} | entries
         else:
