@@ -13,24 +13,37 @@ A wait names only the ID, and the fix of K1 protected such a host only with a ti
 
 ## Fix
 
-Once a submission has lost, each wait for that ID needs a declaration of its own that the ledger has accepted since. The winner
-makes one after its 503, as the manual says, and a loser gets a conflict instead.
+The manifest that wins an ID records in `contention` whether another exposure has lost it, and whether that one has several hosts. A
+replica that alone knew the loser seals an empty late manifest with the field. The record therefore reaches every replica, and
+outlasts restarts and disk losses. A wait without `compares_digests=1` gets 503 if a loser has several hosts, or if a sealed rival is
+partial or has a lost file.
 
-This is not complete. The ledger cannot tell whose wait follows a declaration, so a loser whose wait comes between the winner's
-two requests is told saved. So is one that asks a ledger which has restarted since the seal. The Python clients, and an HTTP
-client that uploads every file itself, are not affected. Repeating the declaration after the milestone is always safe.
+A loser with `is_single_host` does not block such waits, because it never reaches its own. With three ledgers that was not certain: two
+of them could each confirm a different last file. A ledger now vetoes the confirmation, and refuses the plan, while another submission
+may be sealed first.
+
+## Failed attempts
+
+A timer of 2 s, and then a rule that each wait needs a declaration of its own, only narrowed the bug. The ledger cannot tell whose wait
+follows a declaration, and it forgot both on a restart. They are deleted.
 
 ## Rejected options
 
-Refusing every such wait would never let a winner with the five steps finish. The connection does not identify a client, because
-pools share connections and `curl` opens one for each request.
+The winner's wait and the loser's are the same bytes, so both must succeed or both must fail. Keeping the loser's confirmed files as a
+partial rival image would let both succeed. But the loser's coordinator would then be told saved for files that its hosts never
+uploaded, and a camera that answers its conflict with another ID would publish some alerts twice.
+
+The connection does not identify a client, because pools share connections and `curl` opens one for each request.
 
 ## Test
 
-`tests/node/test_own_files.py::test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone`. The rest is
-`test_losing_http_host_that_waits_right_after_the_winners_declaration_gets_an_error`, which is expected to fail.
+`tests/simulation/test_contention.py`, `tests/node/test_upload_confirmations.py`, `tests/deployment/test_upgrade_ingest.py`, and the first
+two tests of `tests/node/test_own_files.py`.
 
 ## Cost
 
-A client that waits at the summit for such an ID without declaring it must set `compares_digests=1`. That includes a readout host
-of release 0.5.0, which gets a retryable error.
+A winner that does not set `compares_digests=1`, such as a camera of release 0.5.0, gets a retryable error for good if a camera with
+several hosts has lost its ID. Its image is saved and published all the same. That includes a coordinator's retake after some uploads,
+and two cameras at replicas that cannot hear each other. A node of release 0.5.0 drops the field from its copy of the manifest.
+
+A summit that loses every disk before any manifest exists knows no loser. See `bug-k8-resubmitted-subset.md`.

@@ -21,7 +21,17 @@ that loss like any other.
 Withholding `saved` was rejected. Two sites do hold every file of the caller, and no node can tell a subset from the whole readout
 of a camera with a dead detector, whose `--wait saved` would never return.
 
+## What stays open
+
+A host of the first declaration that waits without declaring again is told saved, although the summit has lost its file. The same holds
+if another exposure has taken the ID. No fix exists: if the links were down until the loss, every node is in the state of a history
+without the first declaration, in which the same request must succeed. A client that repeats its declaration is not affected, and the
+Python clients do so.
+
 ## Test
+
+`test_wait_for_an_exposure_that_an_emptied_summit_has_forgotten_is_refused` in `tests/simulation/test_contention.py` is expected to fail.
+The fixed part has this test:
 
 `tests/simulation/test_own_files.py::test_batch_of_a_resubmitted_subset_names_the_other_detectors_of_its_reference`
 
