@@ -11,10 +11,20 @@ an entry, and each look-up reads the file again. Removing the entry instead woul
 the name. The file's own modification time is also raised by 2 s, which needs no space and no writable directory, so a restart
 reads it again even if the catalog could not be written.
 
-**Open.** A read-only file system can record nothing. A restarted relay then counts the file until its next read. The `read-only`
-case of `test_corrupt_file_is_not_claimed_after_a_restart_without_a_catalog_commit` is an expected failure.
+A read-only file system records none of that, so a restart claimed the file again. A relay that can neither commit a revocation nor
+delete `catalog.current` now creates `credentials/membership/NAME.stale-catalog`, and deletes it after the next commit. If the marker exists at
+start-up, the relay rebuilds its catalog, which reads every file before it is claimed.
+
+**Failed attempt.** Distrusting the catalog at a start on a read-only file system passed the store's test, but a node cannot open `node.lock`
+there. Every real restart is on a file system that is writable again.
+
+**Open.** If both directories are read-only at the failed read, and writable at the next start, the disks equal those of a crash just before
+the read. The file then counts until its next read, like any undetected bit rot. That case of
+`test_corrupt_file_is_not_claimed_after_a_restart_that_makes_its_file_system_writable` is an expected failure. Reading every file after each
+crash would close it, but would withdraw a relay's copies for days after a power cut. A record at the ledgers would narrow it only if one is on another
+host and was connected. Neither was built.
 
 **Test.** `tests/storage/test_file_store_corruption.py`: `test_corrupt_file_is_not_claimed_while_its_quarantine_fails` and
-`test_unreadable_file_is_not_claimed_until_a_read_succeeds`.
+`test_unreadable_file_is_not_claimed_until_a_read_succeeds`, and the two `test_corrupt_file_is_not_claimed_after_a_restart_*`.
 
-**Cost.** A transient error such as EMFILE costs one more read of the file.
+**Cost.** A transient error such as EMFILE costs one more read of the file. After a failed read in a read-only period, a restarted relay reads all its files once.

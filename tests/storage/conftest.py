@@ -14,10 +14,10 @@ async def open_store(tmp_path, monkeypatch):
     monkeypatch.setattr(file_store, "MAINTENANCE_INTERVAL_S", 0.02)
     stores = []
 
-    async def reopen_store(directory=tmp_path, capacity_bytes=None, worker_count=0):
+    async def reopen_store(directory=tmp_path, capacity_bytes=None, worker_count=0, **options):
         if stores:
             await stores.pop().close()
-        stores.append(await FileStore.open(directory, capacity_bytes, worker_count))
+        stores.append(await FileStore.open(directory, capacity_bytes, worker_count, **options))
         return stores[0]
 
     yield reopen_store

@@ -16,6 +16,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.shares import Share
 from polaris_relay.runtime import durable
 from polaris_relay.storage.database import Database
+from polaris_relay.storage.files import file_index
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout
@@ -310,35 +311,54 @@ async def test_corrupt_file_is_not_claimed_while_its_quarantine_fails(open_store
     assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [])
 
 
-@pytest.mark.parametrize(
-    "is_read_only",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K35: a read-only file system records no mismatch"
-            ),
-        ),
-    ],
-    ids=["full", "read-only"],
-)
-async def test_corrupt_file_is_not_claimed_after_a_restart_without_a_catalog_commit(
-    open_store, monkeypatch, is_read_only
-):
+async def test_corrupt_file_is_not_claimed_after_a_restart_without_a_catalog_commit(open_store, monkeypatch):
     store = await open_store()
     samples, manifest = await store_image(store)
     flip_bit(await store.get_path(samples[1].key), 70_000)
-    error = OSError(errno.EROFS if is_read_only else errno.ENOSPC, "write failed")
+    error = OSError(errno.ENOSPC, "write failed")
     with monkeypatch.context() as patch:
         patch.setattr(durable, "quarantine_file", Mock(side_effect=error))
         patch.setattr(FileIndex, "_commit_changes", Mock(side_effect=error))
-        for function_name in ("utime", "unlink") if is_read_only else ():
-            patch.setattr(os, function_name, Mock(side_effect=error))
         assert (await store.confirm_share(manifest, True, {})).held == [0, 2]
         store = await open_store()
     assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
     assert list_claimed_indexes(store, manifest) == [0, 2]
+
+
+@pytest.mark.parametrize(
+    "has_writable_file_system",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K35: a read-only host records no mismatch"
+            ),
+        ),
+    ],
+)
+async def test_corrupt_file_is_not_claimed_after_a_restart_that_makes_its_file_system_writable(
+    open_store, monkeypatch, tmp_path_factory, has_writable_file_system
+):
+    marker_path = tmp_path_factory.mktemp("membership") / "relay.stale-catalog"
+    store = await open_store(stale_marker_path=marker_path)
+    samples, manifest = await store_image(store)
+    flip_bit(await store.get_path(samples[1].key), 70_000)
+    fail_write = Mock(side_effect=OSError(errno.EROFS, "read-only"))
+    with monkeypatch.context() as patch:
+        patch.setattr(durable, "quarantine_file", fail_write)
+        patch.setattr(FileIndex, "_commit_changes", fail_write)
+        patch.setattr(os, "utime", fail_write)
+        patch.setattr(os, "unlink", fail_write)
+        if not has_writable_file_system:
+            patch.setattr(file_index, "write_atomically", fail_write)
+        assert (await store.confirm_share(manifest, True, {})).held == [0, 2]
+        await open_store(tmp_path_factory.mktemp("other"))  # Closes `store`.
+    store = await open_store(stale_marker_path=marker_path)
+    assert 1 not in list_claimed_indexes(store, manifest)
+    assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
+    assert not marker_path.exists()
+    assert list_claimed_indexes(await open_store(stale_marker_path=marker_path), manifest) == [0, 2]
 
 
 @pytest.mark.parametrize("is_transfer", [False, True], ids=["verification", "transfer"])

@@ -16,12 +16,14 @@ from polaris_relay.custody.placement import Placement
 from polaris_relay.node.data_mount import check_data_directory
 from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.runtime.host import count_pipeline_workers
+from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.file_store import FileStore
 
 
 async def run_relay(config: ClusterConfig, node_name: str) -> None:
     node = config.nodes[node_name]
     capacity_bytes = None if node.capacity_gb is None else int(node.capacity_gb * 1e9)
+    stale_marker_path = MembershipRecords(config).directory / f"{node_name}.stale-catalog"
     disk_history = check_data_directory(config, node_name)
     async with contextlib.AsyncExitStack() as stack:
         pool, hot_worker_count = None, 0
@@ -36,7 +38,9 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
             asyncio.to_thread(importlib.import_module, "polaris_relay.node.relay_server")
         )
         store = await stack.enter_async_context(
-            await FileStore.open(Path(node.data_directory), capacity_bytes, hot_worker_count)
+            await FileStore.open(
+                Path(node.data_directory), capacity_bytes, hot_worker_count, stale_marker_path
+            )
         )
         await store.assign_to_relay(node_name, partial(Placement(config).apply_rule, node.site))
         relay_server = await import_task

@@ -53,7 +53,12 @@ class FileStore:
     """Unless stated otherwise, a method raises RetryableError (or StorageFullError) on an I/O error."""
 
     def __init__(
-        self, pools: ThreadPools, directory: Path, capacity_bytes: int | None, worker_count: int
+        self,
+        pools: ThreadPools,
+        directory: Path,
+        capacity_bytes: int | None,
+        worker_count: int,
+        stale_marker_path: Path | None,
     ) -> None:
         """Use `open`. This blocks, also while another store has `directory` open."""
         with contextlib.ExitStack() as resources:
@@ -62,7 +67,7 @@ class FileStore:
             reserve = SpaceReserve(directory, _RESERVE_BYTES)
             reserve.maintain()
             self._store = resources.enter_context(
-                contextlib.closing(ChunkStore(directory, capacity_bytes, worker_count))
+                contextlib.closing(ChunkStore(directory, capacity_bytes, worker_count, stale_marker_path))
             )
             self._maintenance = Maintenance(self._store, reserve)
             self._resources = resources.pop_all()
@@ -76,16 +81,21 @@ class FileStore:
 
     @classmethod
     async def open(
-        cls, directory: Path, capacity_bytes: int | None = None, worker_count: int = 0
+        cls,
+        directory: Path,
+        capacity_bytes: int | None = None,
+        worker_count: int = 0,
+        stale_marker_path: Path | None = None,
     ) -> "FileStore":
         """Open or create the store. `capacity_bytes` limits its files; None means the file system's space.
 
-        The files that `worker_count` pipeline workers are about to read stay in memory.
+        The files that `worker_count` pipeline workers are about to read stay in memory. `stale_marker_path`,
+        outside `directory`, records that a failed read could not be written to the catalog.
         """
         pools = ThreadPools()
         try:
             store = await pools.submit_call(
-                PoolName.QUERY, cls, pools, directory, capacity_bytes, worker_count
+                PoolName.QUERY, cls, pools, directory, capacity_bytes, worker_count, stale_marker_path
             )
         except BaseException:
             pools.stop()

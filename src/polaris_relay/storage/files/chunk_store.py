@@ -57,7 +57,13 @@ _BLOCKS_PER_COPY = 64
 class ChunkStore:
     """FileStore documents the methods that it exposes."""
 
-    def __init__(self, directory: Path, capacity_bytes: int | None, worker_count: int = 0) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        capacity_bytes: int | None,
+        worker_count: int = 0,
+        stale_marker_path: Path | None = None,
+    ) -> None:
         self.is_forwarding = False
         self._has_workers = worker_count > 0
         self.layout = StoreLayout(directory)
@@ -71,7 +77,7 @@ class ChunkStore:
         self.memory_copies = MemoryCopies(self.memory)
         self.partials = PartialStore(self.layout, self.locks, self.reorder_cache)
         self.transit = TransitCache(self.locks, self.reorder_cache, self.memory)
-        self.index = FileIndex(self.layout)
+        self.index = FileIndex(self.layout, stale_marker_path)
         self.complete = CompleteFiles(self.layout, self.index, self.counters)
         self.presence = PresenceChecker(self.layout, self.index, self.partials, self.transit)
         self.space = DiskSpace(

@@ -7,14 +7,18 @@ Invariants:
   entry revokes the claims of that row.
 - The stored claims are trusted only if the marker file exists. The marker is deleted, which a full disk
   permits, when a revocation cannot be committed.
+- A read-only file system records nothing, so there the stale marker is created, on another file system. No
+  stored row is trusted if that marker exists at start-up.
 - Lock order: a FileLock, `_database_mutex`, `_mutex`. Only a cache miss waits for a commit's sync.
 """
 
 import contextlib
 import logging
+import os
 import sqlite3
 import threading
 from collections.abc import Collection, Container, Iterator, Mapping
+from pathlib import Path
 
 import msgspec
 from cachetools import LRUCache
@@ -27,7 +31,7 @@ from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import T, decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, ShareRule
-from polaris_relay.runtime.durable import sync_directory
+from polaris_relay.runtime.durable import sync_directory, write_atomically
 from polaris_relay.storage.database import Database, DatabaseLostError
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.manifest_files import scan_manifests
@@ -98,10 +102,12 @@ def _find_entries(row: ObjectRow, manifest: Manifest, excluded_names: Container[
 class FileIndex:
     """Thread-safe. While the database cannot be written, changes accumulate in memory."""
 
-    def __init__(self, layout: StoreLayout) -> None:
+    def __init__(self, layout: StoreLayout, stale_marker_path: Path | None = None) -> None:
         self.summary = Summary()
         self.rebuild_count = 0
         self._layout = layout
+        self._stale_marker_path = stale_marker_path
+        self._has_stale_marker = stale_marker_path is not None and os.path.exists(stale_marker_path)
         self._mutex = threading.Lock()
         self._database_mutex = threading.Lock()
         self._cached_rows = LRUCache[ObjectKey, ObjectRow](_MAX_CACHED_ENTRIES, _measure_row)
@@ -114,6 +120,9 @@ class FileIndex:
             self.summary = stored[0][1]
         self._written_summary = self.summary
         if not stored:
+            self._rebuild()
+        elif self._has_stale_marker:
+            logger.warning("reading every file again, because %s was read-only", layout.root)
             self._rebuild()
         elif not layout.catalog_marker_path.exists():
             self.summary = replace(self.summary, claims=ShareClaims(evicted=self.summary.claims.evicted))
@@ -155,15 +164,16 @@ class FileIndex:
 
         Returns the entries that this call has invalidated, with their previous `mtime_ns`.
         """
-        revocation_count, invalidated_entries = self._revocation_count, []
+        invalidated_entries = []
         with self._lock_row(file.object_key) as row:
             for entry_key in (_get_entry_key(file, is_alternate) for is_alternate in (False, True)):
                 entry = row.entries.get(entry_key)
                 if entry and entry.digest == file.digest and entry.mtime_ns != _INVALID_MTIME_NS:
                     row.entries[entry_key] = replace(entry, mtime_ns=_INVALID_MTIME_NS)
                     self._revoke_row(row)
+                    self._revocation_count += 1  # Also without a claim, because the stored entry permits one.
                     invalidated_entries.append(entry)
-        if self._revocation_count > revocation_count:
+        if invalidated_entries:
             self.commit()
         return invalidated_entries
 
@@ -276,11 +286,20 @@ class FileIndex:
         self._committed_revocation_count = revocation_count
         if not self._layout.catalog_marker_path.exists():
             self._layout.catalog_marker_path.touch()
+        if self._stale_marker_path and self._has_stale_marker:
+            self._stale_marker_path.unlink(missing_ok=True)
+            self._has_stale_marker = False
 
     def _delete_marker(self) -> None:
-        with contextlib.suppress(OSError):
-            self._layout.catalog_marker_path.unlink()
-            sync_directory(self._layout.root)
+        try:
+            with contextlib.suppress(FileNotFoundError):
+                self._layout.catalog_marker_path.unlink()
+                sync_directory(self._layout.root)
+        except OSError:
+            if self._stale_marker_path and not self._has_stale_marker:
+                with contextlib.suppress(OSError):  # The next commit retries.
+                    write_atomically(self._stale_marker_path, b"")
+                    self._has_stale_marker = True
 
     def _revoke_sequences(self, sequences: SequenceSet) -> None:
         self._revocation_count += bool(sequences)
