@@ -276,7 +276,6 @@ def test_partial_images_do_not_stop_the_summit():
     cluster.wait_until(lambda: whole.is_finished, "the whole image", 90.0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K165: a new summit disk fetches every image")
 def test_summit_with_replaced_disks_fetches_no_more_than_it_can_store():
     cluster = create_cluster()
     limit_capacity(cluster, "summit", 6_000_000)
@@ -290,3 +289,24 @@ def test_summit_with_replaced_disks_fetches_no_more_than_it_can_store():
     cluster.lose_disk(SUMMIT)
     cluster.scheduler.advance_clock(90.0)
     assert cluster.checker.eviction_count - initial_count <= 6 * len(FILE_SIZES)
+
+
+@pytest.mark.parametrize("site", ["summit", "base"])
+def test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_returns(site):
+    cluster = create_cluster(relay_count=2, deadline_s=10.0)
+    limit_capacity(cluster, site, 3_000_000)
+    files = save_images(cluster, 16, file_sizes=FILE_SIZES)
+    cluster.scheduler.advance_clock(15.0)
+    initial_count = cluster.checker.eviction_count
+    for relay in (relay for relay in cluster.relays.values() if relay.site == site):
+        capacity_bytes = relay.disk.capacity_bytes
+        relay.replace_disk(None)
+        relay.disk.capacity_bytes = capacity_bytes
+        relay.start_process()
+    assert_idle(cluster)
+    assert cluster.checker.eviction_count - initial_count <= 6 * len(FILE_SIZES)
+    ledger = cluster.ledgers[f"{site}-ledger"].machine
+    assert ledger.holdings.receipts | ledger.holdings.evicted == ledger.manifests.sequences
+
+    limit_capacity(cluster, site, 100_000_000)
+    cluster.wait_until(lambda: count_files(cluster, site, files) == len(files), "the refill")

@@ -17,8 +17,9 @@ from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.eviction import EVICTING_ROLES
+from polaris_relay.ledger.eviction import EVICTING_ROLES, REQUIRED_COPY_COUNT
 from polaris_relay.ledger.holdings import (
     BULK_SPACE_MULTIPLE,
     EVICTION_SPACE_MULTIPLE,
@@ -265,7 +266,7 @@ class Acquirer:
             return
         self._window_inputs = inputs
         previous, self.acquisitions = self.acquisitions, {}
-        for urgency, sequences in self._list_windows(self._find_needed(refills)):
+        for urgency, sequences in self._list_fitting_windows(self._find_needed(refills), previous):
             self._fill_window(urgency, sequences, previous, now)
         self._next_window_time = now + WINDOW_UPDATE_S_PER_OBJECT * len(self.acquisitions)
 
@@ -324,6 +325,46 @@ class Acquirer:
             classes[urgency] = sequences & selection
             sequences -= selection
         return classes
+
+    def _find_limited_by_space(self, needed: SequenceSet) -> SequenceSet:
+        """Return the images that an evicting site needs for no batch, and that other sites hold."""
+        context, images = self._context, self._images
+        if (
+            not needed
+            or context.role not in EVICTING_ROLES
+            or context.config.sites[context.site].object_store
+        ):
+            return EMPTY_SEQUENCES
+        candidates = needed - self._manifests.references - images.required - self._holdings.evicted
+        groups = group_by_count(
+            candidates, (p.receipts for p in self._inventories.list_reachable_inventories())
+        )
+        if context.role is SiteRole.SOURCE:
+            return join_sequences(groups[1:])
+        return join_sequences(groups[REQUIRED_COPY_COUNT:]) - images.without_known_batch
+
+    def _list_fitting_windows(
+        self, needed: SequenceSet, previous: dict[SequenceNumber, Acquisition]
+    ) -> Iterator[tuple[Urgency, SequenceSet]]:
+        """A request cannot be cancelled, so a window has at most one optional object that does not fit."""
+        optional = self._find_limited_by_space(needed)
+        spare_bytes = self._holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE)
+        references = needed & self._manifests.references
+        if any(references & peer.receipts for peer in self._inventories.list_reachable_inventories()):
+            spare_bytes = 0  # The space that the references leave is not known yet.
+        for urgency, sequences in self._list_windows(needed):
+            fitting, file_count = [], 0
+            for sequence in itertools.islice(sequences & optional, WINDOW_OBJECTS):
+                if (fitting and spare_bytes < 0) or file_count >= WINDOW_FILES:
+                    break
+                known = previous.get(sequence)
+                if manifest := known.manifest if known else self._manifests.get_manifest(sequence):
+                    fitting.append(sequence)
+                    spare_bytes -= manifest.total_bytes
+                    file_count += len(manifest.entries)
+            if spare_bytes < 0:
+                sequences -= optional - SequenceSet.from_numbers(fitting)
+            yield urgency, sequences
 
     def _list_windows(self, needed: SequenceSet) -> Iterator[tuple[Urgency, SequenceSet]]:
         """Yield the candidates of each window, in the order in which they are requested."""

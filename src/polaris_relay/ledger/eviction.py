@@ -7,6 +7,9 @@ evictions cannot rely on each other's copy.
 An image is evicted with all of its manifests. It stays while a manifest that cannot be evicted lists one of
 its files, and at the source site until the whole image is saved.
 
+An image of which the site has no file, as after a disk replacement, could only displace another. It is
+recorded as evicted without being fetched. That deletes nothing, so the receipts of two other sites suffice.
+
 Each round carries its own evidence, so replicas that evict at the same time can only free more space than
 was needed. A round expires on this ledger's clock and its release on the relay's, so a replica that resumes
 after a pause deletes nothing on old evidence.
@@ -51,6 +54,7 @@ REQUEST_INTERVAL_S = 480.0
 RETRY_INTERVAL_S = 60.0
 """Other images go first for at least this long after an image could not be evicted."""
 MAX_EXAMINED_IMAGES = 64
+MAX_CONCURRENT_QUERIES = 4
 ROUND_INTERVAL_S = 1.0
 """Lets the relays report the space that the last round freed."""
 
@@ -104,9 +108,13 @@ class Evictor:
         self._deferred = EMPTY_SEQUENCES
         """Manifests that could not be evicted. They wait until `_retry_time`, or until no other is left."""
         self._retry_time = 0.0
+        self._unqueried = EMPTY_SEQUENCES
+        """Recorded as evicted without a share query. A relay may have their files, but no claim."""
+        self._running_query_count = 0
 
     def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
+        self._start_queries()
         if has_second_copies and not self._round:
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
@@ -167,12 +175,38 @@ class Evictor:
         return [] if retained and any(other.sequence in retained for other in overlapping) else released
 
     def _start_round(self, now: float) -> None:
+        self._record_absent_images()
         if not (images := self._select_oldest(self._find_evictable(), now)):
             return
         request = VerificationRequest(self._context.rng.getrandbits(63), join_sequences(images.values()))
         self._next_round_time = deadline = now + max(ROUND_TIMEOUT_S, 2 * self._last_duration_s)
         self._round = _Round(request, images, now, now, deadline, self._list_verifiers())
         self._send_requests(self._round, now)
+
+    def _record_absent_images(self) -> None:
+        context, holdings = self._context, self._holdings
+        if not holdings.has_no_pending_relays or context.config.sites[context.site].object_store:
+            return
+        absent = (
+            self._find_evictable()
+            - holdings.receipts
+            - holdings.stored
+            - holdings.unavailable
+            - holdings.evicted
+        )
+        self._unqueried |= absent
+        for relay in holdings.reports if absent else ():
+            context.outbox.send(relay, EvictionNotice(absent))
+
+    def _start_queries(self) -> None:
+        for sequence in itertools.islice(self._unqueried, MAX_CONCURRENT_QUERIES - self._running_query_count):
+            self._unqueried = self._unqueried.without_number(sequence)
+            if manifest := self._manifests.get_manifest(sequence):
+                self._running_query_count += 1
+                self._share_queries.start_query(manifest, self._finish_query)
+
+    def _finish_query(self, result: ShareQueryResult, now: float) -> None:
+        self._running_query_count -= 1
 
     def _send_requests(self, current: _Round, now: float) -> None:
         current.request_time = now
