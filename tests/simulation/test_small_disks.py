@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
+from polaris_relay.model.api import Abandonment
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.shares import StorageFault
@@ -295,7 +296,7 @@ def test_summit_with_replaced_disks_fetches_no_more_than_it_can_store():
 def test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_returns(site):
     cluster = create_cluster(relay_count=2, deadline_s=10.0)
     limit_capacity(cluster, site, 3_000_000)
-    files = save_images(cluster, 16, file_sizes=FILE_SIZES)
+    files = save_images(cluster, 24, file_sizes=FILE_SIZES)
     cluster.scheduler.advance_clock(15.0)
     initial_count = cluster.checker.eviction_count
     for relay in (relay for relay in cluster.relays.values() if relay.site == site):
@@ -304,9 +305,71 @@ def test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_r
         relay.disk.capacity_bytes = capacity_bytes
         relay.start_process()
     assert_idle(cluster)
-    assert cluster.checker.eviction_count - initial_count <= 6 * len(FILE_SIZES)
+    assert cluster.checker.eviction_count - initial_count <= 8 * len(FILE_SIZES)
     ledger = cluster.ledgers[f"{site}-ledger"].machine
     assert ledger.holdings.receipts | ledger.holdings.evicted == ledger.manifests.sequences
 
     limit_capacity(cluster, site, 100_000_000)
     cluster.wait_until(lambda: count_files(cluster, site, files) == len(files), "the refill")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K199: the deletion overtakes the inventory")
+@pytest.mark.parametrize("site", ["summit", "base"])
+def test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it(monkeypatch, site):
+    cluster = create_cluster()
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    (sequence,) = cluster.ledgers[SUMMIT].machine.manifests.list_sequences(files[0].object_key)
+    relay, stale_ledgers = cluster.relays[f"{site}-relay-0"], []
+    delete_file = relay._delete_file
+
+    def record_stale_ledgers(file):
+        for name, ledger in cluster.ledgers.items():
+            if sequence in ledger.machine.inventories.get_inventory(site).receipts:
+                stale_ledgers.append(name)
+        delete_file(file)
+
+    monkeypatch.setattr(relay, "_delete_file", record_stale_ledgers)
+    limit_capacity(cluster, site, 0)
+    cluster.wait_until(lambda: not count_files(cluster, site, files), "the eviction")
+    assert not stale_ledgers
+
+
+@pytest.mark.xfail(strict=True, reason="K200: eviction assumes the file size of the latest declaration")
+def test_summit_evicts_for_a_large_image_while_small_ones_arrive():
+    cluster = create_cluster(seal_timeout_s=30.0, deadline_s=5.0)
+    submit_partial_image(cluster, file_count=2, missing_count=1)
+    save_images(cluster, 12, file_sizes=FILE_SIZES)
+    cluster.scheduler.advance_clock(6.0)
+    limit_capacity(cluster, "summit", 7_000_000)
+    large = cluster.camera.create_submission(file_sizes=dict.fromkeys(FILE_SIZES, 6_000_000))
+    for _ in range(30):
+        cluster.camera.submit_once(large)
+        cluster.camera.submit_once(cluster.camera.create_submission(file_sizes={"D0.fits": 1000}))
+        cluster.scheduler.advance_clock(1.0)
+    assert count_files(cluster, "archive", large.files.values()) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="K203: a full summit seals nothing")
+@pytest.mark.parametrize("seal_timeout_s", [2.0, 600.0], ids=["sealed", "unsealed"])
+def test_abandoning_missing_files_frees_a_summit_that_is_full_of_partial_images(seal_timeout_s):
+    cluster = create_cluster(seal_timeout_s=seal_timeout_s, deadline_s=20.0)
+    partials = [submit_partial_image(cluster, file_count=3, missing_count=1) for _ in range(3)]
+    limit_capacity(cluster, "summit", 0)
+    whole = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    cluster.camera.submit_until_finished(whole)
+    cluster.scheduler.advance_clock(2.0)
+    ledger = cluster.ledgers[SUMMIT]
+    ledger.run_event(
+        ledger.machine.ingest.abandon_files, partials[-1].key, Abandonment(), cluster.scheduler.now
+    )
+    cluster.wait_until(lambda: whole.is_finished, "the whole image", 30.0)
+
+
+@pytest.mark.xfail(strict=True, reason="K203: a full summit seals nothing")
+def test_summit_that_is_full_of_partial_images_publishes_the_last_one():
+    cluster = create_cluster(deadline_s=20.0)
+    for _ in range(3):
+        submit_partial_image(cluster, file_count=3, missing_count=1)
+    limit_capacity(cluster, "summit", 0)
+    cluster.wait_until(lambda: len(cluster.checker.published) == 3, "the batches", 20.0)
