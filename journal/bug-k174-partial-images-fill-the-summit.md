@@ -9,4 +9,6 @@ until an operator abandons missing files or adds space. A readout host that stay
 a last resort would bring K42 back, and abandoning their files automatically would report an incomplete image as saved. A refusal loses
 nothing, because the camera keeps its files.
 
+`polaris status` names this cause under `disk_full`, with the first image to abandon. That remedy works since the fix of K203.
+
 **Test.** `tests/simulation/test_small_disks.py::test_partial_images_do_not_stop_the_summit`, expected to fail.

@@ -4,12 +4,20 @@ import asyncio
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
+import pytest
+
 from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.ledger.status import get_object_status
+from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.node.object_store_sync import ObjectStoreSync
+from polaris_relay.protocol.object_store_messages import RecordKind
 from polaris_relay.storage.bucket import Bucket, ServiceError
+from polaris_relay.testbed.simulation.cluster import ARCHIVE
 from tests.polling import wait_until
+from tests.simulation.test_small_disks import create_cluster
 
 
 async def test_manifest_is_restored_after_server_errors(monkeypatch):
@@ -37,3 +45,14 @@ async def test_manifest_is_restored_after_server_errors(monkeypatch):
     task.cancel()
     core.manifests.add_manifest.assert_called_once_with(manifest)
     assert core.bucket.stored == listed
+
+
+def test_image_is_not_reported_as_unknown_while_the_bucket_has_unrestored_manifests():
+    core = create_cluster().ledgers[ARCHIVE].machine
+    key, sequence = ObjectKey(ObjectKind.IMAGE, "image"), SequenceNumber(1, 1)
+    core.bucket.update_records(RecordKind.MANIFEST, SequenceSet.from_numbers([sequence]), EMPTY_SEQUENCES)
+    with pytest.raises(RetryableError, match="unrestored_manifest_count=1"):
+        get_object_status(core, key, 0.0)
+    core.bucket.record_unreadable(RecordKind.MANIFEST, sequence)
+    with pytest.raises(NotFoundError):
+        get_object_status(core, key, 0.0)

@@ -88,4 +88,8 @@ def test_two_active_ledgers_with_different_manifests_keep_a_copy(monkeypatch):
     cluster.scheduler.advance_clock(1.0)
     assert cluster.checker.eviction_count == 0
     cluster.network.filters.clear()
+    cluster.network.add_filter(ShareQuery, source="archive-ledger-2")
+    messages = record_messages(cluster)
     cluster.wait_until(lambda: sum(relay.disk.holds_file(file) for relay in relays) == 1, "the release")
+    sources = {source for source, _, message in messages if isinstance(message, ReleaseFiles)}
+    assert sources & set(ledgers) and "archive-ledger-2" not in sources

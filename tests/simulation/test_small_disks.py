@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
+from polaris_relay.ledger.health_facts import find_space_shortage
 from polaris_relay.model.api import Abandonment
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
@@ -313,7 +314,6 @@ def test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_r
     cluster.wait_until(lambda: count_files(cluster, site, files) == len(files), "the refill")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K199: the deletion overtakes the inventory")
 @pytest.mark.parametrize("site", ["summit", "base"])
 def test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it(monkeypatch, site):
     cluster = create_cluster()
@@ -335,13 +335,13 @@ def test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it(monkeyp
     assert not stale_ledgers
 
 
-@pytest.mark.xfail(strict=True, reason="K200: eviction assumes the file size of the latest declaration")
 def test_summit_evicts_for_a_large_image_while_small_ones_arrive():
     cluster = create_cluster(seal_timeout_s=30.0, deadline_s=5.0)
     submit_partial_image(cluster, file_count=2, missing_count=1)
     save_images(cluster, 12, file_sizes=FILE_SIZES)
     cluster.scheduler.advance_clock(6.0)
     limit_capacity(cluster, "summit", 7_000_000)
+    cluster.scheduler.advance_clock(1.0)
     large = cluster.camera.create_submission(file_sizes=dict.fromkeys(FILE_SIZES, 6_000_000))
     for _ in range(30):
         cluster.camera.submit_once(large)
@@ -350,7 +350,6 @@ def test_summit_evicts_for_a_large_image_while_small_ones_arrive():
     assert count_files(cluster, "archive", large.files.values()) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="K203: a full summit seals nothing")
 @pytest.mark.parametrize("seal_timeout_s", [2.0, 600.0], ids=["sealed", "unsealed"])
 def test_abandoning_missing_files_frees_a_summit_that_is_full_of_partial_images(seal_timeout_s):
     cluster = create_cluster(seal_timeout_s=seal_timeout_s, deadline_s=20.0)
@@ -360,16 +359,28 @@ def test_abandoning_missing_files_frees_a_summit_that_is_full_of_partial_images(
     cluster.camera.submit_until_finished(whole)
     cluster.scheduler.advance_clock(2.0)
     ledger = cluster.ledgers[SUMMIT]
+    assert f"`polaris abandon {partials[0].key.object_id}`" in find_space_shortage(ledger.machine)
     ledger.run_event(
         ledger.machine.ingest.abandon_files, partials[-1].key, Abandonment(), cluster.scheduler.now
     )
     cluster.wait_until(lambda: whole.is_finished, "the whole image", 30.0)
 
 
-@pytest.mark.xfail(strict=True, reason="K203: a full summit seals nothing")
 def test_summit_that_is_full_of_partial_images_publishes_the_last_one():
     cluster = create_cluster(deadline_s=20.0)
     for _ in range(3):
         submit_partial_image(cluster, file_count=3, missing_count=1)
     limit_capacity(cluster, "summit", 0)
     cluster.wait_until(lambda: len(cluster.checker.published) == 3, "the batches", 20.0)
+
+
+def test_file_that_fits_only_if_it_were_spread_over_the_relays_is_not_refilled():
+    cluster = create_cluster(relay_count=4)
+    files = save_images(cluster, file_sizes={"D0.fits": 6_000_000})
+    cluster.wait_for_convergence()
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "base", files), "the eviction")
+    limit_capacity(cluster, "base", 7_500_000)
+    assert_idle(cluster)
+    limit_capacity(cluster, "base", 30_000_000)
+    cluster.wait_until(lambda: count_files(cluster, "base", files), "the refill")

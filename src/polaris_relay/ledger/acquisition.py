@@ -195,7 +195,8 @@ class Acquirer:
 
     def _find_next_refill_bytes(self) -> int:
         manifests = map(self._manifests.get_manifest, self._holdings.evicted - self._deferred)
-        return next((manifest.total_bytes for manifest in manifests if manifest and manifest.entries), 0)
+        manifest = next((manifest for manifest in manifests if manifest and manifest.entries), None)
+        return self._holdings.compute_required_bytes(manifest) if manifest else 0
 
     def _start_next_pass(self, now: float) -> None:
         """Each urgency has its own pass, which runs to its end, so that every object gets its turn."""
@@ -282,7 +283,7 @@ class Acquirer:
             elif holdings.has_free_space(REFILL_SPACE_MULTIPLE) and (
                 manifest := self._manifests.get_manifest(sequence)
             ):
-                total_bytes += manifest.total_bytes
+                total_bytes += holdings.compute_required_bytes(manifest)
                 if not holdings.has_free_space(REFILL_SPACE_MULTIPLE, total_bytes):
                     break
             else:

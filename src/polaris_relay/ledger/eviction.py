@@ -17,6 +17,7 @@ after a pause deletes nothing on old evidence.
 
 import itertools
 import logging
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial, reduce
@@ -44,7 +45,7 @@ logger = logging.getLogger(__name__)
 
 EVICTING_ROLES = (SiteRole.SOURCE, SiteRole.STANDBY)
 REQUIRED_COPY_COUNT = 2
-MAX_IMAGES_PER_ROUND = 8
+MAX_IMAGES_PER_ROUND = 16
 MAX_BYTES_PER_ROUND = 4 * 10**9
 """A round frees nothing until it ends, so it takes no further image once it has this many bytes."""
 ROUND_TIMEOUT_S = 60.0
@@ -57,6 +58,8 @@ MAX_EXAMINED_IMAGES = 64
 MAX_CONCURRENT_QUERIES = 4
 ROUND_INTERVAL_S = 1.0
 """Lets the relays report the space that the last round freed."""
+WITHDRAWAL_DELAY_S = 1.0
+"""Files stay this long after their receipt is withdrawn, so that other sites stop counting them first."""
 
 
 @dataclass
@@ -70,6 +73,15 @@ class _Round:
     pending_ledgers: dict[str, str]
     """The ledger that was asked at each site that has not replied."""
     verified: list[SequenceSet] = field(default_factory=list)
+
+
+@dataclass
+class _Release:
+    manifest: Manifest
+    sequences: SequenceSet
+    """All manifests of the image that were verified."""
+    query_time: float
+    deadline: float
 
 
 def _find_replicated(copies: list[SequenceSet], candidates: SequenceSet) -> SequenceSet:
@@ -108,6 +120,8 @@ class Evictor:
         self._deferred = EMPTY_SEQUENCES
         """Manifests that could not be evicted. They wait until `_retry_time`, or until no other is left."""
         self._retry_time = 0.0
+        self._withdrawn = EMPTY_SEQUENCES
+        self._pending_releases: deque[_Release] = deque()
         self._unqueried = EMPTY_SEQUENCES
         """Recorded as evicted without a share query. A relay may have their files, but no claim."""
         self._running_query_count = 0
@@ -115,6 +129,11 @@ class Evictor:
     def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
         self._start_queries()
+        while self._pending_releases and now >= self._pending_releases[0].query_time:
+            release = self._pending_releases.popleft()
+            self._share_queries.start_query(
+                release.manifest, partial(self._release_image, release.sequences, release.deadline)
+            )
         if has_second_copies and not self._round:
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
@@ -126,7 +145,11 @@ class Evictor:
         if self._round:
             self._finish_round(self._round, now)
         is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
-        if is_evicting and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE):
+        if (
+            is_evicting
+            and not self._withdrawn
+            and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE)
+        ):
             self._start_round(now)
 
     def handle_reply(self, site: str, reply: VerificationReply, now: float) -> None:
@@ -143,8 +166,10 @@ class Evictor:
             if sum(not sequences - verified for verified in current.verified) >= REQUIRED_COPY_COUNT:
                 del current.images[key]
                 if manifest := self._manifests.get_manifest(next(iter(sequences))):
-                    callback = partial(self._release_image, sequences, current.deadline)
-                    self._share_queries.start_query(manifest, callback)
+                    self._withdrawn |= sequences
+                    self._holdings.set_withdrawn(self._withdrawn)
+                    times = now + WITHDRAWAL_DELAY_S, current.deadline + WITHDRAWAL_DELAY_S
+                    self._pending_releases.append(_Release(manifest, sequences, *times))
         if not current.pending_ledgers or not current.images:
             self._finish_round(current, now)
 
@@ -257,6 +282,9 @@ class Evictor:
         self, verified: SequenceSet, deadline: float, result: ShareQueryResult, now: float
     ) -> None:
         manifest = result.manifest
+        self._withdrawn -= verified
+        self._holdings.set_withdrawn(self._withdrawn)
+        self._next_round_time = max(self._next_round_time, now + ROUND_INTERVAL_S)
         released = self._list_released_manifests(manifest.object_key, verified & self._find_evictable())
         if now > deadline or _collect_sequences(released) != verified:
             return
@@ -271,4 +299,5 @@ class Evictor:
                 self._context.outbox.send(relay, EvictionNotice(_collect_sequences(others)))
             files = list(dict.fromkeys([*(manifest.entries[index].file for index in indexes), *other_files]))
             self._context.outbox.send(relay, ReleaseFiles(files, result.query_id, is_eviction=True))
-            self._holdings.record_eviction(relay, manifest.sequence, now)
+            for item in (manifest, *others):
+                self._holdings.record_eviction(relay, item.sequence, now)

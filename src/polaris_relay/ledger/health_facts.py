@@ -4,6 +4,7 @@ import itertools
 
 from polaris_relay.ledger.acquisition import Acquisition
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.holdings import BULK_SPACE_MULTIPLE
 from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
@@ -80,6 +81,12 @@ def explain_space_shortage(core: LedgerCore, acquisition: Acquisition) -> str | 
 
 def find_space_shortage(core: LedgerCore) -> str | None:
     """Every object becomes the first of its window in time, so the others need no check."""
+    is_source_full = core.ingest and core.holdings.compute_shortage_bytes(BULK_SPACE_MULTIPLE)
+    if is_source_full and (key := core.holdings.find_blocking_partial_image()):
+        return (
+            "it stores only partial images, which it cannot evict, so ingest stops. Ingest their missing "
+            f"files, or run `polaris abandon {key.object_id}` and repeat that for the others"
+        )
     acquisitions = (item for item in core.acquirer.acquisitions.values() if item.window_index == 0)
     return next(filter(None, (explain_space_shortage(core, item) for item in acquisitions)), None)
 

@@ -128,6 +128,7 @@ class SiteHoldings:
         self._absences = dict.fromkeys(self._relays, absence)
         self._releases: dict[str, SequenceSet] = {}
         """Evictions that this ledger has sent to each relay since that relay last echoed a nonce."""
+        self._withdrawn = EMPTY_SEQUENCES
         self._abandoned: dict[str, SequenceSet] = {}
         self._derived: _Derived | None = None
         self._bucket = _BucketShare()
@@ -232,6 +233,18 @@ class SiteHoldings:
         layout, manifest = tuple(placement.list_relays(site)), unify_placement(self._manifests, manifest)
         return placement.assign_shares(site, manifest, layout, self.absent_relays, has_second_copy)[1]
 
+    def find_blocking_partial_image(self) -> ObjectKey | None:
+        """Return the first stored image if every stored image is partial, so that none can be evicted."""
+        stored, incomplete = self.stored - self._manifests.references, self._sets.incomplete
+        # `incomplete` has only the first manifest of each partial image.
+        for manifest in filter(
+            None, map(self._manifests.get_manifest, stored - incomplete - self._sets.defeated)
+        ):
+            if not any(item in incomplete for item in self._manifests.list_sequences(manifest.object_key)):
+                return None
+        partial = filter(None, map(self._manifests.get_manifest, stored & incomplete))
+        return next((manifest.object_key for manifest in partial), None)
+
     def find_without_files(self) -> SequenceSet:
         return self._calculator.find_without_files()
 
@@ -254,6 +267,12 @@ class SiteHoldings:
     def has_free_space(self, reserve_multiple: float, added_bytes: int = 0) -> bool:
         """Whether each answering relay keeps `reserve_multiple` reserves free if they share `added_bytes`."""
         return self.compute_spare_bytes(reserve_multiple) >= added_bytes
+
+    def compute_required_bytes(self, manifest: Manifest) -> int:
+        """Return the spare bytes that the object needs: those of its largest share, on every relay."""
+        shares = self.assign_shares(manifest).values()
+        sizes = (sum(manifest.entries[index].file.size for index in share) for share in shares)
+        return len(self.reports) * max(sizes, default=0)
 
     def compute_shortage_bytes(self, reserve_multiple: float) -> float:
         """Return the bytes to delete until `reserve_multiple` reserves are free and `next_file_bytes` fit."""
@@ -302,6 +321,11 @@ class SiteHoldings:
         self._abandoned.pop(relay, None)
         if known is None or known.claims != report.claims:
             self._derived = None
+
+    def set_withdrawn(self, sequences: SequenceSet) -> None:
+        """Count `sequences` as evicted, ahead of their release."""
+        if sequences != self._withdrawn:
+            self._withdrawn, self._derived = sequences, None
 
     def record_eviction(self, relay: str, sequence: SequenceNumber, now: float) -> None:
         """Count the share as evicted until `relay` has reported whether it obeyed the release."""
@@ -356,8 +380,8 @@ class SiteHoldings:
         calculator, derived = self._calculator, self._derived
         if derived is None:
             current = {relay: report.claims for relay, report in self.reports.items()}
-            for relay in current.keys() & self._releases.keys():
-                released = self._releases[relay]
+            for relay in current:
+                released = self._releases.get(relay, EMPTY_SEQUENCES) | self._withdrawn
                 current[relay] = current[relay].without_shares(released).with_evictions(released)
             was_complete = calculator.complete
             self._shared.discard_results(calculator.update_claims(current))

@@ -27,7 +27,7 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import list_detector_problems
-from polaris_relay.model.errors import NotFoundError
+from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Contention, Exposure, ImageManifest, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -97,6 +97,12 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         exposure = manifests[0].exposure
     elif submission is not None:
         exposure = submission.exposure
+    # A camera asks the source site about new IDs, and must not wait for a bucket.
+    elif core.ingest is None and (unrestored := core.bucket.stored - core.manifests.sequences):
+        raise RetryableError(
+            f"site {core.context.site} may have {key} in its object store: "
+            f"unrestored_manifest_count={len(unrestored)}"
+        )
     else:
         raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
     missing_names, abandoned_names = list_absent_names(contents, submission)

@@ -293,8 +293,7 @@ class IngestCore:
             self._has_synchronized = not self._offers.find_unknown_manifests()
         self.activations.handle_tick(now)
         self._open_objects.send_queries(now)
-        missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
-        self._holdings.expected_bytes = int(missing_count * self._space_grants.file_bytes)
+        self._holdings.expected_bytes = self._space_grants.estimate_upload_bytes(self._open_objects.objects)
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
         manifests = self._sealer.seal_due_objects(now)

@@ -172,7 +172,9 @@ class Sealer:
             return True
         file_bytes = next((file.size for file in submission.files.values()), 0)
         is_full = all(report.free_bytes < file_bytes for report in holdings.reports.values())
-        return is_full and bool(holdings.stored - self._manifests.references)
+        awaited_names = submission.assignments.keys() - submission.files.keys() - submission.abandoned_names
+        is_waiting = is_full and bool(awaited_names and holdings.stored - self._manifests.references)
+        return is_waiting and holdings.find_blocking_partial_image() is None
 
     def _repeats_rival(self, submission: Submission) -> bool:
         """Whether a rival image has every science file. A conflict makes older clients take another ID."""

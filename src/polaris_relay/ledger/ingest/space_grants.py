@@ -12,7 +12,7 @@ a restart, the objects that already have files are granted first.
 
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from dataclasses import dataclass
 
 from polaris_relay.model.errors import StorageFullError
@@ -83,6 +83,14 @@ class SpaceGrants:
 
     def record_file_size(self, file_bytes: float) -> None:
         self.file_bytes = file_bytes
+
+    def estimate_upload_bytes(self, keys: Iterable[ObjectKey]) -> int:
+        """Return the size of the objects' missing files, each by its own file size if it has a request."""
+        total_bytes = 0.0
+        for key in keys:
+            entry = self._entries.get(key)
+            total_bytes += self._count_missing_files(key) * (entry.file_bytes if entry else self.file_bytes)
+        return int(total_bytes)
 
     def is_waiting(self, key: ObjectKey, relay_free_bytes: Collection[int], now: float) -> bool:
         """Whether the object is queued for a grant, or its missing files exceed the free space."""
