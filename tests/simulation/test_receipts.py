@@ -58,6 +58,10 @@ class SiteScript:
     def is_evicted(self):
         return self.manifest.sequence in self.core.holdings.evicted
 
+    def is_released(self):
+        """Whether the relay has started the deletion, which follows the withdrawal of the receipt."""
+        return self.is_evicted() and self.manifest.sequence not in self.core.holdings.stored
+
     def has_receipt(self):
         return self.manifest.sequence in self.core.holdings.receipts
 
@@ -227,7 +231,7 @@ def test_share_query_that_precedes_an_eviction_does_not_restore_the_receipt():
     replies.types = ()
     reports = network.add_filter(RelayReport, destination=SUMMIT)
     network.release_filter(verifications)
-    site.advance_clock(0.1)
+    site.cluster.wait_until(lambda: not site.has_files(), "the deletion")
     network.release_filter(replies)
     site.advance_clock(0.1)
     assert site.has_receipt() == site.has_files()
@@ -239,7 +243,7 @@ def test_share_query_during_a_deletion_does_not_restore_the_receipt(monkeypatch)
     site = create_site_with_image(SUMMIT)
     site.delay_deletions(monkeypatch, 0.5)
     site.fill_disk()
-    site.cluster.wait_until(site.is_evicted, "the eviction")
+    site.cluster.wait_until(site.is_released, "the release")
     site.start_verification()
     site.advance_clock(0.1)
     assert not site.has_receipt()
@@ -275,7 +279,7 @@ def test_eviction_delayed_past_a_ledger_rollback_leaves_no_false_receipt(monkeyp
         releases.types = ()
         site.delay_deletions(monkeypatch, SETTLING_TIME_S + 1)
     site.fill_disk()
-    site.cluster.wait_until(lambda: site.is_evicted() or releases.withheld, "the release")
+    site.cluster.wait_until(lambda: site.is_released() or releases.withheld, "the release")
     site.advance_clock(0.1)
     site.relay.set_disk_full(False)
     site.restore_snapshots({site.ledger: snapshot})

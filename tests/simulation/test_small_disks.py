@@ -384,3 +384,16 @@ def test_file_that_fits_only_if_it_were_spread_over_the_relays_is_not_refilled()
     assert_idle(cluster)
     limit_capacity(cluster, "base", 30_000_000)
     cluster.wait_until(lambda: count_files(cluster, "base", files), "the refill")
+
+
+def test_fresh_images_do_not_starve_a_large_image_that_fits_after_evictions():
+    cluster = create_cluster(seal_timeout_s=30.0, deadline_s=5.0)
+    submit_partial_image(cluster, file_count=2, missing_count=1)
+    limit_capacity(cluster, "summit", 13_000_000)
+    large = cluster.camera.create_submission(file_sizes=dict.fromkeys(FILE_SIZES, 6_000_000))
+    for index in range(30):
+        cluster.camera.submit_until_finished(cluster.camera.create_submission(file_sizes=FILE_SIZES))
+        cluster.scheduler.advance_clock(0.7)
+        if index == 5:
+            cluster.camera.submit_until_finished(large)
+    assert large.is_finished

@@ -5,8 +5,9 @@ or replaced that relay's report, or if it has a higher version than such a repor
 before a reconnection or from an earlier process, therefore gives no receipt.
 """
 
+import itertools
 import math
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.ledger.shared_files import SharedPlacementChecker, unify_placement
-from polaris_relay.model.identifiers import NodeRole, ObjectKey
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -32,6 +33,7 @@ REFILL_SPACE_MULTIPLE = 4.0
 """Free space, in multiples of a relay's reserve, below which bulk stops, eviction runs and refill stops."""
 
 _RESTART_DEADLINE_SHARE = 1 / 6
+_MAX_EXAMINED_MANIFESTS = 32
 _MAX_IMMEDIATE_EVALUATIONS = 64
 """Up to this many held objects keep their receipts while their claims pass from one rule to another."""
 
@@ -235,15 +237,25 @@ class SiteHoldings:
 
     def find_blocking_partial_image(self) -> ObjectKey | None:
         """Return the first stored image if every stored image is partial, so that none can be evicted."""
-        stored, incomplete = self.stored - self._manifests.references, self._sets.incomplete
-        # `incomplete` has only the first manifest of each partial image.
-        for manifest in filter(
-            None, map(self._manifests.get_manifest, stored - incomplete - self._sets.defeated)
-        ):
-            if not any(item in incomplete for item in self._manifests.list_sequences(manifest.object_key)):
-                return None
-        partial = filter(None, map(self._manifests.get_manifest, stored & incomplete))
+        if any(self._iterate_whole_images()):
+            return None
+        partial = filter(None, map(self._manifests.get_manifest, self.stored & self._sets.incomplete))
         return next((manifest.object_key for manifest in partial), None)
+
+    def list_evictable_bytes(self) -> list[int]:
+        """Return a lower bound of the size of each answering relay's files of whole images."""
+        files: dict[str, set[FileKey]] = {relay: set() for relay in self.reports}
+        for manifest in itertools.islice(self._iterate_whole_images(), _MAX_EXAMINED_MANIFESTS):
+            for relay, indexes in self._get_derived().calculator.list_shares(manifest).items():
+                files[relay].update(manifest.entries[index].file for index in indexes)
+        return [sum(file.size for file in share) for share in files.values()]
+
+    def _iterate_whole_images(self) -> Iterator[Manifest]:
+        incomplete = self._sets.incomplete  # It has only the first manifest of each partial image.
+        candidates = self.stored - self._manifests.references - incomplete - self._sets.defeated
+        for manifest in filter(None, map(self._manifests.get_manifest, candidates)):
+            if not any(item in incomplete for item in self._manifests.list_sequences(manifest.object_key)):
+                yield manifest
 
     def find_without_files(self) -> SequenceSet:
         return self._calculator.find_without_files()

@@ -103,7 +103,10 @@ class IngestCore:
             context, manifests, holdings, images, offers, contents, self._open_objects, sequences
         )
         self._space_grants = SpaceGrants(
-            self._count_missing_files, self._sum_stored_bytes, self._estimate_missing_bytes
+            self._count_missing_files,
+            self._sum_stored_bytes,
+            self._estimate_missing_bytes,
+            self._holdings.list_evictable_bytes,
         )
         self.activations = ActivationExchange(context, pipelines)
         self._tick_time = self._unready_time = context.start_time

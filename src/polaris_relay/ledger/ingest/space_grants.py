@@ -3,13 +3,15 @@
 Only a sealed object can be evicted, so uploads that shared the last free bytes would block each other.
 
 Invariant: the missing files of all granted objects fit in the free space, unless only one object has a grant.
-That one may exceed the free space, because its upload starts the eviction that lets it finish. It may not
-while a partial object needs less space, because the summit cannot evict either of them until one is complete.
+That one may exceed the free space, because its upload starts the eviction that lets it finish. While a
+partial object needs less space, it must fit after the evictions, because neither can be evicted until it is
+complete.
 
 Only the active replica grants, because a refused client asks every replica. Grants are in memory. After
 a restart, the objects that already have files are granted first.
 """
 
+import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Collection, Iterable, Mapping
@@ -57,6 +59,9 @@ class _Entry:
         request = self.request
         return max(request.missing_count * self.file_bytes, (request.total_bytes or 0) - self.stored_bytes)
 
+    def sum_usable_bytes(self, relay_free_bytes: Collection[int]) -> float:
+        return sum(size - size % self.file_bytes for size in relay_free_bytes)
+
     @property
     def queue_order(self) -> tuple[bool, float, bool, bool, float]:
         request = self.request
@@ -70,8 +75,13 @@ class SpaceGrants:
         count_missing_files: Callable[[ObjectKey], int],
         sum_stored_bytes: Callable[[ObjectKey], int],
         estimate_missing_bytes: Callable[[], Mapping[ObjectKey, float]] = dict,
+        list_evictable_bytes: Callable[[], list[int]] = list,
     ) -> None:
-        """`estimate_missing_bytes` covers the objects that have some of their files, but not all."""
+        """`estimate_missing_bytes` covers the objects that have some of their files, but not all.
+
+        `list_evictable_bytes` has a size for each relay, in the order of `relay_free_bytes`.
+        """
+        self._list_evictable_bytes = list_evictable_bytes
         self._estimate_missing_bytes = estimate_missing_bytes
         self._sum_stored_bytes = sum_stored_bytes
         self._count_missing_files = count_missing_files
@@ -142,12 +152,12 @@ class SpaceGrants:
         entry.is_granted = True
 
     def _would_block_partial_object(self, entry: _Entry, relay_free_bytes: Collection[int]) -> bool:
-        """Whether `entry` exceeds the free space, and a partial object needs less than it does."""
+        """Whether `entry` exceeds the space that evictions can free, and a partial object needs less."""
         key = entry.request.object_key
         # A repair has no open submission, so only its upload starts an eviction.
         if not entry.file_bytes or not self._count_missing_files(key):
             return False
-        usable_bytes = sum(size - size % entry.file_bytes for size in relay_free_bytes)
+        usable_bytes = entry.sum_usable_bytes(relay_free_bytes)
         if entry.missing_bytes <= usable_bytes - sum(byte_count for _, byte_count in self._recent_writes):
             return False
         missing_bytes = self._estimate_missing_bytes()
@@ -157,7 +167,10 @@ class SpaceGrants:
             for item in self._entries.values()
             if item.is_granted and item.expiry_time == -math.inf
         }
-        return any(missing_bytes[other] < own_bytes for other in missing_bytes.keys() - uploading_keys)
+        if not any(missing_bytes[other] < own_bytes for other in missing_bytes.keys() - uploading_keys):
+            return False
+        sizes = itertools.zip_longest(relay_free_bytes, self._list_evictable_bytes(), fillvalue=0)
+        return entry.missing_bytes > entry.sum_usable_bytes([free + evictable for free, evictable in sizes])
 
     def _update_entries(self, max_free_bytes: float, now: float) -> None:
         while self._recent_writes and self._recent_writes[0][0] < now - REPORT_DELAY_S:
