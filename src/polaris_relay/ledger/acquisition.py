@@ -354,7 +354,8 @@ class Acquirer:
         if any(references & peer.receipts for peer in self._inventories.list_reachable_inventories()):
             spare_bytes = 0  # The space that the references leave is not known yet.
         for urgency, sequences in self._list_windows(needed):
-            fitting, file_count = [], 0
+            fitting: list[SequenceNumber] = []
+            file_count = 0
             for sequence in itertools.islice(sequences & optional, WINDOW_OBJECTS):
                 if (fitting and spare_bytes < 0) or file_count >= WINDOW_FILES:
                     break
