@@ -11,7 +11,8 @@ receipts suffice as evidence. It then queries each such image once, which adopts
 of these images as fit, and one more, which causes the shortage.
 
 **Failed attempts.** The records alone changed nothing: a window requests 128 objects, and a requested transfer retries until it ends. Limiting
-only evictable images failed too, because a new ledger gets the manifests before the second site's inventory and the batches.
+only evictable images failed too, because a new ledger gets the manifests before the second site's inventory and the batches. Recording each
+manifest by itself made the summit give up the first files of an image whose late file was not saved yet.
 
 **Tests.** In `tests/simulation/test_small_disks.py`: `test_summit_with_replaced_disks_fetches_no_more_than_it_can_store` and
 `test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_returns`.

@@ -6,10 +6,9 @@ files. Each ended within 0.35 s of that image's eviction.
 **Cause.** A site withdrew its receipt and sent the release in one step, so the deletion overtook the inventory on its way to other ledgers.
 
 **Fix.** After the verification, the ledger withdraws the receipts of all the image's manifests, and releases the files 1 s later. It checks
-the other sites' receipts again then. A round takes 16 images instead of 8, to keep the rate for small images.
+the other sites' receipts again then. The site's other replicas follow its inventory. A round takes 16 images instead of 8, to keep the rate for small images.
 
-**Limit.** A status is still a view of the last report. A ledger that is cut off counts the copy until its link times out, and the site's
-other replicas learn of an eviction from the relay, just before the deletion.
+**Limit.** A status is still a view of the last report. A ledger that is cut off counts the copy until its link times out.
 
 **Test.** `tests/simulation/test_small_disks.py::test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it`.
 

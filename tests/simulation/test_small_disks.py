@@ -11,7 +11,7 @@ from polaris_relay.model.api import Abandonment
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.shares import StorageFault
-from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, VerificationRequest
+from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, ShareQuery, VerificationRequest
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -316,7 +316,7 @@ def test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_r
 
 @pytest.mark.parametrize("site", ["summit", "base"])
 def test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it(monkeypatch, site):
-    cluster = create_cluster()
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, 0, {site: 3}, tick_interval_s=0.2))
     files = save_images(cluster)
     cluster.wait_for_convergence()
     (sequence,) = cluster.ledgers[SUMMIT].machine.manifests.list_sequences(files[0].object_key)
@@ -397,3 +397,18 @@ def test_fresh_images_do_not_starve_a_large_image_that_fits_after_evictions():
         if index == 5:
             cluster.camera.submit_until_finished(large)
     assert large.is_finished
+
+
+def test_full_summit_does_not_count_the_lost_files_of_an_unsaved_image_as_evicted():
+    cluster = create_cluster(seal_timeout_s=2.0)
+    partial = submit_partial_image(cluster, file_count=2, missing_count=1)
+    cluster.network.add_filter(ShareQuery, source=BASE)
+    cluster.network.add_filter(ShareQuery, source=ARCHIVE)
+    cluster.camera.submit_once(partial)
+    cluster.scheduler.advance_clock(3.0)
+    delete_files(cluster, "summit", [partial.files["D0.fits"]])
+    limit_capacity(cluster, "summit", 0)
+    cluster.scheduler.advance_clock(10.0)
+    ledger = cluster.ledgers[SUMMIT].machine
+    assert not ledger.inventories.is_saved(*ledger.manifests.list_sequences(partial.key))
+    assert not ledger.holdings.evicted

@@ -129,6 +129,7 @@ class Evictor:
     def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
         self._start_queries()
+        self._update_withdrawn()
         while self._pending_releases and now >= self._pending_releases[0].query_time:
             release = self._pending_releases.popleft()
             self._share_queries.start_query(
@@ -167,11 +168,20 @@ class Evictor:
                 del current.images[key]
                 if manifest := self._manifests.get_manifest(next(iter(sequences))):
                     self._withdrawn |= sequences
-                    self._holdings.set_withdrawn(self._withdrawn)
+                    self._update_withdrawn()
                     times = now + WITHDRAWAL_DELAY_S, current.deadline + WITHDRAWAL_DELAY_S
                     self._pending_releases.append(_Release(manifest, sequences, *times))
         if not current.pending_ledgers or not current.images:
             self._finish_round(current, now)
+
+    def _update_withdrawn(self) -> None:
+        """The other replicas follow the withdrawals of the active one."""
+        active_ledger = self._replicas.get_active_ledger(self._context.site)
+        active = (
+            None if self._replicas.is_active else self._inventories.sibling_inventories.get(active_ledger)
+        )
+        announced = active.evicted & self._holdings.stored if active and active.evicted else EMPTY_SEQUENCES
+        self._holdings.set_withdrawn(self._withdrawn | announced)
 
     def _list_verifiers(self) -> dict[str, str]:
         """Return the ledger to ask at each reachable site whose copy counts."""
@@ -212,13 +222,13 @@ class Evictor:
         context, holdings = self._context, self._holdings
         if not holdings.has_no_pending_relays or context.config.sites[context.site].object_store:
             return
-        absent = (
-            self._find_evictable()
-            - holdings.receipts
-            - holdings.stored
-            - holdings.unavailable
-            - holdings.evicted
-        )
+        evictable = self._find_evictable()
+        candidates = evictable - holdings.receipts - holdings.stored - holdings.unavailable - holdings.evicted
+        absent = candidates - context.sets.needing_manifest_merge
+        for sequence in itertools.islice(candidates - absent, MAX_EXAMINED_IMAGES):
+            manifest = self._manifests.get_manifest(sequence)
+            if manifest and self._list_released_manifests(manifest.object_key, evictable):
+                absent = absent.with_number(sequence)
         self._unqueried |= absent
         for relay in holdings.reports if absent else ():
             context.outbox.send(relay, EvictionNotice(absent))
@@ -283,7 +293,7 @@ class Evictor:
     ) -> None:
         manifest = result.manifest
         self._withdrawn -= verified
-        self._holdings.set_withdrawn(self._withdrawn)
+        self._update_withdrawn()
         self._next_round_time = max(self._next_round_time, now + ROUND_INTERVAL_S)
         released = self._list_released_manifests(manifest.object_key, verified & self._find_evictable())
         if now > deadline or _collect_sequences(released) != verified:
