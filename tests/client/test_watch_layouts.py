@@ -1,0 +1,131 @@
+"""Layouts in which a file could join the wrong image, or stand for a detector that is absent."""
+
+import pytest
+from astropy.io import fits
+
+from polaris_relay.client.watch import scanner
+from polaris_relay.client.watch.scanner import DirectoryScanner
+from tests.client import test_watch_planner
+from tests.client.test_watch_planner import compress_tiles
+
+watch = test_watch_planner.watch
+NAMES = ["a.fits", "b.fits", "c.fits"]
+
+
+@pytest.fixture(autouse=True)
+def use_virtual_readout_times(monkeypatch):
+    monkeypatch.setattr(DirectoryScanner, "_estimate_readout", lambda *_: scanner.time.time())
+
+
+def plan_and_hold(watch, *durations_s):
+    for duration_s in durations_s:
+        watch.plan_after(duration_s)
+        watch.held_ids = {image.submission_id for image in watch.pending}
+
+
+def list_submitted_paths(watch):
+    paths = {}
+    for image in watch.pending:
+        paths.setdefault(image.image_id, set()).update(file.local_path for file in image.files)
+    return sorted(map(sorted, paths.values()))
+
+
+@pytest.mark.xfail(strict=True, reason="K213")
+@pytest.mark.parametrize("name_format", ["D{}.fits", "D{}/image.fits"])
+def test_sidecar_in_the_directory_of_the_next_exposure_waits_for_it(watch, name_format):
+    watch.pending = []
+    watch.start()
+    for index in range(3):
+        (directory := watch.directory / f"night/E{index}").mkdir(parents=True)
+        (directory / "meta.json").write_text(str(index))
+        plan_and_hold(watch, 0, 2, 15)
+        for detector in range(2):
+            watch.write(directory / name_format.format(detector), 20 * index, CCDNUM=detector)
+    plan_and_hold(watch, 0, 2)
+    assert list_submitted_paths(watch) == [
+        sorted(watch.directory.glob(f"night/E{index}/**/*.*")) for index in range(3)
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="K213")
+def test_sidecar_of_an_earlier_exposure_does_not_replace_a_detector(watch):
+    watch.write("night/E5_D0.fits", 0, CCDNUM=0)
+    (watch.directory / "night/E3.json").write_text("{}")
+    watch.start(file_count=2)
+    assert watch.plan_after(45)["night"] == ["E5_D0.fits"]
+
+
+@pytest.mark.xfail(strict=True, reason="K217")
+@pytest.mark.parametrize("idle_s", [1, 30, 60])
+@pytest.mark.parametrize(
+    "path_format",
+    [
+        "night/E{}/D{}.fits",
+        "night/E{}/D{}/image.fits",
+        "night/E{}_D{}.fits",
+        pytest.param(
+            "night/{}_{}.fits",
+            marks=pytest.mark.xfail(strict=True, reason="K217: no word names the detector"),
+        ),
+    ],
+)
+def test_undated_exposure_does_not_take_its_dropped_detector_from_the_next(watch, path_format, idle_s):
+    watch.pending, expected = [], [[], [], []]
+    watch.start(file_count=3)
+    for index, paths in enumerate(expected):
+        for detectors in ([0] if index else [], [1, 2]):
+            paths += [watch.write(path_format.format(index, item), DETECTOR=f"D{item}") for item in detectors]
+            plan_and_hold(watch, 0, 2, 1)
+        plan_and_hold(watch, idle_s)
+    plan_and_hold(watch, 45)
+    assert list_submitted_paths(watch) == expected
+
+
+def test_undated_files_that_appear_together_in_the_directories_of_several_hosts_are_one_image(watch):
+    for index, name in enumerate(NAMES):
+        watch.write(f"E/host{index}/{name}")
+    watch.start(NAMES)
+    assert watch.plan_after(11) == {"E": NAMES}
+
+
+@pytest.mark.xfail(strict=True, reason="K218")
+def test_fits_file_that_is_no_detector_does_not_replace_one(watch):
+    for name in NAMES[:2]:
+        watch.write(f"E/{name}")
+    fits.BinTableHDU.from_columns([fits.Column("time", "D", array=[1.0])]).writeto(
+        watch.directory / "E/table.fits"
+    )
+    watch.start(NAMES)
+    assert watch.plan_after(2) == {}
+    assert watch.plan_after(45) == {"E": [*NAMES[:2], "table.fits"]}
+    assert {file.name for file in watch.declarations[0].files} == {*NAMES, "table.fits"}
+
+
+@pytest.mark.xfail(strict=True, reason="K219")
+@pytest.mark.parametrize("is_late", [False, True])
+def test_compressed_copy_that_is_being_written_is_not_declared(watch, is_late):
+    paths = [watch.write(f"E/{name}", 0) for name in NAMES[:2]]
+    watch.start(NAMES)
+    watch.plan_after(45 * is_late)
+    watch.write("E/c.fits", 0)
+    (compressed_path := compress_tiles(paths[0])).write_bytes(compressed_path.read_bytes()[:-2880])
+    assert list(watch.plan_changes() | watch.plan_after(45)) == ["E"]
+    assert {file.name for item in watch.declarations for file in item.files} == set(NAMES)
+
+
+@pytest.mark.xfail(strict=True, reason="K220")
+@pytest.mark.parametrize("is_half_written", [False, True])
+@pytest.mark.parametrize("late_index", [0, 2])
+def test_late_detector_joins_an_image_whose_files_share_its_base_name(watch, late_index, is_half_written):
+    watch.pending, paths = [], [watch.write(f"E/D{index}/image.fits", 0, CCDNUM=index) for index in range(3)]
+    content = paths[late_index].read_bytes()
+    paths[late_index].unlink()
+    if is_half_written:
+        paths[late_index].write_bytes(content[:4000])
+    watch.start(file_count=3)
+    plan_and_hold(watch, 45)
+    paths[late_index].write_bytes(content)
+    plan_and_hold(watch, 0, 2)
+    assert list_submitted_paths(watch) == [paths]
+    assert len({file.name for image in watch.pending for file in image.files}) == 3
+    assert len({file.name for item in watch.declarations for file in item.files}) == 3
