@@ -27,7 +27,7 @@ A lookup also returns the rival images of each ID.
 - Files of an earlier release that are edited or compressed. Its manifests have only digests of whole files and of samples that include the header, and no
   header time. Such a file therefore equals a new exposure under a reused path in everything that the camera's certificate may read, and
   taking it for a version would drop that exposure's alerts. A fix needs a site to decode every stored image again.
-- Undated files that are tile-compressed and also moved, or whose tiles are not Rice-coded rows. The first leaves no exact key to select candidates
+- Undated files that are tile-compressed and also moved, or whose tiles are not Rice- or gzip-coded rows. The first leaves no exact key to select candidates
   by, and the client has no decoder for the second. A watcher with its journal does not recognize the first either.
 
 **Cost.** One request and nine catalog rows for each watched image, and five rows for any other. A new watcher's backlog waits while a restarted summit

@@ -28,3 +28,16 @@ def test_file_that_ends_before_the_sample_has_none(tmp_path, name):
     for size in range(0, len(content) // 2, 97):
         path.write_bytes(content[:size])
         assert read_pixel_sample(path) == (None, False)
+
+
+@pytest.mark.parametrize("codec", ["GZIP_1", "GZIP_2"])
+@pytest.mark.parametrize(
+    ("dtype", "quantize_level"), [("u1", 0), ("u2", 0), ("i4", 0), ("f4", 0), ("f8", 0), ("f4", 16)]
+)
+def test_gzip_tiles_have_the_sample_of_their_pixels(tmp_path, codec, dtype, quantize_level):
+    pixels = np.random.default_rng(1).normal(100, 10, (20, 300)).astype(dtype)
+    fits.CompImageHDU(pixels, compression_type=codec, quantize_level=quantize_level).writeto(
+        tmp_path / "a.fz"
+    )
+    expected, _ = read_pixel_sample(write_fits(tmp_path / "a.fits", pixels))
+    assert read_pixel_sample(tmp_path / "a.fz")[0].matches(expected)

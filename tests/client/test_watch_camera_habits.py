@@ -151,7 +151,9 @@ def test_files_of_one_image_with_equal_names_are_all_submitted(watch):
 def test_unexpected_error_in_one_exposure_delays_no_other(watch, monkeypatch):
     name_files = planner.name_files
     monkeypatch.setattr(
-        planner, "name_files", lambda paths, root: None if paths[0].stem == "bad" else name_files(paths, root)
+        planner,
+        "name_files",
+        lambda paths, *rest: None if paths[0].stem == "bad" else name_files(paths, *rest),
     )
     watch.write("good.fits")
     watch.write("bad.fits")

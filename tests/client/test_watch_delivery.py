@@ -517,16 +517,16 @@ async def test_watcher_without_its_journal_does_not_process_changed_files_of_rel
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
 
 
-def replace_by_gzip_tiles(path):
-    hdu = fits.CompImageHDU(fits.getdata(path), compression_type="GZIP_1")
+def replace_by_square_tiles(path):
+    hdu = fits.CompImageHDU(fits.getdata(path), tile_shape=(10, 10))
     hdu.writeto(compressed_path := path.with_suffix(".fits.fz"))
     path.unlink()
     return compressed_path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: a signature needs Rice rows and the path")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: a signature needs row tiles and the path")
 @pytest.mark.parametrize(
-    "change_file", [replace_by_gzip_tiles, lambda path: rename_file(replace_by_tiles(path))]
+    "change_file", [replace_by_square_tiles, lambda path: rename_file(replace_by_tiles(path))]
 )
 async def test_watcher_without_its_journal_does_not_process_undated_tiles_without_a_signature(
     camera, change_file

@@ -21,7 +21,6 @@ def write_tiles(path, frames, minute, **options):
     )
 
 
-@pytest.mark.xfail(strict=True, reason="K214")
 @pytest.mark.parametrize(("frame_count", "is_dated"), [(2, False), (2, True), (3, False), (8, True)])
 def test_mosaic_is_new_if_only_its_second_extension_has_new_pixels(watch, frame_count, is_dated):
     frames = watch.generator.normal(1000, 10, (frame_count, 20, 300)).astype(np.float32)
@@ -35,7 +34,6 @@ def test_mosaic_is_new_if_only_its_second_extension_has_new_pixels(watch, frame_
     assert watch.plan_changes().keys() == watch.archive_only_ids == {"a+3"}
 
 
-@pytest.mark.xfail(strict=True, reason="K215")
 @pytest.mark.parametrize(
     ("codecs", "minute"),
     [
@@ -62,7 +60,6 @@ def test_integer_tiles_that_are_encoded_again_are_only_archived(watch, codecs, m
     assert watch.archive_only_ids == {"a+2"}
 
 
-@pytest.mark.xfail(strict=True, reason="K216")
 @pytest.mark.parametrize(
     ("cards", "pause_s"),
     [
@@ -90,3 +87,13 @@ def test_mosaic_that_never_gets_its_last_extension_is_submitted_before_its_deadl
     fits.PrimaryHDU(header=fits.Header({"NEXTEND": 2})).writeto(path := watch.directory / "a.fits")
     fits.append(path, PIXELS)
     assert watch.plan_changes() | watch.plan_after(30) == {"a": ["a.fits"]}
+
+
+def test_constant_weight_map_does_not_make_a_coarsely_quantized_exposure_a_version(watch):
+    watch.start()
+    for minute in range(2):
+        frame = watch.generator.normal(1000, 10, (60, 60)).astype(np.float32)
+        write_tiles(path := watch.directory / "a.fits.fz", [frame, PIXELS], minute, quantize_level=0.5)
+        os.utime(path, (minute, minute))
+        assert watch.plan_changes()
+    assert not watch.archive_only_ids

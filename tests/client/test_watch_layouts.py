@@ -30,7 +30,6 @@ def list_submitted_paths(watch):
     return sorted(map(sorted, paths.values()))
 
 
-@pytest.mark.xfail(strict=True, reason="K213")
 @pytest.mark.parametrize("name_format", ["D{}.fits", "D{}/image.fits"])
 def test_sidecar_in_the_directory_of_the_next_exposure_waits_for_it(watch, name_format):
     watch.pending = []
@@ -47,7 +46,6 @@ def test_sidecar_in_the_directory_of_the_next_exposure_waits_for_it(watch, name_
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="K213")
 def test_sidecar_of_an_earlier_exposure_does_not_replace_a_detector(watch):
     watch.write("night/E5_D0.fits", 0, CCDNUM=0)
     (watch.directory / "night/E3.json").write_text("{}")
@@ -55,7 +53,6 @@ def test_sidecar_of_an_earlier_exposure_does_not_replace_a_detector(watch):
     assert watch.plan_after(45)["night"] == ["E5_D0.fits"]
 
 
-@pytest.mark.xfail(strict=True, reason="K217")
 @pytest.mark.parametrize("idle_s", [1, 30, 60])
 @pytest.mark.parametrize(
     "path_format",
@@ -88,7 +85,6 @@ def test_undated_files_that_appear_together_in_the_directories_of_several_hosts_
     assert watch.plan_after(11) == {"E": NAMES}
 
 
-@pytest.mark.xfail(strict=True, reason="K218")
 def test_fits_file_that_is_no_detector_does_not_replace_one(watch):
     for name in NAMES[:2]:
         watch.write(f"E/{name}")
@@ -101,7 +97,6 @@ def test_fits_file_that_is_no_detector_does_not_replace_one(watch):
     assert {file.name for file in watch.declarations[0].files} == {*NAMES, "table.fits"}
 
 
-@pytest.mark.xfail(strict=True, reason="K219")
 @pytest.mark.parametrize("is_late", [False, True])
 def test_compressed_copy_that_is_being_written_is_not_declared(watch, is_late):
     paths = [watch.write(f"E/{name}", 0) for name in NAMES[:2]]
@@ -113,7 +108,6 @@ def test_compressed_copy_that_is_being_written_is_not_declared(watch, is_late):
     assert {file.name for item in watch.declarations for file in item.files} == set(NAMES)
 
 
-@pytest.mark.xfail(strict=True, reason="K220")
 @pytest.mark.parametrize("is_half_written", [False, True])
 @pytest.mark.parametrize("late_index", [0, 2])
 def test_late_detector_joins_an_image_whose_files_share_its_base_name(watch, late_index, is_half_written):

@@ -95,13 +95,25 @@ def is_header_only(path: Path) -> bool:
     return False
 
 
-@contextlib.contextmanager
-def open_first_image(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
-    """Yield the header of the first image, and the file at its data. Raises EOFError if there is none."""
-    with _open_decompressed(path) as file:
-        while not (_is_image(header := _read_header(file, b"")) and header.data_bytes):
-            file.seek(min(file.tell() + round_up_to_block(header.data_bytes), MAX_FILE_BYTES))
-        yield header, file
+def lacks_announced_extensions(path: Path) -> bool:
+    """Return whether `path` has fewer extensions than the NEXTEND of a primary HDU without data."""
+    with contextlib.suppress(*_FORMAT_ERRORS):
+        header = read_fits_header(path)
+        primary = Header(header.cards if header else {})
+        if (announced_count := primary.get_number("NEXTEND")) and primary.data_bytes == 0:
+            return sum(1 for _ in read_extension_headers(path)) < announced_count
+    return False
+
+
+def iterate_images(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
+    """Yield the header of each image, and the file at its data."""
+    with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
+        while True:
+            header = _read_header(file, b"")
+            end_offset = min(file.tell() + round_up_to_block(header.data_bytes), MAX_FILE_BYTES)
+            if _is_image(header) and header.data_bytes:
+                yield header, file
+            file.seek(end_offset)
 
 
 def _is_image(header: Header) -> bool:

@@ -9,12 +9,14 @@ import math
 import os
 import re
 import struct
+import zlib
+from collections.abc import Iterator
 from io import BufferedIOBase
 from pathlib import Path
 
 import msgspec
 
-from polaris_relay.fits.files import open_first_image
+from polaris_relay.fits.files import iterate_images
 from polaris_relay.fits.header import Header
 
 _SAMPLE_COUNT = 32
@@ -27,12 +29,16 @@ _MAX_RESERVED_VALUE = -2_147_483_646
 """Quantized values up to this one stand for NaN or for an exact zero."""
 _PIXEL_FORMATS = {8: "B", 16: "h", 32: "i", 64: "q", -32: "f", -64: "d"}
 _COLUMN_FORMATS = {"P": "2i", "Q": "2q", "D": "d", "E": "f", "J": "i", "K": "q"}
+_DECODING_ERRORS = (EOFError, ValueError, LookupError, OverflowError, struct.error, zlib.error)
+_MAX_GZIP_TILE_BYTES = 8 * 1024**2
+_GZIP_CODECS = ("GZIP_1", "GZIP_2")
+RICE_CODECS = ("RICE_1", "RICE_ONE")
 _RICE_CODES = {1: (3, 6), 2: (4, 14), 4: (5, 25)}
 """By BYTEPIX, the bit count of a block's code, and the split position that marks uncoded differences."""
 
 
 class PixelSample(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive pixels of the middle row of a file's first image."""
+    """Consecutive pixels of the middle row of an image."""
 
     values: tuple[float, ...]
     quantization_step: float = 0.0
@@ -53,20 +59,23 @@ class PixelSample(msgspec.Struct, frozen=True, array_like=True):
 
 
 def read_pixel_sample(path: Path) -> tuple[PixelSample | None, bool]:
-    """Return the sample, and whether the image is tile-compressed floating point, which may be lossy.
+    """Return the first image's sample, and whether it is tile-compressed floating point, which may be lossy.
 
-    There is no sample of a tile-compressed image unless each tile is one Rice-coded row, the default.
+    There is no sample of a tile-compressed image unless each tile is one row, with Rice or gzip coding.
     """
-    is_lossy = False
-    with (
-        contextlib.suppress(EOFError, ValueError, LookupError, OverflowError, struct.error),
-        open_first_image(path) as (header, file),
-    ):
-        if header.get_text("ZIMAGE") != "T":
-            return _read_plain_sample(header, file), False
-        is_lossy = (header.get_number("ZBITPIX") or 0) < 0
-        return _read_tile_sample(header, file), is_lossy
-    return None, is_lossy
+    for sample, header in iterate_pixel_samples(path):
+        return sample, header.get_text("ZIMAGE") == "T" and (header.get_number("ZBITPIX") or 0) < 0
+    return None, False
+
+
+def iterate_pixel_samples(path: Path) -> Iterator[tuple[PixelSample | None, Header]]:
+    """Yield the sample and the header of each image in `path`."""
+    with contextlib.suppress(*_DECODING_ERRORS):
+        for header, file in iterate_images(path):
+            sample, has_tiles = None, header.get_text("ZIMAGE") == "T"
+            with contextlib.suppress(*_DECODING_ERRORS):
+                sample = _read_tile_sample(header, file) if has_tiles else _read_plain_sample(header, file)
+            yield sample, header
 
 
 def _locate_sample(axes: list[int]) -> tuple[int, range]:
@@ -95,7 +104,7 @@ def _read_plain_sample(header: Header, file: BufferedIOBase) -> PixelSample:
 def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | None:
     axes, (row_bytes, tile_count) = header.get_axes("ZNAXIS"), header.get_axes("NAXIS")
     has_row_tiles = header.get_count("ZTILE1", axes[0]) == axes[0] and tile_count == math.prod(axes[1:])
-    if not has_row_tiles or header.get_text("ZCMPTYPE") not in ("RICE_1", "RICE_ONE"):
+    if not has_row_tiles or (codec := header.get_text("ZCMPTYPE")) not in (*RICE_CODECS, *_GZIP_CODECS):
         return None
     (row, columns), table_offset = _locate_sample(axes), file.tell()
     file.seek(table_offset + row * row_bytes)
@@ -108,16 +117,37 @@ def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | Non
         return None
     file.seek(table_offset + header.get_count("THEAP", row_bytes * tile_count) + tile_offset)
     parameters = {header.get_text(f"ZNAME{number}"): f"ZVAL{number}" for number in range(1, 5)}
-    values = _decode_rice_prefix(
-        file.read(min(tile_bytes, 16 * columns.stop)),
-        columns.stop,
-        header.get_count(parameters.get("BLOCKSIZE", ""), 32) or 32,
-        header.get_count(parameters.get("BYTEPIX", ""), 4),
-    )[columns.start :]
-    is_quantized = "ZSCALE" in cells
+    is_quantized = "ZSCALE" in cells and cells["ZSCALE"][0] != 0
+    if codec in _GZIP_CODECS:
+        is_float = (header.get_number("ZBITPIX") or 0) < 0 and not is_quantized
+        tile = file.read(min(tile_bytes, _MAX_GZIP_TILE_BYTES))
+        values = _decode_gzip_pixels(tile, axes[0], columns, is_shuffled=codec == "GZIP_2", is_float=is_float)
+    else:
+        values = _decode_rice_prefix(
+            file.read(min(tile_bytes, 16 * columns.stop)),
+            columns.stop,
+            header.get_count(parameters.get("BLOCKSIZE", ""), 32) or 32,
+            header.get_count(parameters.get("BYTEPIX", ""), 4),
+        )[columns.start :]
     scale, zero = (cells["ZSCALE"][0], cells["ZZERO"][0]) if is_quantized else _read_scaling(header)
     pixels = (value * scale + zero if value > _MAX_RESERVED_VALUE else math.nan for value in values)
     return PixelSample(tuple(pixels), scale if is_quantized else 0.0)
+
+
+def _decode_gzip_pixels(
+    tile: bytes, pixel_count: int, columns: range, *, is_shuffled: bool, is_float: bool
+) -> list[int]:
+    """A shuffled tile has the first bytes of all its pixels, then the second bytes, and so on."""
+    data = zlib.decompressobj(zlib.MAX_WBITS | 32).decompress(tile, _MAX_GZIP_TILE_BYTES)
+    if not data or not pixel_count or len(data) % pixel_count:
+        raise ValueError(f"gzip tile has {len(data)} bytes for pixel_count={pixel_count}")
+    pixel_bytes = len(data) // pixel_count
+    value_format = ">" + _PIXEL_FORMATS[(-8 if is_float else 8) * pixel_bytes]
+    pixels = (
+        data[column::pixel_count] if is_shuffled else data[column * pixel_bytes : (column + 1) * pixel_bytes]
+        for column in columns
+    )
+    return [struct.unpack(value_format, pixel)[0] for pixel in pixels]
 
 
 def _decode_rice_prefix(tile: bytes, pixel_count: int, block_size: int, pixel_bytes: int) -> list[int]:

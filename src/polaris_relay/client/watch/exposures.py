@@ -22,6 +22,8 @@ _MAX_CLOCK_SKEW_S = 5.0
 """Between the detectors of one exposure, if their file names do not suggest two exposures."""
 _TIME_RESOLUTION_S = 1.0
 """Many cameras write whole seconds."""
+_MAX_ARRIVAL_GAP_S = 10.0
+"""Between the undated files of one exposure, if their paths may also be those of two exposures."""
 _TIMESTAMP_PATTERN = re.compile(r"\dT\d\d\D?\d\d\D?\d\d\D*$")
 """Ends a name whose last number is a time of day, and so may differ between the files of one exposure."""
 
@@ -89,6 +91,70 @@ def names_next_exposure(sidecar_name: str, fits_names: Iterable[str]) -> bool:
     return _list_exposure_numbers(sidecar_name, fits_names) == {(*numbers[:-1], numbers[-1] - 1)}
 
 
+def belongs_to_other_exposure(sidecar: Path, fits_paths: Collection[Path]) -> bool:
+    """Whether a number that `fits_paths` share, in a directory or in their names, differs in `sidecar`."""
+    shared_parts = Path(os.path.commonpath([path.parent for path in fits_paths])).parts if fits_paths else ()
+    for own, other in zip(sidecar.parent.parts, shared_parts, strict=False):
+        if own != other:
+            return get_name_format(own) == get_name_format(other)
+    names, numbers = [path.name for path in fits_paths], _list_numbers(sidecar.name)
+    # Where a further number names the detector, those of the sidecar name an exposure.
+    shared = _list_exposure_numbers(
+        sidecar.name, (name for name in names if len(_list_numbers(name)) > len(numbers))
+    )
+    is_other = (
+        len(shared) == 1 and numbers not in shared and not _TIMESTAMP_PATTERN.search(get_stem(sidecar.name))
+    )
+    return is_other or names_next_exposure(sidecar.name, names)
+
+
+def group_undated_paths(
+    images: dict[WatchedFile, HeaderIdentity], reference_names: Collection[str]
+) -> list[dict[WatchedFile, HeaderIdentity]]:
+    """Group files without a time of day by the part of their paths that is not known to name a detector."""
+    if any(identity.has_time_of_day for identity in images.values()):
+        return [images]
+    labels = {
+        file: [name for name in item.detector_names if name and not name.isdigit()]
+        for file, item in images.items()
+    }
+    has_labeled_names = all(
+        file.path.name not in reference_names and any(label in file.path.name for label in labels[file])
+        for file in images
+    )
+    has_equal_names = len({file.path.name for file in images}) < len(images)
+    groups: dict[tuple[Path, str], dict[WatchedFile, HeaderIdentity]] = {}
+    for file, identity in images.items():
+        directory, stem = file.path.parent, get_stem(file.path.name) if has_labeled_names else ""
+        detector_texts = [*labels[file], file.path.name if file.path.name in reference_names else ""]
+        if has_equal_names:
+            directory = directory.parent
+        while directory.name.strip("0123456789") and any(directory.name in text for text in detector_texts):
+            directory = directory.parent
+        for label in sorted(labels[file], key=len, reverse=True):
+            stem = stem.replace(label, "")
+        groups.setdefault((directory, stem), {})[file] = identity
+    is_one_directory = (
+        len({(file.path.parent, key[1]) for key, group in groups.items() for file in group}) == 1
+    )
+    return [images] if is_one_directory else list(groups.values())
+
+
+def _split_by_arrival(
+    groups: list[dict[WatchedFile, HeaderIdentity]],
+) -> list[dict[WatchedFile, HeaderIdentity]]:
+    """Join those of `groups` whose first files appeared at nearly the same time."""
+    parts: list[dict[WatchedFile, HeaderIdentity]] = []
+    previous_time = -math.inf
+    first_times = [min(file.readout_time for file in group) for group in groups]
+    for first_time, group in sorted(zip(first_times, groups, strict=True), key=lambda item: item[0]):
+        if first_time - previous_time > _MAX_ARRIVAL_GAP_S:
+            parts.append({})
+        parts[-1] |= group
+        previous_time = first_time
+    return parts
+
+
 def find_source(relative_parts: tuple[str, ...], id_pattern: re.Pattern[str]) -> str:
     """Return the match of `id_pattern` in the first path component that has one, else the first component."""
     names = [*relative_parts[:-1], get_stem(relative_parts[-1])]
@@ -117,6 +183,8 @@ def split_exposures(
             exposures += [ExposureFiles({file: identity}) for file, identity in group.items()]
         elif is_unpaired and len(parts := _split_undated_group(group, len(reference_names))) > 1:
             exposures += map(ExposureFiles, parts)
+        elif len(arrivals := _split_by_arrival(group_undated_paths(group, reference_names))) > 1:
+            exposures += map(ExposureFiles, arrivals)
         else:
             groups.append((group, reference_names))
     exposures += map(ExposureFiles, _merge_groups(groups))
@@ -211,11 +279,14 @@ def _find_owner(sidecar: Path, exposures: list[ExposureFiles]) -> ExposureFiles 
     neighbors = [
         item for item in exposures if any(file.path.parent == sidecar.parent for file in item.images)
     ]
-    candidates, numbers = neighbors or exposures, _list_numbers(sidecar.name)
-    if numbers and len(candidates) > 1:
+    candidates = [
+        item
+        for item in neighbors or exposures
+        if not belongs_to_other_exposure(sidecar, [file.path for file in item.images])
+    ]
+    numbers = _list_numbers(sidecar.name)
+    if numbers and max(len(candidates), len(neighbors)) > 1:
         candidates = [
             item for item in candidates if _list_exposure_numbers(sidecar.name, item.fits_names) == {numbers}
         ]
-    if len(candidates) != 1 or names_next_exposure(sidecar.name, candidates[0].fits_names):
-        return None
-    return candidates[0]
+    return candidates[0] if len(candidates) == 1 else None

@@ -7,7 +7,7 @@ import os
 import re
 import tempfile
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from polaris_relay.model.errors import InvalidInputError
@@ -29,14 +29,24 @@ def create_image_id(name: str) -> str:
     return _shorten_text(image_id if image_id[:1].isalnum() else f"image{image_id}", _MAX_IMAGE_ID_LENGTH)
 
 
-def name_files(paths: list[Path], directory: Path) -> dict[str, Path]:
-    """Return `paths` by distinct, valid names: their own if possible, else percent-encoded ones."""
+def name_files(
+    paths: list[Path], directory: Path, taken_names: Collection[str] = (), missing_names: Collection[str] = ()
+) -> dict[str, Path]:
+    """Return `paths` by distinct, valid names: their own if possible, else percent-encoded ones.
+
+    Late files get one of their image's `missing_names` if possible, and otherwise none of its `taken_names`.
+    """
     names: dict[str, Path] = {}
+    unusable_names = set(taken_names).difference(missing_names)
     for path in paths:
+        relative_name = str(path.relative_to(directory))
+        own_names = (
+            [relative_name] if _encode_name(relative_name) in missing_names else [path.name, relative_name]
+        )
         # The relative path of a top-level file is its name, and an encoded name can be that of another file.
         numbered_names = (f"{number}_{path.name}" for number in itertools.count(2))
-        candidates = itertools.chain([path.name, str(path.relative_to(directory))], numbered_names)
-        names[next(name for name in map(_encode_name, candidates) if name not in names)] = path
+        candidates = map(_encode_name, itertools.chain(own_names, numbered_names))
+        names[next(name for name in candidates if name not in names and name not in unusable_names)] = path
     return names
 
 

@@ -11,7 +11,12 @@ from blake3 import blake3
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, hash_image_data, read_fits_header
 from polaris_relay.fits.header import CardError, Header
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap, list_detector_names, list_keywords
-from polaris_relay.fits.pixel_samples import PixelSample, read_pixel_sample
+from polaris_relay.fits.pixel_samples import (
+    RICE_CODECS,
+    PixelSample,
+    iterate_pixel_samples,
+    read_pixel_sample,
+)
 from polaris_relay.fits.time_cards import read_duration_s, read_header_time_s
 
 _TIME_KEYWORD_PATTERN = re.compile(
@@ -80,6 +85,24 @@ class PixelIdentity(msgspec.Struct, frozen=True):
     sample: PixelSample | None = None
     is_lossy: bool = False
     """Whether a program that edits the header may also quantize the pixels again."""
+    has_unstable_encoding: bool = False
+    """Whether it has other tiles than Rice-coded rows, so that equal pixels can get another `digest`."""
+    image_count: int = 0
+    """0 in a record from before release 0.6."""
+    further_samples: tuple[PixelSample | None, ...] = ()
+    """Those of the middle and the last image of a file with several."""
+
+    @property
+    def samples(self) -> list[PixelSample | None]:
+        return [self.sample, *self.further_samples]
+
+    def compare_samples(self, earlier: "PixelIdentity") -> list[bool | None]:
+        """Return `PixelSample.matches` for each sampled image, or [False] if this file has more images."""
+        if self.image_count > earlier.image_count > 0:
+            return [False]
+        samples = self.samples if self.image_count == earlier.image_count else [self.sample]
+        pairs = zip(samples, earlier.samples, strict=False)
+        return [own.matches(other) if own and other else None for own, other in pairs]
 
     @property
     def has_noise(self) -> bool:
@@ -115,7 +138,17 @@ def _identify_header(header: Header, keywords: KeywordMap) -> HeaderIdentity:
 def read_pixel_identity(path: Path) -> PixelIdentity:
     digest, other_digest, is_tile_compressed = hash_image_data(path)
     content_key = blake3(digest + other_digest + str(path.stat().st_size).encode()).digest(16)
-    return PixelIdentity(digest, is_tile_compressed, content_key, *read_pixel_sample(path))
+    images = list(iterate_pixel_samples(path))
+    further_indexes = sorted(index for index in {len(images) // 2, len(images) - 1} if index > 0)
+    return PixelIdentity(
+        *(digest, is_tile_compressed, content_key, *read_pixel_sample(path)),
+        has_unstable_encoding=any(
+            header.get_text("ZIMAGE") == "T" and not (sample and header.get_text("ZCMPTYPE") in RICE_CODECS)
+            for sample, header in images
+        ),
+        image_count=len(images),
+        further_samples=tuple(images[index][0] for index in further_indexes),
+    )
 
 
 def get_stem_path(path: Path) -> bytes:

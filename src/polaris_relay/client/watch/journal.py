@@ -132,10 +132,11 @@ class FitsRecord(msgspec.Struct, frozen=True):
         has_same_data = has_same_format and pixels.digest == other.pixels.digest
         # Release 0.5 did not record `is_lossy`.
         is_lossy = pixels.is_lossy and (other.pixels.is_lossy or not other.has_digest)
-        if has_same_format and not (has_same_data or is_lossy):
+        is_unstable = pixels.has_unstable_encoding or other.pixels.has_unstable_encoding
+        if has_same_format and not (has_same_data or is_lossy or is_unstable):
             return False
-        samples = pixels.sample, other.pixels.sample
-        is_match = samples[0].matches(samples[1]) if samples[0] and samples[1] else None
+        matches = pixels.compare_samples(other.pixels)
+        is_match = False if False in matches else matches[0]  # A further image may be a constant weight map.
         if is_match and header.has_similar_time(other.header) and header.has_same_detector(other.header):
             return True
         has_same_path, has_same_time = self.stem_path == other.stem_path, header.has_same_time(other.header)
@@ -143,7 +144,9 @@ class FitsRecord(msgspec.Struct, frozen=True):
         if has_same_data:
             return has_same_path or has_same_header or pixels.has_same_content(other.pixels)
         if is_match is not None:
-            return is_match and (has_same_path or self.has_same_name_and_date(other))
+            # The sampled images may be those of dead detectors.
+            is_decisive = has_same_time or pixels.image_count <= matches.count(True)
+            return is_match and is_decisive and (has_same_path or self.has_same_name_and_date(other))
         if has_same_format:
             return has_same_path and has_same_header and self.has_same_name_and_time(other)
         is_compressed_in_place = pixels.is_tile_compressed and has_same_path and is_latest_of_path
@@ -159,8 +162,8 @@ class SubmittedImage(msgspec.Struct):
     """Whether its late files need an ID of their own."""
 
     @property
-    def fits_names(self) -> list[str]:
-        return [os.path.basename(os.fsdecode(record.path)) for record in self.records]
+    def fits_paths(self) -> list[Path]:
+        return [Path(os.fsdecode(record.path)) for record in self.records]
 
 
 def _insert_records(database: sqlite3.Connection, submission_id: str, records: list[FitsRecord]) -> None:

@@ -23,14 +23,16 @@ from cachetools import TTLCache
 
 from polaris_relay.client.watch.exposures import (
     ExposureFiles,
+    belongs_to_other_exposure,
     find_source,
     get_stem,
+    group_undated_paths,
     has_later_number,
     name_exposure,
-    names_next_exposure,
     split_exposures,
 )
 from polaris_relay.client.watch.file_names import create_image_id, link_files, name_files
+from polaris_relay.client.watch.identity import get_stem_path
 from polaris_relay.client.watch.inspector import (
     MAX_FILES_PER_SCAN,
     RETRY_DELAY_S,
@@ -57,6 +59,7 @@ from polaris_relay.client.watch.spool import ExposureSnapshot, ExposureSpool
 from polaris_relay.client.watch.versions import ReportSavedFiles, VersionSelector
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
+from polaris_relay.fits.keywords import DETECTOR_RANGE_SEPARATOR
 from polaris_relay.model.api import Declaration, DeclaredFile, ObjectStatus
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -102,6 +105,17 @@ def _use_missing_names(declaration: Declaration, missing_names: list[str]) -> De
         for file in declaration.files
     ]
     return msgspec.structs.replace(declaration, files=files)
+
+
+def _remove_unfinished_copies(exposure: ExposureFiles, parent: SubmittedImage | None) -> None:
+    """Remove each file that a compression program is writing beside a complete or a submitted one."""
+    paths = [file.path for file in exposure.images if file.is_final] + (parent.fits_paths if parent else [])
+    stem_paths = set(map(get_stem_path, paths))
+    exposure.images = {
+        file: header
+        for file, header in exposure.images.items()
+        if file.is_final or get_stem_path(file.path) not in stem_paths
+    }
 
 
 def _report_planning_error(source: str, error: Exception) -> None:
@@ -285,6 +299,7 @@ class ImagePlanner:
             is_ready = is_due or self._is_ready(exposure, submitted_count if is_new else None, now)
             if not is_ready and (not is_new or self._spool_exposure(source, exposure, members, now)):
                 continue
+            _remove_unfinished_copies(exposure, parent)
             records = [record for file in exposure.images if (record := members[file].record)]
             keys = LookupKeys(records, self._directory) if records and not parent else None
             if keys and is_new:
@@ -306,6 +321,7 @@ class ImagePlanner:
                 *(image_id, exposure, members, keys.list_declared_keys() if keys else []),
                 is_version=is_version,
                 missing_names=[name for key, name in missing_files if key == image_id] if parent else [],
+                taken_names=[path.name for path in parent.fits_paths] if parent else [],
                 adds_files=parent is not None,
                 expects_all_detectors=is_new and not (is_late or self._completes_saved_files(exposure)),
             )
@@ -418,9 +434,14 @@ class ImagePlanner:
         image_id = create_image_id(source)
         takes_id = self._options.settle_s > 0 and self._journal.find_unused_id(image_id) == image_id
         nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
-        fits_names = nearest.fits_names if nearest else []
-        fits_names += [file.path.name for file, inspection in members.items() if inspection.header]
-        is_numbered = any(has_later_number(file.path.name, fits_names) for file in exposure.sidecars)
+        submitted_paths = nearest.fits_paths if nearest else []
+        waiting_paths = [file.path for file, inspection in members.items() if inspection.header]
+        fits_names = [path.name for path in submitted_paths + waiting_paths]
+        is_numbered = any(
+            has_later_number(file.path.name, fits_names)
+            or any(belongs_to_other_exposure(file.path, paths) for paths in (submitted_paths, waiting_paths))
+            for file in exposure.sidecars
+        )
         if moved:
             is_early = self._versions.may_precede_exposure
             due = {file: item for file, item in moved.items() if not (takes_id and is_early(file))}
@@ -472,7 +493,7 @@ class ImagePlanner:
             for file in sidecars
         )
         is_own = is_own and not any(
-            names_next_exposure(file.path.name, image.fits_names) for file in sidecars
+            belongs_to_other_exposure(file.path, image.fits_paths) for file in sidecars
         )
         if not (is_own and image.file_count < self._options.file_count and first.path.exists()):
             return False
@@ -498,12 +519,18 @@ class ImagePlanner:
             WatchedFile(Path(os.fsdecode(record.path)), record.fingerprint, 0.0, 0.0): record.header
             for record in image.records
         }
-        earlier_names = {file.path.name for file in earlier}
-        if any(file.path.name in earlier_names for file in exposure.files):
-            return False
+        earlier_names, earlier_paths = {file.path.name for file in earlier}, set(image.fits_paths)
+        earlier_detectors = {header.detector_names for header in earlier.values()}
+        for file in (file for file in exposure.files if file.path.name in earlier_names):
+            detector_names = exposure.images[file].detector_names if file in exposure.images else ()
+            if file.path in earlier_paths or not any(detector_names) or detector_names in earlier_detectors:
+                return False
         if not exposure.images:
             return self._awaits_sidecars(image, exposure.sidecars, next(iter(earlier)))
         reference_names = self._get_reference_files(next(iter(exposure.images)))
+        for file in earlier:
+            if moved := self._moved_files.get(file.fingerprint):
+                file.path = moved.local_path.with_name(file.path.name)
         headers = {**earlier, **exposure.images}
         if not all(record.has_digest for record in image.records):  # Release 0.5 did not parse the times.
             headers = {file: msgspec.structs.replace(item, time_s=None) for file, item in headers.items()}
@@ -541,7 +568,11 @@ class ImagePlanner:
             if self._options.file_count == 1:  # A dead detector is declared, but delays only a few images.
                 expected_count = min(expected_count, max(self._recent_file_counts, default=expected_count))
             missing_count = max(missing_count, expected_count - present_count)
-        if missing_count <= 0 and len(final_files) == len(exposure.files):
+        if (
+            missing_count <= 0
+            and len(final_files) == len(exposure.files)
+            and not self._may_be_mixed(exposure)
+        ):
             return True
         age_s = time.time() - min(file.readout_time for file in final_files)
         is_quiet = now - max(file.change_monotonic for file in final_files) > QUIET_PERIOD_S
@@ -552,10 +583,42 @@ class ImagePlanner:
             return self._options.file_count - sum(file.is_final for file in exposure.sidecars)
         if not exposure.images or self._options.settle_s == 0:
             return 0
-        return len(self._get_reference_files(next(iter(exposure.images))))
+        return len(self._get_reference_files(next(iter(exposure.images)))) + len(
+            self._list_extra_images(exposure)
+        )
 
-    def _declare_files(self, key: ObjectKey, files: list[WatchedFile], readout_time: float) -> Declaration:
-        names = name_files([file.path for file in files], self._directory)
+    def _list_extra_images(self, exposure: ExposureFiles) -> list[WatchedFile]:
+        """Return the complete FITS files that pair with no file of the reference, if others do."""
+        detectors = self._get_reference_files(next(iter(exposure.images)))
+        stems = set(map(get_stem, detectors))
+        labels = {label.partition(DETECTOR_RANGE_SEPARATOR)[0] for label in detectors.values()}
+        unpaired = [
+            file
+            for file, header in exposure.images.items()
+            if file.state is FileState.COMPLETE
+            and get_stem(file.path.name) not in stems
+            and labels.isdisjoint(header.detector_names)
+        ]
+        complete_count = sum(file.state is FileState.COMPLETE for file in exposure.images)
+        return unpaired if len(unpaired) < complete_count else []
+
+    def _may_be_mixed(self, exposure: ExposureFiles) -> bool:
+        """Whether further files may still show that those of `exposure` are of two undated exposures."""
+        first = next(iter(exposure.images), None)
+        return (
+            first is not None
+            and len(group_undated_paths(exposure.images, self._get_reference_files(first))) > 1
+        )
+
+    def _declare_files(
+        self,
+        key: ObjectKey,
+        files: list[WatchedFile],
+        readout_time: float,
+        taken_names: Collection[str] = (),
+        missing_names: Collection[str] = (),
+    ) -> Declaration:
+        names = name_files([file.path for file in files], self._directory, taken_names, missing_names)
         with link_files(dict(zip(names, map(self._spool.get_readable_path, files), strict=True))) as paths:
             return self._describe_files(key, paths, readout_time=readout_time, keywords=self._config.keywords)
 
@@ -568,6 +631,7 @@ class ImagePlanner:
         *,
         is_version: bool,
         missing_names: list[str],
+        taken_names: list[str],
         adds_files: bool,
         expects_all_detectors: bool,
     ) -> PendingImage:
@@ -576,7 +640,9 @@ class ImagePlanner:
             file for file in exposure.files if file.is_final or (file in exposure.images and not is_version)
         ]
         readout_time = min(file.readout_time for file in files)
-        declaration = self._declare_files(ObjectKey(ObjectKind.IMAGE, image_id), files, readout_time)
+        declaration = self._declare_files(
+            ObjectKey(ObjectKind.IMAGE, image_id), files, readout_time, taken_names, missing_names
+        )
         declaration = _use_missing_names(declaration, missing_names)
         pending_files = [
             members[file].describe_file(file, declared.name)
@@ -592,7 +658,7 @@ class ImagePlanner:
         has_complete_image = any(file.state is FileState.COMPLETE for file in exposure.images)
         file_count = 0
         if has_complete_image and expects_all_detectors and not declaration.exposure.is_calibration:
-            names = {file.path.name for file in exposure.images}
+            names = {file.path.name for file in exposure.images.keys() - self._list_extra_images(exposure)}
             detectors = self._get_reference_files(next(iter(exposure.images)))
             absent_count = self._count_expected_images(exposure) - len(exposure.images)
             file_count = len(declared_files) + absent_count

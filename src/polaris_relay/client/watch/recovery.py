@@ -70,13 +70,14 @@ class LookupKeys:
         dated.sort(key=lambda record: _hash_key(os.path.basename(record.stem_path)))
         self._sampled_records = dated[:_QUERIED_SAMPLE_COUNT]
         self._undated_records = [] if times_s else records
+        self._undated_samples = [sample for item in self._undated_records for sample in item.pixels.samples]
         self._stem_paths = sorted(path for path, _ in paths)
 
     def list_declared_keys(self) -> list[str]:
         keys = [self._time_key, *self._exposure_keys, *self._file_keys[:_DECLARED_FILE_KEY_COUNT]]
         for record in self._sampled_records[:1]:
             keys += _list_sample_keys(record, record.pixels.is_tile_compressed, 1)
-        if signature := compute_signature([record.pixels.sample for record in self._undated_records]):
+        if signature := compute_signature(self._undated_samples):
             has_tiles = any(record.pixels.is_tile_compressed for record in self._undated_records)
             keys += [_hash_key(self._stem_paths, has_tiles), *signature.hex(",", _KEY_BYTES).split(",")]
         return keys
@@ -103,7 +104,7 @@ class LookupKeys:
             path_key := next((key for key in self.list_path_keys() if key in declared_keys), None)
         ) is not None:
             signature = bytes.fromhex("".join(declared_keys[declared_keys.index(path_key) + 1 :]))
-            if matches_signature([record.pixels.sample for record in self._undated_records], signature):
+            if matches_signature(self._undated_samples, signature):
                 return True
         return has_majority or not set(self._list_decisive_keys()).isdisjoint(declared_keys)
 
@@ -122,7 +123,11 @@ class LookupKeys:
 
 def _may_change_pixels(record: FitsRecord, had_tiles: bool) -> bool:
     """Whether an earlier version of `record`, with or without tiles, may have another pixel digest."""
-    return had_tiles != record.pixels.is_tile_compressed or record.pixels.is_lossy
+    return (
+        had_tiles != record.pixels.is_tile_compressed
+        or record.pixels.is_lossy
+        or record.pixels.has_unstable_encoding
+    )
 
 
 def list_file_digest_keys(files: dict[WatchedFile, Inspection]) -> list[str]:

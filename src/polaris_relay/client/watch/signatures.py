@@ -44,7 +44,7 @@ def _sum_samples(samples: list[PixelSample | None]) -> tuple[PixelSample, float]
 
 
 def compute_signature(samples: list[PixelSample | None]) -> bytes:
-    """`samples` has an item for each file of the exposure. Returns b"" if they cannot identify it."""
+    """`samples` has an item for each sampled image. Returns b"" if they cannot identify the exposure."""
     if (summed := _sum_samples(samples)) is None:
         return b""
     total, (unit,) = summed[0], struct.unpack("f", struct.pack("f", summed[1]))
