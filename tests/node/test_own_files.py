@@ -212,3 +212,20 @@ async def test_repeated_reference_with_another_label_gets_a_conflict(tiny_cluste
         for label in ("field", "band"):
             with pytest.raises(ConflictError, match=f"sealed with {label}="):
                 await camera.add_reference(tmp_path / "reference", "reference", **{label: "other"})
+
+
+@pytest.mark.xfail(strict=True, reason="K221")
+@pytest.mark.parametrize("is_retake_smaller", [True, False])
+async def test_journal_does_not_add_files_of_a_retake_to_the_first_exposure(
+    tiny_cluster, tmp_path, is_retake_smaller
+):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        retaken_paths = SKY.write_exposure(tmp_path / "other", 1).paths
+        await upload_partial_exposure(camera, paths, len(paths) - 1, 3600)
+        if is_retake_smaller:
+            submission = upload_partial_exposure(camera, retaken_paths[-1:], 1, 3565)
+        else:
+            await upload_partial_exposure(camera, retaken_paths, len(paths) - 1, 3565)
+            submission = camera.ingest_image(retaken_paths[-1:], "image")
+        with pytest.raises(ConflictError, match="another camera or exposure"):
+            await submission
