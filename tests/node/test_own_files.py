@@ -214,7 +214,6 @@ async def test_repeated_reference_with_another_label_gets_a_conflict(tiny_cluste
                 await camera.add_reference(tmp_path / "reference", "reference", **{label: "other"})
 
 
-@pytest.mark.xfail(strict=True, reason="K221")
 @pytest.mark.parametrize("is_retake_smaller", [True, False])
 async def test_journal_does_not_add_files_of_a_retake_to_the_first_exposure(
     tiny_cluster, tmp_path, is_retake_smaller

@@ -152,7 +152,7 @@ def complete_declaration(declaration: Declaration, earlier: Declaration) -> Decl
         exposure=earlier.exposure,
         files=[*map(describe_file, earlier.files), *new_files],
         reference_id=declaration.reference_id or earlier.reference_id,
-        camera_id=earlier.camera_id,
+        camera_id=earlier.camera_id or declaration.camera_id,
         file_count=declaration.file_count or earlier.file_count,
         is_single_host=False,
     )

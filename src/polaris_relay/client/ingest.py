@@ -253,42 +253,54 @@ class AsyncIngestClient(AsyncClient):
     ) -> Declaration:
         """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
         exposure = declaration.exposure
-        declaration = await asyncio.to_thread(self._complete_declaration, declaration)
-        camera_id = await asyncio.to_thread(
-            self._choose_camera_id, declaration, self._own_files.get(declaration.object_key)
-        )
-        declaration = msgspec.structs.replace(declaration, camera_id=camera_id)
+        own = self._own_files.get(declaration.object_key)
+        declaration, is_retake = await asyncio.to_thread(self._identify_exposure, declaration, own, resubmit)
 
         async def attempt_declaration() -> Declaration:
             token, clocks = await self._fetch_token(declaration.object_key, resubmit)
             journaled = msgspec.structs.replace(declaration, token=token, clocks=clocks)
             plan = await self._request_plan(journaled)
-            await self._record_declaration(journaled)
+            await self._record_declaration(journaled, is_retake)
             stored_files = {upload.stored for upload in plan.uploads if upload.stored}
             self._own_files[journaled.object_key] = OwnFiles(journaled, exposure, stored_files)
             return journaled
 
         return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
 
-    def _choose_camera_id(self, declaration: Declaration, own: OwnFiles | None) -> str:
-        """Return a separate ID for each further readout time that this coordinator declares for an image.
+    def _identify_exposure(
+        self, declaration: Declaration, own: OwnFiles | None, resubmit: bool
+    ) -> tuple[Declaration, bool]:
+        """Return `declaration` with a `camera_id`, and whether this coordinator has changed its readout time.
 
-        The summit would take it for the clock of another host, which may share an explicit `camera_id`.
+        Such a retake gets a separate `camera_id`, because the summit would take its readout time for the
+        clock of another host. Hosts may share a journal if they have an explicit `camera_id`.
         """
+        first = self.journal.find_declaration(declaration.object_key)
+        is_identified = (
+            resubmit
+            or declaration.adds_files
+            or any(file.fingerprint and file.is_image for file in declaration.files)
+        )
+        is_identified |= all(file.fingerprint for file in declaration.files)
+        if first and (is_identified or first.exposure.readout_time == declaration.exposure.readout_time):
+            declaration = complete_declaration(declaration, first)
         camera_id, readout_time = declaration.camera_id, declaration.exposure.readout_time
-        if camera_id is None:
-            camera_id = self.journal.get_camera_id()
-        elif own is None or (own.declaration.camera_id, own.exposure.readout_time) == (
+        has_changed = own and (own.declaration.camera_id, own.exposure.readout_time) != (
             camera_id,
             readout_time,
-        ):
-            return camera_id
-        first = self.journal.find_declaration(declaration.object_key)
-        if first is None or (first.camera_id, first.exposure.readout_time) == (camera_id, readout_time):
-            return camera_id
-        prefix = f"{camera_id[:_MAX_CAMERA_PREFIX_LENGTH]}@"
-        is_own = first.camera_id == camera_id or (first.camera_id or "").startswith(prefix)
-        return f"{prefix}{readout_time:.6f}" if is_own else camera_id
+        )
+        is_coordinator = camera_id is None or has_changed
+        camera_id = self.journal.get_camera_id() if camera_id is None else camera_id
+        is_retake = bool(
+            is_coordinator
+            and not is_identified
+            and first
+            and first.camera_id in (camera_id, None)
+            and first.exposure.readout_time != readout_time
+        )
+        if is_retake:
+            camera_id = f"{camera_id[:_MAX_CAMERA_PREFIX_LENGTH]}@{readout_time:.6f}"
+        return msgspec.structs.replace(declaration, camera_id=camera_id), is_retake
 
     async def upload_files(
         self,
@@ -488,9 +500,9 @@ class AsyncIngestClient(AsyncClient):
         earlier = self.journal.find_declaration(declaration.object_key)
         return complete_declaration(declaration, earlier) if earlier else declaration
 
-    async def _record_declaration(self, declaration: Declaration) -> None:
+    async def _record_declaration(self, declaration: Declaration, is_retake: bool = False) -> None:
         if declaration.object_key.kind is ObjectKind.IMAGE:
-            await asyncio.to_thread(self.journal.record_declaration, declaration)
+            await asyncio.to_thread(self.journal.record_declaration, declaration, is_retake)
 
     async def _upload_declared_files(self, declaration: Declaration, uploader: FileUploader) -> UploadPlan:
         """Declare, and upload what the summit lacks. The journal's sync overlaps the uploads."""

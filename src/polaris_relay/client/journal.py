@@ -6,6 +6,7 @@ Invariants:
 - A resubmission erases the token permanently, so that later retries send none either.
 - The first accepted declaration of a recent image is kept, and only grows. A later submission of some of its
   files therefore names all of them, even to a summit that has lost every disk.
+- After a retake, the declaration has no `camera_id`, because later files could be of either exposure.
 """
 
 import contextlib
@@ -86,12 +87,16 @@ class IngestJournal:
         with self._open_transaction() as database:
             database.execute("REPLACE INTO tokens VALUES (?, NULL)", (image_id,))
 
-    def record_declaration(self, declaration: Declaration) -> None:
+    def record_declaration(self, declaration: Declaration, is_retake: bool = False) -> None:
         """Keep `declaration`, which the summit has accepted, unless it adds no file to the recorded one."""
         image_id, recorded = declaration.object_key.object_id, self.find_declaration(declaration.object_key)
-        names = {file.name for file in declaration.files}
-        if recorded is not None and not names > {file.name for file in recorded.files}:
-            return
+        if recorded is not None:
+            if is_retake:
+                declaration = recorded
+            elif not {file.name for file in declaration.files} > {file.name for file in recorded.files}:
+                return
+            if is_retake or recorded.camera_id is None:
+                declaration = msgspec.structs.replace(declaration, camera_id=None)
         # The fingerprint of a file that a later client does not have is no evidence about that client.
         files = [msgspec.structs.replace(file, fingerprint=None) for file in declaration.files]
         record = msgspec.msgpack.encode(msgspec.structs.replace(declaration, files=files, clocks=None))
