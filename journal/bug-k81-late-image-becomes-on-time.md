@@ -20,3 +20,6 @@ only while it advertises that a stream worker responds.
 that start, the batches that it committed in the meantime are timed to their commit
 (`test_latency_includes_an_outage_in_which_the_site_loses_its_disk[0]`, an expected failure). A fix would have to send the time
 of the last gateway contact with each commit.
+
+**Considered, not built.** The first gateway to return shows which batches it lacks, so the outage could be extended over those. That
+would make a delivered image late whenever this gateway was emptied or behind, which needs no coincidence within `link_timeout_s`.
