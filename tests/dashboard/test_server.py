@@ -1,16 +1,18 @@
 """The dashboard's server, with every node stopped."""
 
 import asyncio
+import contextlib
 import ssl
 
 import aiohttp
 import pytest
 from yarl import URL
 
+from polaris_relay.config.file import load_config
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.security.credentials import get_ca_path, get_certificate_path, get_key_path
-from tests.deployment.loopback import POLARIS_COMMAND
+from tests.deployment.loopback import POLARIS_COMMAND, run_polaris, write_loopback_config
 from tests.deployment.servers import fetch_text
 
 
@@ -61,3 +63,32 @@ async def test_command_serves_the_page_over_https(config, config_path):
         process.terminate()
         await process.wait()
     assert url.startswith("https://") and status == 200 and "<h1>Polaris Relay</h1>" in page
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K223")
+async def test_command_follows_its_configuration_under_the_same_url(tmp_path):
+    config_path = write_loopback_config(tmp_path)
+    run_polaris("init", "--directory", tmp_path)
+    old_host = load_config(config_path).nodes["main-ledger"].host
+    new_host = f"{old_host.rpartition('.')[0]}.100"
+    process = await asyncio.create_subprocess_exec(
+        *POLARIS_COMMAND, "dashboard", f"--config={config_path}", "--port=0", stdout=asyncio.subprocess.PIPE
+    )
+
+    async def wait_for_host(url, host):
+        async with aiohttp.ClientSession() as session, asyncio.timeout(60):
+            while True:
+                with contextlib.suppress(aiohttp.ClientError):
+                    if host in await (await session.get(url)).text():
+                        return
+                await asyncio.sleep(0.2)
+
+    try:
+        url = URL((await process.stdout.readline()).decode().split()[-1])
+        url = url.with_path("/api/snapshot").with_query(url.query)
+        await wait_for_host(url, old_host)
+        run_polaris("hosts", "replace", f"{old_host}={new_host}", "--config", config_path)
+        await wait_for_host(url, new_host)
+    finally:
+        process.terminate()
+        await process.wait()

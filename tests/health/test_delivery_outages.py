@@ -7,7 +7,7 @@ from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.status import list_objects
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, reconcile_outages
-from polaris_relay.protocol.publication_messages import BatchAdvertisement
+from polaris_relay.protocol.publication_messages import AcceptRequest, BatchAdvertisement
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 
@@ -239,4 +239,24 @@ def test_latency_ends_at_the_other_site_while_every_ledger_is_down_or_cut_off(le
     cluster.scheduler.advance_clock(5)
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
     cluster.lose_disk(BASE)
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K222")
+def test_candidate_of_main_that_base_commits_in_an_ocean_outage_waits_for_a_gateway_of_base():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.gateways[BASE_GATEWAY].crash_process()
+    requests = cluster.network.add_filter(AcceptRequest, destination=SUMMIT)
+    cluster.submit_object()
+    cluster.wait_until(lambda: requests.withheld, "the proposal")
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    cluster.scheduler.advance_clock(5)
+    cluster.network.release_filter(requests)
+    cluster.wait_until(lambda: cluster.ledgers[SUMMIT].batches.durable, "the commit")
+    (header,) = cluster.ledgers[SUMMIT].batches.list_headers(None, None, 1)
+    assert header.summary.processing_site == "main"
+    cluster.scheduler.advance_clock(30)
+    cluster.cut_links()
+    cluster.wait_until(lambda: cluster.gateways[MAIN_GATEWAY].batches.durable, "the batch")
+    delivery_time = cluster.ledgers[SUMMIT].get_wall_time()
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
