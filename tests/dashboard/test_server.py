@@ -65,7 +65,6 @@ async def test_command_serves_the_page_over_https(config, config_path):
     assert url.startswith("https://") and status == 200 and "<h1>Polaris Relay</h1>" in page
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="K223")
 async def test_command_follows_its_configuration_under_the_same_url(tmp_path):
     config_path = write_loopback_config(tmp_path)
     run_polaris("init", "--directory", tmp_path)

@@ -6,10 +6,12 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from yarl import URL
 
 from polaris_relay.cli.options import ConfigOption, create_app
 from polaris_relay.cli.signals import run_until_signal
-from polaris_relay.config.file import load_config
+from polaris_relay.config.file import ReloadingConfig, load_config
+from polaris_relay.dashboard.collector import POLL_INTERVAL_S
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.node.logs import handle_loop_exception
@@ -26,14 +28,21 @@ def run_dashboard(
     key: Annotated[Path | None, typer.Option(help="PEM private key of --certificate.")] = None,
 ) -> None:
     """Serve the live dashboard until interrupted, and print its URL with the access token."""
-    config = load_config(config_path)
+    config_file = ReloadingConfig(load_config(config_path))
     tls_context = _create_tls_context(certificate, key) if certificate else None
 
     async def serve_forever() -> None:
         asyncio.get_running_loop().set_exception_handler(handle_loop_exception)
-        async with serve_dashboard(config, host=host, port=port, tls_context=tls_context) as url:
-            typer.echo(f"Dashboard: {url}")
-            await asyncio.Event().wait()
+        bound_port, token = port, None
+        while True:  # A changed configuration restarts the server under the same URL.
+            async with serve_dashboard(
+                config_file.config, host=host, port=bound_port, tls_context=tls_context, token=token
+            ) as url:
+                if token is None:
+                    typer.echo(f"Dashboard: {url}")
+                    bound_port, token = URL(url).port or port, URL(url).query["token"]
+                while not config_file.reload_file():
+                    await asyncio.sleep(POLL_INTERVAL_S)
 
     run_until_signal(serve_forever())
 

@@ -41,11 +41,12 @@ async def serve_dashboard(
     port: int = 0,
     tls_context: ssl.SSLContext | None = None,
     faults: FaultController | None = None,
+    token: str | None = None,
 ) -> AsyncIterator[str]:
     """Serve the dashboard and yield its URL, with the access token. `faults` enables the fault buttons."""
     if tls_context is None and host not in LOOPBACK_HOSTS:
         raise InvalidInputError(f"serving the dashboard on host {host!r} requires --certificate and --key")
-    token = secrets.token_urlsafe(18)
+    token = token or secrets.token_urlsafe(18)
     async with AsyncOperatorClient(config) as client:
         feed = AlertFeed(config)
         collector = Collector(client)

@@ -93,13 +93,25 @@ def evaluate_images(
 
     outcomes = {item.object_key.object_id: item.batch.outcome for item in summaries if item.batch}
 
+    relay_outages = [item for item in merged if item.link in config.links]
+
+    def list_delivery_outages(batch: BatchSummary) -> list[LinkOutage]:
+        """A site that is cut off from the summit commits nothing, so the other committed its candidate."""
+        down_links = {item.link for item in relay_outages if _contains_time(item, batch.availability_time)}
+        connected_sites = _find_connected_sites(config, down_links).intersection(sites)
+        site = connected_sites.pop() if len(connected_sites) == 1 else batch.processing_site
+        return outages_by_site.get(site, [])
+
+    def get_delivery_time(batch: BatchSummary) -> float | None:
+        if any(
+            _contains_time(item, batch.availability_time) for site in sites for item in outages_by_site[site]
+        ):
+            return _get_delivery_time(batch, list_delivery_outages(batch), relayed)
+        return batch.availability_time
+
     def evaluate_image(summary: ObjectSummary) -> ImageHealth:
         batch, deadline_s = summary.batch, config.settings.deadline_s
-        time = (
-            _get_delivery_time(batch, outages_by_site.get(batch.processing_site, []), relayed)
-            if batch
-            else None
-        )
+        time = get_delivery_time(batch) if batch else None
         elapsed_s = (wall_time if time is None else time) - summary.exposure.readout_time
         image_id = summary.object_key.object_id
         repaired_statuses = find_repaired_statuses(image_id, outcomes.get(image_id), outcomes.get)
@@ -206,12 +218,26 @@ def find_current_latency(images: list[ImageHealth], wall_time: float) -> ImageHe
     return waiting
 
 
+def _contains_time(outage: LinkOutage, time: float) -> bool:
+    return outage.start_time <= time < (outage.end_time or math.inf)
+
+
+def _find_connected_sites(config: ClusterConfig, down_links: Container[str]) -> set[str]:
+    """Return the sites that have a route to the summit."""
+    connected_sites = {config.get_site(SiteRole.SOURCE)}
+    for _ in config.sites:
+        for name, link in config.links.items():
+            if link.role == "relay" and name not in down_links and connected_sites.intersection(link.sites):
+                connected_sites.update(link.sites)
+    return connected_sites
+
+
 def _get_delivery_time(
     batch: BatchSummary, outages: list[LinkOutage], relayed: list[LinkOutage]
 ) -> float | None:
     """A batch that is committed during one of `outages` waits until either site has it and a gateway."""
     for outage in outages:
-        if outage.start_time <= batch.availability_time < (outage.end_time or math.inf):
+        if _contains_time(outage, batch.availability_time):
             end_times = (
                 item.end_time
                 for item in relayed
