@@ -169,7 +169,6 @@ def test_unreachable_neighbor_of_the_summit_does_not_delay_the_other_detectors(d
     cluster.wait_until(lambda: len(cluster.checker.alert_images) == 2, "the supplementary image")
 
 
-@pytest.mark.xfail(strict=True, reason="K59: the batch waits for an unreachable site that listed the image")
 def test_unreachable_site_with_the_whole_image_does_not_delay_the_other_detectors():
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 2, 0, has_bypass=True, tick_interval_s=0.1))
     results = cluster.network.add_filter(ProcessResults)
@@ -188,3 +187,7 @@ def test_unreachable_site_with_the_whole_image_does_not_delay_the_other_detector
         process.start_process()
     cluster.scheduler.advance_clock(DEADLINE_S)
     assert submission.key.object_id in cluster.checker.published
+    assert len(cluster.checker.alert_images) == 1
+    for process in cluster.list_site_processes("main"):
+        process.start_process()
+    cluster.wait_until(lambda: len(cluster.checker.alert_images) == 2, "the supplementary image")

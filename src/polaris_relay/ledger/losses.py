@@ -1,4 +1,4 @@
-"""Decides when no site can supply the missing files of an object, and lets its batch go ahead without them.
+"""Decides when no reachable site has the missing files of an object, and lets its batch omit them.
 
 Invariants:
 - A batch waits for half of the deadline after the search for its files has failed, whatever the image's
@@ -71,7 +71,7 @@ class LossDetector:
     def record_failed_search(self, manifest: Manifest, files: list[FileKey], now: float) -> None:
         """Record that repeated requests to the neighbors have brought none of `files`."""
         context, sequence = self._context, manifest.sequence
-        if self._may_have_other_copy(sequence):
+        if self._may_have_reachable_copy(sequence):
             return
         age_s = context.timeline.estimate_manifest_age(manifest, now)
         if (
@@ -79,7 +79,7 @@ class LossDetector:
             and self._holdings.has_no_pending_relays
             and self._neighbors.issubset(self._inventories.reachable_sites)
             and all(self._inventories.get_inventory(site).has_all_relays for site in self._neighbors)
-            and not self._is_on_absent_relay(sequence)
+            and not self._may_have_unreachable_copy(sequence)
         ):
             self.lost = self.lost.with_number(sequence)
         searches = self._failed_searches
@@ -123,8 +123,8 @@ class LossDetector:
     def _send_due_losses(self, now: float) -> None:
         wait_s = _WAIT_DEADLINE_SHARE * self._context.config.settings.deadline_s
         for sequence, search in list(self._failed_searches.items()):
-            is_found = sequence in self._holdings.receipts or self._may_have_other_copy(sequence)
-            min_wait_s = _MIN_WAIT_FOR_SAVED_S if self._is_on_absent_relay(sequence) else 0.0
+            is_found = sequence in self._holdings.receipts or self._may_have_reachable_copy(sequence)
+            min_wait_s = _MIN_WAIT_FOR_SAVED_S if self._may_have_unreachable_copy(sequence) else 0.0
             if is_found or not self._images.is_awaited(sequence):
                 del self._failed_searches[sequence]
             elif now >= search.start_time + max(wait_s, min_wait_s) and self._holdings.has_no_recent_absence(
@@ -146,20 +146,17 @@ class LossDetector:
             earlier = sets.remote_receipts if self._unheard_sites else EMPTY_SEQUENCES
             sets.remote_receipts = join_sequences([earlier, *receipts])
 
-    def _is_on_absent_relay(self, sequence: SequenceNumber) -> bool:
-        """Whether another site held the object until one of its relays stopped answering."""
+    def _may_have_unreachable_copy(self, sequence: SequenceNumber) -> bool:
+        """Whether another site held the object until it or one of its relays stopped answering."""
         other_sites = self._context.config.sites.keys() - {self._context.site}
-        return any(sequence in self._inventories.get_inventory(site).unavailable for site in other_sites)
+        return sequence in self._context.sets.remote_receipts or any(
+            sequence in inventory.receipts or sequence in inventory.unavailable
+            for inventory in map(self._inventories.get_inventory, other_sites)
+        )
 
-    def _may_have_other_copy(self, sequence: SequenceNumber) -> bool:
-        """Whether a site last listed a copy, or no neighbor can be searched."""
-        reachable_sites = self._inventories.reachable_sites
-        if sequence in self._context.sets.remote_receipts or self._neighbors.isdisjoint(reachable_sites):
-            return True
-        for site in self._context.config.sites.keys() - {self._context.site}:
-            inventory = self._inventories.get_inventory(site)
-            if sequence in inventory.receipts or (
-                sequence in inventory.unavailable and site not in reachable_sites
-            ):
-                return True
-        return False
+    def _may_have_reachable_copy(self, sequence: SequenceNumber) -> bool:
+        """Whether a reachable site lists a copy, or no neighbor can be searched."""
+        sites = set(self._inventories.reachable_sites) - {self._context.site}
+        return self._neighbors.isdisjoint(sites) or any(
+            sequence in self._inventories.get_inventory(site).receipts for site in sites
+        )
