@@ -5,7 +5,6 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import LinkConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.protocol.network import LinkEstimate, NetworkView
@@ -102,11 +101,3 @@ def test_partners_are_the_relay_pairs_that_placement_uses(base_count: int, main_
         (placement.rank_relays("base", index)[0], placement.rank_relays("main", index)[0])
         for index in range(2000)
     }
-
-
-@pytest.mark.xfail(strict=True, reason="K148: routes follow the configured costs, whatever a link's rate")
-def test_route_avoids_a_link_that_is_too_slow_for_the_deadline_if_a_fast_one_is_up():
-    config = replace(CONFIG, links=CONFIG.links | {"summit-main": LinkConfig(("summit", "main"), cost=150)})
-    links = {name: LinkEstimate(5e5 if name == "summit-base" else 1e8, 0.1) for name in config.links}
-    transfer_s = estimate_transfer_s(config, NetworkView(live_links=links), "summit", "main", 60_000_000)
-    assert transfer_s < config.settings.deadline_s

@@ -5,6 +5,7 @@ because the ledger of a site that lacks a file requests it.
 """
 
 import random
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
@@ -26,7 +27,7 @@ from polaris_relay.protocol.custody_messages import (
 )
 from polaris_relay.protocol.network import NetworkView, Outbox
 from polaris_relay.protocol.scheduling import SchedulingKey
-from polaris_relay.transport.routing import find_tree_path, list_tree_neighbors
+from polaris_relay.transport.routing import find_tree_path, list_neighbors, list_tree_neighbors
 
 MAX_PUSHED_FILES = 16_384
 PUSH_LIFETIME_S = 600.0
@@ -39,6 +40,8 @@ Otherwise the first relay would get every waiting file, and lack most references
 """
 RESUMPTION_TIMEOUT_S = 10.0
 """Requested files resume by themselves after an outage this brief, without waiting for a new request."""
+BYPASS_DEADLINE_SHARE = 1 / 6
+"""A fresh file that has not left the summit after this share of the deadline also takes each bypass."""
 
 
 @dataclass(slots=True)
@@ -50,6 +53,7 @@ class _Push:
     """The site that the file came from, and the sites that have taken custody."""
     available: RangeSet = EMPTY_RANGES
     peers_by_site: dict[str, str] = field(default_factory=dict)
+    uses_bypass: bool = False
 
 
 @dataclass(slots=True)
@@ -87,6 +91,10 @@ class FileSender:
         self._grace_end_times: dict[str, float] = {}
         """Sites whose first relay has just connected."""
         self._downstream_sites: list[str] = []
+        self._is_source = config.sites[self._site].role is SiteRole.SOURCE
+        self._bypass_sites: list[str] = []
+        """At the summit, the processing sites whose direct link is live and not in the routing tree."""
+        self._bypass_times: deque[tuple[float, FileKey]] = deque()
         self._stalled_peers: frozenset[str] = frozenset()
         self._topology_time = 0.0
         self._deferred_requests: list[_DeferredRequest] = []
@@ -113,6 +121,9 @@ class FileSender:
                 return  # Only a fresh file gains from a detour that opens later.
             expiry_time = now + self._push_lifetime_s
             push = self._pushes[file] = _Push(forwarding, order, expiry_time, (origin_site,))
+            if self._is_source and order.is_fresh:
+                delay_s = BYPASS_DEADLINE_SHARE * self._config.settings.deadline_s
+                self._bypass_times.append((now + delay_s, file))
         push.available |= custody.blocks
         self._route_push(file, push, now, is_new=is_new)
 
@@ -160,6 +171,12 @@ class FileSender:
     def handle_view(self, view: NetworkView, now: float) -> None:
         peers = sorted(peer for peer in view.live_peers if self._config.nodes[peer].role is NodeRole.RELAY)
         downstream_sites = self._list_downstream_sites(view)
+        neighbors = list_neighbors(self._config, view.live_links, self._site) if self._is_source else []
+        self._bypass_sites = [
+            site
+            for site in neighbors
+            if site in self._config.processing_sites and site not in downstream_sites
+        ]
         previous_stalls, self._stalled_peers = self._stalled_peers, view.stalled_peers.intersection(peers)
         if peers == list(self.queues) and downstream_sites == self._downstream_sites:
             if previous_stalls != self._stalled_peers:
@@ -187,6 +204,12 @@ class FileSender:
             del self._grace_end_times[site]
             if not self.queues.keys() >= set(self._placement.list_relays(site)):
                 self._route_pushes(now)
+        while self._bypass_times and self._bypass_times[0][0] <= now:
+            _, file = self._bypass_times.popleft()
+            if push := self._pushes.get(file):
+                push.uses_bypass = True
+                if self._bypass_sites:
+                    self._route_push(file, push, now, is_new=False)
         for object_key in self._urgencies.take_expired(now):
             self.demote_object(object_key, Urgency.UNPROCESSED)
         for queue in self.queues.values():
@@ -231,7 +254,8 @@ class FileSender:
     def _route_push(self, file: FileKey, push: _Push, now: float, *, is_new: bool) -> None:
         previous_peers = push.peers_by_site
         push.peers_by_site = {}
-        for site in self._downstream_sites:
+        uses_bypass = push.uses_bypass and push.order.apply_deadline(self._config.settings, now).is_fresh
+        for site in self._downstream_sites + (self._bypass_sites if uses_bypass else []):
             if site not in push.finished_sites:
                 peer = self._choose_peer(file, push, site, previous_peers.get(site))
                 if peer is not None:
