@@ -7,11 +7,13 @@
 **Cause.** Monotonic ages lived only in memory. After the restart, the old readout time was converted with the camera's new offset.
 
 **Fix.** Each ledger stores the monotonic readout time of an image with its manifest, until the image has a batch. After a restart it uses the record if the host's
-wall clock and monotonic clock still have the same offset.
+wall clock and monotonic clock still have the same offset. Otherwise the record gives a minimum age: by the wall clock if the monotonic clock has gone back, as after a reboot,
+and else by the monotonic clock. A restarted gateway takes a replayed batch to be at least as old as its commit's latency plus the gateway's uptime.
 
-**Test.** `tests/ledger/test_readout_records.py`.
+**Test.** `tests/ledger/test_readout_records.py`, `tests/gateway/test_replayed_age.py`.
 
-**Cost.** One catalog row for each waiting image, in the transaction of its manifest.
+**Cost.** One catalog row for each waiting image, in the transaction of its manifest. If a host reboots with a clock that has jumped forward, a waiting image is flagged late too early,
+because nothing shows which of the two clocks has stepped.
 
-**Remaining.** After a reboot no monotonic clock survives, and nothing shows whether the camera's clock or the host's has stepped. The camera's is then believed, as it is
-by a restarted gateway that replays a batch. That case is an expected failure in the same test.
+**Remaining.** Only the camera's clock shows the time from a commit to a gateway's start. For up to 60 s after that start, a replay can therefore lack the flag. That is an expected failure in
+the second test. The batch file's modification time would cover it, but would give a false flag after a step of the gateway's clock.

@@ -1,25 +1,43 @@
 """The age of a waiting image after a restart of its ledger and a backward step of the camera's clock."""
 
+from types import SimpleNamespace
+
 import pytest
 
+from polaris_relay.ledger.readout_records import ReadoutRecords
+from polaris_relay.ledger.timeline import Timeline
+from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 from tests.references.test_simulated_references import seal_image
 
-NO_CLOCK_SURVIVES = pytest.mark.xfail(strict=True, reason="K137: a reboot leaves only the camera's clock")
 
-
-@pytest.mark.parametrize("clock_offset_change_s", [0, pytest.param(500, marks=NO_CLOCK_SURVIVES)])
+@pytest.mark.parametrize("clock_offset_change_s", [0, 500])
 def test_waiting_image_keeps_its_age(clock_offset_change_s):
     cluster = RecordingCluster(Scope.SYSTEM)
     cluster.cut_links("summit-base")
     manifest, summit = seal_image(cluster), cluster.ledgers[SUMMIT]
     cluster.scheduler.advance_clock(10.0)
-    summit.clock_error_s += clock_offset_change_s  # A reboot changes the offset between a host's two clocks.
+    summit.clock_error_s += clock_offset_change_s
     cluster.restart_ledger(SUMMIT)
     timeline, now = summit.machine.context.timeline, cluster.scheduler.now
     timeline.camera_clock.set_time(manifest.exposure.readout_time - 120, now)
     assert timeline.estimate_manifest_age(manifest, now) == pytest.approx(10.5, abs=1)
+
+
+@pytest.mark.parametrize(("camera_step_s", "host_step_s"), [(0, 0), (-120, 0), (0, -120)])
+def test_waiting_image_keeps_its_age_across_a_reboot(camera_step_s, host_step_s):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links("summit-base")
+    manifest, uptime_s = seal_image(cluster), 20.0
+    true_time = manifest.exposure.readout_time + 80
+    timeline = Timeline(CameraClock(), lambda: true_time + host_step_s)
+    timeline.camera_clock.set_time(true_time + camera_step_s, uptime_s)
+    catalog = cluster.ledgers[SUMMIT].machine.context.catalog
+    ReadoutRecords(
+        SimpleNamespace(catalog=catalog, timeline=timeline, start_time=uptime_s), timeline.wall_time
+    )
+    assert timeline.estimate_manifest_age(manifest, uptime_s) == pytest.approx(80, abs=1)
 
 
 def test_records_of_published_images_are_deleted():

@@ -12,6 +12,7 @@ from typing import TypeVar
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.publication.replication import BatchReplicator
@@ -43,6 +44,7 @@ class BatchReplica:
     async def open(self) -> None:
         directory = Path(self._config.nodes[self._node_name].data_directory)
         self._store = await open_when_writable(partial(FileBatchStore, directory))
+        self._start_time, self._initial_sequences = time.monotonic(), self._store.sequences
         self._replicator = BatchReplicator(self._config, self._node_name, self._store, self._outbox)
 
     async def close(self) -> None:
@@ -95,8 +97,17 @@ class BatchReplica:
     def _attach_readout(self, batch: CommittedBatch) -> ServedBatch:
         readout = self._replicator.get_readout_monotonic(batch.manifest.sequence)
         if readout is None:
-            readout = self._replicator.camera_clock.convert_time(batch.manifest.exposure.readout_time)
+            readout = self._estimate_readout(batch.manifest)
         return ServedBatch.from_batch(batch, readout)
+
+    def _estimate_readout(self, manifest: BatchManifest) -> float | None:
+        """Use the camera's clock, unless the commit's latency shows that this clock has stepped back."""
+        readout_time = manifest.exposure.readout_time
+        if (readout := self._replicator.camera_clock.convert_time(readout_time)) is None:
+            return None
+        latest_commit = self._start_time if manifest.sequence in self._initial_sequences else time.monotonic()
+        latency_s = (self._store.get_commit_time(manifest.object_id) or readout_time) - readout_time
+        return min(readout, latest_commit - latency_s)
 
     async def _run_on_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)

@@ -1,7 +1,7 @@
 """Keeps the monotonic readout times of the images without a batch across restarts of a ledger.
 
-Without one, an age comes from the camera's clock, which may have stepped since the readout. A record is used
-only while the host's wall clock and monotonic clock have the offset that it states, so never after a reboot.
+Without one, an age comes from the camera's clock, which may have stepped since the readout. A record is exact
+while the host's wall clock and monotonic clock have the offset that it states. Otherwise it is a minimum age.
 """
 
 import contextlib
@@ -38,6 +38,10 @@ class ReadoutRecords:
                 self._sequences = self._sequences.with_number(sequence)
                 if abs(offset_s - current_offset_s) < _MAX_OFFSET_CHANGE_S:
                     context.timeline.record_readout(key, exposure, readout)
+                else:  # A reboot only shortens a monotonic age, and only a reboot makes it negative.
+                    has_rebooted = readout > context.start_time
+                    shift_s = offset_s - current_offset_s if has_rebooted else 0.0
+                    context.timeline.record_latest_readout(key, exposure, readout + shift_s)
 
     def store_readout(self, manifest: BatchManifest, finished: SequenceSet, now: float) -> None:
         """Also delete the records of `finished`, which then costs no sync of its own."""

@@ -26,6 +26,7 @@ class Timeline:
         self._get_wall_time = get_wall_time
         self._readouts: ReadoutTracker[tuple[ObjectKey, float]] = ReadoutTracker()
         """By object and the camera's readout time, because several exposures can be declared under one ID."""
+        self._latest_readouts: ReadoutTracker[tuple[ObjectKey, float]] = ReadoutTracker()
         self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._pending: dict[Stage, FIFOCache[SequenceNumber, ObjectKey]] = {
             "receipt": FIFOCache(_MAX_PENDING_OBJECTS),
@@ -40,8 +41,16 @@ class Timeline:
     def record_readout(self, key: ObjectKey, exposure: Exposure, readout: float) -> None:
         self._readouts.record_readout((key, exposure.readout_time), readout)
 
+    def record_latest_readout(self, key: ObjectKey, exposure: Exposure, readout: float) -> None:
+        """Record an upper bound, which applies only if the camera's clock gives a later time."""
+        self._latest_readouts.record_readout((key, exposure.readout_time), readout)
+
     def get_monotonic_age(self, key: ObjectKey, readout_time: float, now: float) -> float | None:
-        return self._readouts.get_age_s((key, readout_time), now)
+        age_s = self._readouts.get_age_s((key, readout_time), now)
+        if age_s is None and (min_age_s := self._latest_readouts.get_age_s((key, readout_time), now)):
+            camera_age_s = self.camera_clock.estimate_age(readout_time, self._get_wall_time(), now)
+            return min_age_s if min_age_s > camera_age_s else None
+        return age_s
 
     def estimate_age(self, key: ObjectKey, exposure: Exposure, now: float) -> float:
         """Return the monotonic age if it is known, else the age by the camera's clock."""
