@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.references.order import find_refused_references
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
     AmendingManifest,
@@ -256,7 +257,12 @@ class ContentsIndex:
         return self.merge_manifests(key, self._find_committed(key.object_id))
 
     def merge_manifests(self, key: ObjectKey, committed_sequence: SequenceNumber | None) -> ObjectContents:
-        contents = _merge_manifests(self._manifests.list_manifests(key), committed_sequence)
+        known = self._manifests.list_manifests(key)
+        if key.kind is ObjectKind.REFERENCE:
+            refused = find_refused_references(self._context, self._manifests, key)
+            contents = _merge_manifests([item for item in known if item.sequence not in refused], None)
+            return replace(contents, rivals=[item for item in known if item.sequence in refused])
+        contents = _merge_manifests(known, committed_sequence)
         first = next(iter(contents.manifests), None)
         if not (isinstance(first, SupplementaryManifest) and is_rival_id(key.object_id)):
             return contents

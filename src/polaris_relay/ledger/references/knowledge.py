@@ -31,6 +31,7 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
+from polaris_relay.ledger.references.order import find_refused_references
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Inventory
@@ -85,6 +86,7 @@ class ReferenceKnowledge:
         self._was_history_stored = context.role is SiteRole.SOURCE and stored == b"1"
         self.relies_on_summit = False
         """Whether this site has lost the history, and knows only what the summit's disks have kept."""
+        self._refused_references = EMPTY_SEQUENCES
         self._recorded_references = EMPTY_SEQUENCES
         """At the summit, the distributed references that are listed outside the data directory."""
         with contextlib.suppress(msgspec.DecodeError):
@@ -221,7 +223,8 @@ class ReferenceKnowledge:
             self._context.sets.distributed |= inventory.distributed
         if self._primary_site in self._inventories.reachable_sites:
             self._primary_contact_time = now
-        if pending := self._manifests.references - self._context.sets.distributed:
+        pending = self._manifests.references - self._context.sets.distributed - self._refused_references
+        if pending and not self._is_merging():  # An unmerged manifest may have the same ID.
             timeout_s = _OUTAGE_TIMEOUT_MULTIPLE * self._context.config.settings.link_timeout_s
             is_alone = self._context.role is SiteRole.STANDBY and now > self._primary_contact_time + timeout_s
             if is_alone:
@@ -229,7 +232,14 @@ class ReferenceKnowledge:
             sites = [self._context.site] if is_alone else self._context.config.processing_sites
             inventories = map(self._inventories.get_inventory, sites)
             receipts = (inventory.receipts - inventory.under_replicated for inventory in inventories)
-            self._context.sets.distributed |= reduce(and_, receipts, pending)
+            self._mark_distributed(reduce(and_, receipts, pending))
+
+    def _mark_distributed(self, sequences: SequenceSet) -> None:
+        for manifest in filter(None, map(self._manifests.get_manifest, sequences)):
+            self._refused_references |= find_refused_references(
+                self._context, self._manifests, manifest.object_key
+            )
+        self._context.sets.distributed |= sequences - self._refused_references
 
     def _find_blocked_replacements(self, pending: SequenceSet) -> SequenceSet:
         """Return the references that must wait for the primary site, which could not find out about them.

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.sequences import SequenceAllocator
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure, ReferenceManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 
@@ -28,6 +29,21 @@ class ReferenceVersion(NamedTuple):
     replaced_ids: frozenset[str] = frozenset()
 
 
+def find_refused_references(context: LedgerContext, manifests: ManifestIndex, key: ObjectKey) -> SequenceSet:
+    """Return the manifests of a reference whose files differ from those of its first distributed one.
+
+    A summit that has lost its disks can seal them. Until one is distributed, the first manifest decides.
+    """
+    references = [item for item in manifests.list_manifests(key) if isinstance(item, ReferenceManifest)]
+    if len(references) < 2:
+        return EMPTY_SEQUENCES
+    references.sort(key=lambda item: (item.sequence not in context.sets.distributed, item.sequence))
+    files = {entry.file for entry in references[0].entries}
+    return SequenceSet.from_numbers(
+        item.sequence for item in references if {entry.file for entry in item.entries} != files
+    )
+
+
 def list_versions(
     context: LedgerContext, manifests: ManifestIndex, exposure: Exposure
 ) -> list[ReferenceVersion]:
@@ -35,6 +51,8 @@ def list_versions(
     versions: dict[str, ReferenceVersion] = {}
     for row in context.catalog.find_references(exposure.field, exposure.band):
         if isinstance(manifest := manifests.get_manifest(row.sequence), ReferenceManifest):
+            if row.sequence in find_refused_references(context, manifests, manifest.object_key):
+                continue
             key, sequences, replaced_ids = versions.get(
                 manifest.object_id, ReferenceVersion(manifest.object_id)
             )
@@ -62,14 +80,14 @@ class ReferenceOrder:
     def __init__(self, context: LedgerContext, manifests: ManifestIndex) -> None:
         self._context = context
         self._manifests = manifests
-        self._cached_references = EMPTY_SEQUENCES
+        self._cached_references = EMPTY_SEQUENCES, EMPTY_SEQUENCES
         self._versions: dict[tuple[str | None, str | None], list[ReferenceVersion]] = {}
         self._checked_inputs: object = None
         self.unordered = EMPTY_SEQUENCES
         """At the standby site, the manifests that must not count as distributed yet."""
 
     def list_versions(self, exposure: Exposure) -> list[ReferenceVersion]:
-        references = self._manifests.references & self._manifests.sequences
+        references = self._manifests.references & self._manifests.sequences, self._context.sets.distributed
         if references != self._cached_references:
             self._cached_references, self._versions = references, {}
         if (key := (exposure.field, exposure.band)) not in self._versions:
@@ -89,7 +107,7 @@ class ReferenceOrder:
                 continue
             versions = self.list_versions(manifest.exposure)
             own = next((item for item in versions if item.reference_id == manifest.object_id), None)
-            if own is None or own.sequences & distributed:
+            if own is None or manifest.sequence not in own.sequences or own.sequences & distributed:
                 continue
             required_ids = list_replaced_ids(
                 item

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.ledger.references.order import ReferenceOrder
+from polaris_relay.ledger.references.order import ReferenceOrder, find_refused_references
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.errors import NotFoundError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -47,7 +47,11 @@ class ReferenceIndex:
         manifests = self.list_manifests(reference_id)
         if any(isinstance(manifest, RetirementManifest) for manifest in manifests):
             return None
-        references = (manifest for manifest in manifests if isinstance(manifest, ReferenceManifest))
+        key = ObjectKey(ObjectKind.REFERENCE, reference_id)
+        refused = find_refused_references(self._context, self._manifests, key)
+        references = (
+            item for item in manifests if isinstance(item, ReferenceManifest) and item.sequence not in refused
+        )
         return max(references, key=lambda manifest: self.is_delivered(manifest.sequence), default=None)
 
     def find_newest_reference(
