@@ -18,7 +18,7 @@ it. Whichever two sites committed it, one of them is in the new quorum, and has 
 
 **Tests.** The last six in `tests/publication/test_outage_restarts.py`. The simulator no longer excuses an image for naming the absent site.
 
-**Cost.** Such an image waits about 10 s. If the summit restarts after it has voted on an open ID with both partners, that ID needs both.
+**Cost.** Such an image waits about 10 s, or 30 s without a partner, because the quorum of all three sites does not depend on the vote logs. If the summit restarts after it has voted on an open ID with both partners, that ID needs both.
 
 **Remaining.** No rule removes these waits, because each state equals one in which the absent site has committed the ID:
 

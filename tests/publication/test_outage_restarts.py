@@ -272,7 +272,9 @@ def test_resubmitted_image_commits_without_the_absent_site(absent_site, ledger_c
     for process in cluster.list_site_processes(absent_site):
         process.crash_process()
     cluster.camera.resubmit_object(cluster.camera.create_submission())
-    cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=20.0)
+    cluster.scheduler.advance_clock(25.0)
+    assert not cluster.checker.published
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=15.0)
 
 
 @pytest.mark.parametrize(("emptied_ledger", "absent_ledger"), [(BASE, MAIN), (MAIN, BASE)])
@@ -285,7 +287,7 @@ def test_image_that_release_0_4_committed_without_the_summit_gets_no_second_batc
     cluster.scheduler.advance_clock(1.0)
     cluster.lose_disk(emptied_ledger)
     cluster.connect_only(SUMMIT, emptied_ledger)
-    cluster.scheduler.advance_clock(30.0)
+    cluster.scheduler.advance_clock(60.0)
     assert not cluster.ledgers[emptied_ledger].batches.sequences
     cluster.network.filters.clear()
     cluster.ledgers[absent_ledger].start_process()

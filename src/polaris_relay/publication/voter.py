@@ -248,9 +248,9 @@ class Voter:
             self._chooser.handle_tick(now)
         if self._fallback:
             self._fallback.handle_tick(now)
-            partner = self._fallback.partner if self._fallback.is_due(now) else None
             for image_id, commit in self._commits.items():
-                self._update_fallback(commit, image_id, partner)
+                is_due = self._fallback.is_due(now, has_partner=any(commit.partners))
+                self._update_fallback(commit, image_id, self._fallback.partner if is_due else None)
         if now >= self._resolution_time:
             self._resolution_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
