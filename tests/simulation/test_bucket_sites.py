@@ -90,8 +90,8 @@ def test_late_files_are_released_with_the_first_files(create_bucket_cluster):
 
 
 def test_future_readout_time_does_not_retain_later_images(create_bucket_cluster, monkeypatch):
-    # As after a reboot, a restarted ledger uses no stored monotonic readout time.
-    monkeypatch.setattr("polaris_relay.ledger.readout_records._MAX_OFFSET_CHANGE_S", 0.0)
+    # The restarted ledger has no stored readout time, as for any older image.
+    monkeypatch.setattr("polaris_relay.ledger.readout_records.ReadoutRecords.store_readout", lambda *_: None)
     cluster = create_bucket_cluster("archive", retention_s=20.0)
     future = cluster.camera.create_submission()
     declaration = cluster.camera._prepare_declaration(future)
