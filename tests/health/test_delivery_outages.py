@@ -255,7 +255,7 @@ def test_candidate_of_main_that_base_commits_in_an_ocean_outage_waits_for_a_gate
     (header,) = cluster.ledgers[SUMMIT].batches.list_headers(None, None, 1)
     assert header.summary.processing_site == "main"
     cluster.scheduler.advance_clock(30)
+    delivery_time = cluster.ledgers[SUMMIT].get_wall_time()  # `cut_links` advances the clock by 3 s.
     cluster.cut_links()
-    delivery_time = cluster.ledgers[SUMMIT].get_wall_time()  # The manual counts until a gateway's return.
     cluster.wait_until(lambda: cluster.gateways[MAIN_GATEWAY].batches.durable, "the batch")
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
