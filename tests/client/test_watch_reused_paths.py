@@ -137,3 +137,17 @@ async def test_copy_is_uploaded_after_a_restart_and_is_then_deleted(camera):
     assert camera.summit.stored["E"]["a.fits"].digest == digest
     await wait_until(lambda: camera.count_pending_images() == 0)
     assert not camera.read_notices()
+
+
+@pytest.mark.xfail(strict=True, reason="K226")
+async def test_new_journal_skips_the_ids_that_a_reused_path_has_had(camera):
+    summit, path = camera.summit, await camera.hold_exposure("E")
+    await camera.stop_watchers()
+    shutil.rmtree(path.parent)
+    for table in (summit.exposures, summit.camera_ids, summit.declared, summit.stored):
+        table |= {f"E+{number}": table["E"] for number in range(2, 101)}
+    summit.journal.path, summit.request_count = camera.root / "other.sqlite", 0
+    camera.start_watcher()
+    camera.write_exposure("E")
+    await wait_until(lambda: "E+101" in summit.declared or summit.request_count > 100)
+    assert "E+101" in summit.declared
