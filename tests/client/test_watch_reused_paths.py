@@ -139,7 +139,6 @@ async def test_copy_is_uploaded_after_a_restart_and_is_then_deleted(camera):
     assert not camera.read_notices()
 
 
-@pytest.mark.xfail(strict=True, reason="K226")
 async def test_new_journal_skips_the_ids_that_a_reused_path_has_had(camera):
     summit, path = camera.summit, await camera.hold_exposure("E")
     await camera.stop_watchers()

@@ -39,6 +39,7 @@ CREATE TABLE IF NOT EXISTS saved_contents (
     digest BLOB, modification_time_ns TEXT, image_id TEXT, PRIMARY KEY (digest, modification_time_ns)
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS watch_start (id INTEGER PRIMARY KEY, start_time REAL);
+CREATE TABLE IF NOT EXISTS used_numbers (base_id TEXT PRIMARY KEY, last_number INTEGER) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS closed_images (image_id TEXT PRIMARY KEY) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS exposure_times (submission_id TEXT PRIMARY KEY, time_s REAL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS record_times (
@@ -255,10 +256,19 @@ class WatchJournal(IngestJournal):
 
     def find_unused_id(self, base_id: str) -> str:
         """Return the first of `base_id`, `base_id`+2, `base_id`+3... that no watched image has had."""
-        candidates = itertools.chain([base_id], (f"{base_id}+{number}" for number in itertools.count(2)))
         query = "SELECT 1 FROM watch_submissions WHERE image_id = ?"
         with self._open_transaction() as database:
+            row = database.execute(
+                "SELECT last_number FROM used_numbers WHERE base_id = ?", (base_id,)
+            ).fetchone()
+            numbers = itertools.count(row[0] + 1 if row else 2)
+            candidates = itertools.chain([base_id], (f"{base_id}+{number}" for number in numbers))
             return next(item for item in candidates if not database.execute(query, (item,)).fetchall())
+
+    def record_used_number(self, base_id: str, number: int) -> None:
+        """Make `find_unused_id` continue after `base_id`+`number`, which the cluster has."""
+        with self._open_transaction() as database:
+            database.execute("REPLACE INTO used_numbers VALUES (?, ?)", (base_id, number))
 
     def find_nearest_image(self, source: Path, header: HeaderIdentity) -> SubmittedImage | None:
         """Return the processed image from `source` whose time is nearest to `header`, or else the latest."""

@@ -17,6 +17,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import re
 import time
 from collections.abc import Callable, Coroutine
 from pathlib import Path
@@ -431,6 +432,8 @@ class DirectoryWatcher:
             self._refused_files |= {file.fingerprint: is_version for file in locations}
             outcome = f"submitting {[file.name for file in conflicting]} separately"
             outcome += ", without alerts" if is_version else ""
+        else:
+            await self._skip_used_ids(image.image_id)
         logger.warning("%s; %s", error, outcome, extra={"image_id": image.image_id})
         declared_names = frozenset(file.name for file in image.declaration.files)
         absent_names = (
@@ -438,6 +441,22 @@ class DirectoryWatcher:
         )
         image.refused_names = declared_names.difference(absent_names)
         await self._remove_files(image, refused)
+
+    async def _skip_used_ids(self, taken_id: str) -> None:
+        """Find the end of the numbered IDs after `taken_id` by an exponential search, and journal it."""
+        if (match := re.fullmatch(r"(.+)\+([1-9][0-9]{0,7})", taken_id)) is None:
+            return
+        base_id, last_number, step = match[1], int(match[2]), 1
+        while step:
+            try:
+                await self._client.get_object_status(
+                    ObjectKey(ObjectKind.IMAGE, f"{base_id}+{last_number + step}")
+                )
+            except NotFoundError:
+                step //= 2
+            else:
+                last_number, step = last_number + step, 2 * step
+        await asyncio.to_thread(self._journal.record_used_number, base_id, last_number)
 
     async def _remove_lost_files(
         self, delivery: _Delivery, vanished: list[PendingFile], status: ObjectStatus | None
