@@ -1,6 +1,7 @@
 import _sqlite3
 import contextlib
 import ctypes
+import resource
 import sqlite3
 from unittest.mock import Mock
 
@@ -55,3 +56,18 @@ def test_failed_reopening_after_a_full_disk_is_retried(tmp_path, monkeypatch, er
     with contextlib.closing(database):
         database.commit()
         assert database.query("SELECT * FROM rows") == [(1,), (2,)]
+
+
+def test_queued_table_creation_does_not_fail_a_query_on_a_full_disk(tmp_path):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    with contextlib.closing(Database(tmp_path / "test.sqlite", "CREATE TABLE rows (value)", 1)) as database:
+        database.write("CREATE TABLE IF NOT EXISTS added (value)")
+        database.write("INSERT INTO added VALUES (1)")
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+        try:
+            with pytest.raises(RetryableError):
+                database.commit()
+            assert database.query("SELECT * FROM added") == [(1,)]
+        finally:
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        database.commit()

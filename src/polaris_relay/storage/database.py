@@ -186,6 +186,8 @@ class Database:
     def _apply_writes(self) -> None:
         if self._needs_reopening:
             self._reopen_connection()
+        if self._unapplied_writes and not self._connection.in_transaction:
+            self._connection.execute("BEGIN")  # sqlite3 would commit a CREATE TABLE at once.
         for statement, parameters in self._unapplied_writes.values():
             self._connection.execute(statement, parameters)
         self._unapplied_writes.clear()
