@@ -15,6 +15,7 @@ from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, S
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_own_files import NAMES, create_host, create_rival, upload_once
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links, save_images
 from tests.simulation.test_replicated_custody import record_messages
 
@@ -412,3 +413,33 @@ def test_full_summit_does_not_count_the_lost_files_of_an_unsaved_image_as_evicte
     ledger = cluster.ledgers[SUMMIT].machine
     assert not ledger.inventories.is_saved(*ledger.manifests.list_sequences(partial.key))
     assert not ledger.holdings.evicted
+
+
+@pytest.mark.parametrize(
+    ("site", "lacking_sites"),
+    [
+        ("summit", []),
+        ("base", []),
+        pytest.param(
+            "summit",
+            ["base", "main", "archive"],
+            id="one copy",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K224: no site fetches a file without a manifest"
+            ),
+        ),
+    ],
+)
+def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site, lacking_sites):
+    cluster = create_cluster()
+    aborted = cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000))
+    upload_once(cluster, create_host(cluster, aborted, -15, camera_id="camera"), stalled=NAMES[1:])
+    retake = upload_once(cluster, create_host(cluster, create_rival(aborted), 0, camera_id="camera"))
+    cluster.scheduler.advance_clock(5.0)
+    assert count_files(cluster, site, retake.files.values()) == len(NAMES)
+    assert count_files(cluster, site, aborted.files.values()) == 1
+    for lacking_site in lacking_sites:
+        delete_files(cluster, lacking_site, aborted.files.values())
+    limit_capacity(cluster, site, 0)
+    cluster.wait_until(lambda: not count_files(cluster, site, retake.files.values()), "the eviction")
+    assert not count_files(cluster, site, aborted.files.values())

@@ -8,6 +8,7 @@ import threading
 from unittest.mock import Mock
 
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 
 from polaris_relay.model.errors import RetryableError
@@ -381,3 +382,14 @@ async def test_unreadable_file_is_not_claimed_until_a_read_succeeds(open_store, 
         assert 1 not in list_claimed_indexes(store, manifest)
         assert (await store.confirm_share(manifest, False, {})).held == [0, 2]
     assert await store.confirm_share(manifest, False, {}) == Share([0, 1, 2], [])
+
+
+async def test_verification_names_the_intact_files_that_no_manifest_lists(open_store):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    content = bytes(1000)
+    intact, corrupt = (replace(item.key, size=1000, digest=blake3(content).digest()) for item in samples[:2])
+    assert await store.write_files([(intact, content), (corrupt, content)]) == [None, None]
+    flip_bit(await store.get_path(corrupt), 10)
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [], unlisted_files=(intact,))
+    assert list_claimed_indexes(store, manifest) == [0, 1, 2]

@@ -169,4 +169,7 @@ class Custodian:
         self, ledger: str, request_id: int, verification: Verification, now: float
     ) -> None:
         self._running_request_ids.remove(request_id)
-        self._context.outbox.send(ledger, VerificationReply(request_id, verification.verified))
+        reply = VerificationReply(
+            request_id, verification.verified, tuple(sorted(verification.unlisted_files))
+        )
+        self._context.outbox.send(ledger, reply)

@@ -17,7 +17,7 @@ after a pause deletes nothing on old evidence.
 
 import itertools
 import logging
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial, reduce
@@ -30,7 +30,7 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import join_sequences
@@ -73,6 +73,8 @@ class _Round:
     pending_ledgers: dict[str, str]
     """The ledger that was asked at each site that has not replied."""
     verified: list[SequenceSet] = field(default_factory=list)
+    unlisted_counts: Counter[FileKey] = field(default_factory=Counter)
+    """How many sites have verified each file that they know no manifest of."""
 
 
 @dataclass
@@ -80,6 +82,8 @@ class _Release:
     manifest: Manifest
     sequences: SequenceSet
     """All manifests of the image that were verified."""
+    unlisted_files: set[FileKey]
+    """Verified files of the submissions that have lost the image's ID."""
     query_time: float
     deadline: float
 
@@ -132,9 +136,7 @@ class Evictor:
         self._update_withdrawn()
         while self._pending_releases and now >= self._pending_releases[0].query_time:
             release = self._pending_releases.popleft()
-            self._share_queries.start_query(
-                release.manifest, partial(self._release_image, release.sequences, release.deadline)
-            )
+            self._share_queries.start_query(release.manifest, partial(self._release_image, release))
         if has_second_copies and not self._round:
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
@@ -163,6 +165,7 @@ class Evictor:
             return
         del current.pending_ledgers[site]
         current.verified.append(reply.verified)
+        current.unlisted_counts.update(set(reply.unlisted_files))
         for key, sequences in list(current.images.items()):
             if sum(not sequences - verified for verified in current.verified) >= REQUIRED_COPY_COUNT:
                 del current.images[key]
@@ -170,7 +173,9 @@ class Evictor:
                     self._withdrawn |= sequences
                     self._update_withdrawn()
                     times = now + WITHDRAWAL_DELAY_S, current.deadline + WITHDRAWAL_DELAY_S
-                    self._pending_releases.append(_Release(manifest, sequences, *times))
+                    counts = current.unlisted_counts
+                    files = {f for f in counts if f.object_key == key and counts[f] >= REQUIRED_COPY_COUNT}
+                    self._pending_releases.append(_Release(manifest, sequences, files, *times))
         if not current.pending_ledgers or not current.images:
             self._finish_round(current, now)
 
@@ -288,15 +293,13 @@ class Evictor:
         self._round = None
         self._next_round_time = now + ROUND_INTERVAL_S
 
-    def _release_image(
-        self, verified: SequenceSet, deadline: float, result: ShareQueryResult, now: float
-    ) -> None:
-        manifest = result.manifest
+    def _release_image(self, release: _Release, result: ShareQueryResult, now: float) -> None:
+        manifest, verified = result.manifest, release.sequences
         self._withdrawn -= verified
         self._update_withdrawn()
         self._next_round_time = max(self._next_round_time, now + ROUND_INTERVAL_S)
         released = self._list_released_manifests(manifest.object_key, verified & self._find_evictable())
-        if now > deadline or _collect_sequences(released) != verified:
+        if now > release.deadline or _collect_sequences(released) != verified:
             return
         logger.warning(
             "evicting %s for lack of space", manifest.object_key, extra={"image_id": manifest.object_id}
@@ -304,6 +307,11 @@ class Evictor:
         # A relay obeys one release for each query, so that release has the files of the other manifests too.
         others = [other for other in released if other.entries and other.sequence != manifest.sequence]
         other_files = [entry.file for other in others for entry in other.entries]
+        if release.unlisted_files and not any(
+            reply.report.manifests - self._manifests.sequences for reply in result.replies.values()
+        ):
+            known = self._manifests.list_manifests(manifest.object_key)
+            other_files += sorted(release.unlisted_files - {e.file for item in known for e in item.entries})
         for relay, indexes in result.shares.items():
             if others:
                 self._context.outbox.send(relay, EvictionNotice(_collect_sequences(others)))

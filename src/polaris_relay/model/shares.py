@@ -11,7 +11,7 @@ from functools import reduce
 import msgspec
 from msgspec.structs import replace
 
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
@@ -135,3 +135,5 @@ class Share(msgspec.Struct, frozen=True):
     faults: tuple[StorageFault, ...] = ()
     missing: tuple[int, ...] = ()
     """Indexed files that this verification did not find on the disk."""
+    unlisted_files: tuple[FileKey, ...] = ()
+    """Files of the object that this verification has found intact, and that no confirmed manifest lists."""

@@ -197,6 +197,7 @@ class ShareReply(Message, frozen=True):
     """The relay's state just after it confirmed the share."""
     faults: tuple[StorageFault, ...] = ()
     missing: tuple[int, ...] = ()
+    unlisted_files: tuple[FileKey, ...] = ()
 
 
 class ReleaseFiles(Message, frozen=True):
@@ -379,3 +380,5 @@ class VerificationRequest(Message, frozen=True):
 class VerificationReply(Message, frozen=True):
     request_id: int
     verified: SequenceSet
+    unlisted_files: tuple[FileKey, ...] = ()
+    """`Share.unlisted_files` of these objects. Release 0.5.0 omits them."""

@@ -186,7 +186,13 @@ class ShareReporter:
         if self._is_latest_query(key, query_id):
             self._latest_queries[key] = self._latest_queries[key]._replace(reply_time=now)
         reply = ShareReply(
-            query_id, share.held, share.corrupt, self._create_report(), share.faults, share.missing
+            query_id,
+            share.held,
+            share.corrupt,
+            self._create_report(),
+            share.faults,
+            share.missing,
+            share.unlisted_files,
         )
         self._outbox.send(ledger, reply)
 

@@ -72,6 +72,7 @@ def confirm_share(
                 corrupt.append(index)
         except (OSError, RetryableError) as error:
             faults.append(store.faults.record_fault(key, file.name, error))
+    unlisted_files = _verify_unlisted_files(store, manifest) if verify else ()
     unreadable_names = {fault.file_name for fault in faults}
     if manifest_fault := _store_manifest(store, manifest):
         faults.append(manifest_fault)
@@ -82,7 +83,22 @@ def confirm_share(
     store.index.commit()
     if faults:
         logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
-    return Share(list(held), corrupt, tuple(faults), missing)
+    return Share(list(held), corrupt, tuple(faults), missing, unlisted_files)
+
+
+def _verify_unlisted_files(store: ChunkStore, manifest: Manifest) -> tuple[FileKey, ...]:
+    key = manifest.object_key
+    try:
+        files = {entry.get_file(key) for entry in store.index.copy_entries(key).values()}
+        files -= {entry.file for entry in manifest.entries}
+        for sequence in store.index.get_sequences(key) if files else ():
+            if other := read_manifest(store.layout, sequence):
+                files -= {entry.file for entry in other.entries}
+        return tuple(
+            file for file in sorted(files) if store.verify_file(file) and store.is_indexed_and_held(file)
+        )
+    except (OSError, RetryableError):
+        return ()
 
 
 def _is_missing(store: ChunkStore, file: FileKey) -> bool:
