@@ -286,3 +286,34 @@ def test_late_file_of_a_rival_from_the_same_camera_stays_with_the_rival(offset_s
     assert list_files(*get_status(cluster, winner).manifests) == [winner.files[name] for name in NAMES[:3]]
     _, batch = wait_for_image(cluster, f"{rival.key.object_id}+rival1")
     assert list_subtracted_files(batch) == [rival.files[name] for name in NAMES]
+
+
+@pytest.mark.xfail(strict=True, reason="K227")
+def test_copy_of_a_rival_with_lost_files_gets_their_alerts_once():
+    cluster, rival, rival_id = seal_labeled_rival()
+    cluster.relays[RELAY].replace_disk(None)
+    cluster.relays[RELAY].start_process()
+    cluster.checker.failing_files.update(rival.files.values())
+    cluster.cut_links()
+    cluster.wait_until(lambda: rival_id in cluster.checker.published, "the batch without the files", 200)
+    copy = submit_copy(cluster, rival)
+    assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[name] for name in NAMES]
+    upload_once(cluster, rival)
+    assert list_subtracted_files(wait_for_image(cluster, f"{rival_id}+supp1")[1]) == []
+    cluster.scheduler.advance_clock(10.0)
+    assert f"{rival_id}+supp2" not in cluster.checker.published
+
+
+@pytest.mark.xfail(strict=True, reason="K227")
+def test_copy_of_a_rival_gets_alerts_only_for_the_files_that_the_rival_abandoned():
+    cluster, winner, rival = create_exposures()
+    submit_files(cluster, winner, winner.files, "first")
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    submit_files(cluster, rival, rival.files, "second", stalled=NAMES[3:])
+    abandon_files(cluster, rival)
+    cluster.scheduler.advance_clock(5.0)
+    cluster.cut_links()
+    wait_for_image(cluster, f"{rival.key.object_id}+rival1")
+    copy = submit_copy(cluster, rival)
+    assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[NAMES[3]]]
