@@ -131,7 +131,7 @@ def test_rival_that_release_0_5_dismissed_becomes_an_image_without_repeated_aler
     cluster, _, rival, rival_id = seal_rival_at_emptied_summit()
     with (
         mock.patch.object(SupplementSealer, "handle_tick"),
-        mock.patch.object(Sealer, "_repeats_rival", return_value=False),
+        mock.patch.object(Sealer, "_find_repeated_digests", return_value=set()),
     ):
         cluster.cut_links()
         cluster.scheduler.advance_clock(10.0)
@@ -288,7 +288,6 @@ def test_late_file_of_a_rival_from_the_same_camera_stays_with_the_rival(offset_s
     assert list_subtracted_files(batch) == [rival.files[name] for name in NAMES]
 
 
-@pytest.mark.xfail(strict=True, reason="K227")
 def test_copy_of_a_rival_with_lost_files_gets_their_alerts_once():
     cluster, rival, rival_id = seal_labeled_rival()
     cluster.relays[RELAY].replace_disk(None)
@@ -304,7 +303,6 @@ def test_copy_of_a_rival_with_lost_files_gets_their_alerts_once():
     assert f"{rival_id}+supp2" not in cluster.checker.published
 
 
-@pytest.mark.xfail(strict=True, reason="K227")
 def test_copy_of_a_rival_gets_alerts_only_for_the_files_that_the_rival_abandoned():
     cluster, winner, rival = create_exposures()
     submit_files(cluster, winner, winner.files, "first")

@@ -100,7 +100,15 @@ class IngestCore:
         self._is_token_issuer = is_token_issuer
         self._open_objects = OpenObjects(context, holdings, contents)
         self._sealer = Sealer(
-            context, manifests, holdings, images, offers, contents, self._open_objects, sequences
+            context,
+            manifests,
+            holdings,
+            images,
+            offers,
+            contents,
+            self._open_objects,
+            sequences,
+            self._find_lost_files,
         )
         self._space_grants = SpaceGrants(
             self._count_missing_files,
@@ -332,6 +340,16 @@ class IngestCore:
         return UploadConfirmation(
             request_id, False, has_other_bytes and self._is_decided(contents), is_contested
         )
+
+    def _find_lost_files(self, contents: ObjectContents) -> set[FileKey]:
+        """Return the files that the summit lacks, of the manifests that no site is known to have held."""
+        receipts = [self._inventories.get_inventory(site).receipts for site in self._context.config.sites]
+        return {
+            file
+            for sequence in contents.sequences
+            if not self._inventories.was_saved(sequence) and not any(sequence in item for item in receipts)
+            for file in self._acquirer.list_missing_files(sequence)
+        }
 
     def _has_waited_for_peers(self, now: float) -> bool:
         return now > self._context.start_time + 2 * self._context.config.settings.link_timeout_s

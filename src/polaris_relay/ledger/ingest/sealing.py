@@ -9,6 +9,7 @@ Invariants:
 """
 
 import logging
+from collections.abc import Callable
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -16,14 +17,14 @@ from msgspec.structs import replace
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
-from polaris_relay.ledger.ingest.contents import ContentsIndex
+from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents, list_absent_names
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.references.order import list_replaced_ids, list_versions
 from polaris_relay.ledger.sequences import SequenceAllocator
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
     ImageManifest,
     LateFilesManifest,
@@ -65,6 +66,7 @@ class Sealer:
         contents: ContentsIndex,
         open_objects: OpenObjects,
         sequences: SequenceAllocator,
+        find_lost_files: Callable[[ObjectContents], set[FileKey]],
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -74,6 +76,7 @@ class Sealer:
         self._contents = contents
         self._open_objects = open_objects
         self._sequences = sequences
+        self._find_lost_files = find_lost_files
         self._ledgers = context.config.list_ledgers(context.site)
         self._step_time = context.start_time
         self._resume_time = context.start_time
@@ -176,8 +179,8 @@ class Sealer:
         is_waiting = is_full and bool(awaited_names and holdings.stored - self._manifests.references)
         return is_waiting and holdings.find_blocking_partial_image() is None
 
-    def _repeats_rival(self, submission: Submission) -> bool:
-        """Whether a rival image has every science file. A conflict makes older clients take another ID."""
+    def _find_repeated_digests(self, submission: Submission) -> set[bytes]:
+        """Return the digests that a rival image publishes. A conflict makes older clients take another ID."""
         rivals = self._context.sets.complete_rivals
         if rivals != self._rival_sequences:
             manifests = filter(None, map(self._manifests.get_manifest, rivals))
@@ -187,12 +190,13 @@ class Sealer:
         digests = {
             file.digest for name, file in submission.files.items() if submission.assignments[name].detector
         }
-        return any(
-            digests <= {entry.file.digest for entry in rival.entries.values()}
-            and _get_labels(convert_contents(rival)) == _get_labels(submission)
+        return {
+            file.digest
             for key in {self._rival_keys[digest] for digest in digests & self._rival_keys.keys()}
             for rival in self._contents.get_contents(key).list_complete_rivals()
-        )
+            if _get_labels(convert_contents(rival)) == _get_labels(submission)
+            for file in {entry.file for entry in rival.entries.values()} - self._find_lost_files(rival)
+        }
 
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         key, contents = open_object.key, open_object.contents
@@ -201,8 +205,12 @@ class Sealer:
         absent_names = tuple(sorted([*missing_names, *abandoned_names]))
         entries = tuple(submission.assignments[file.name].create_entry(file) for file in new_files)
         is_image = key.kind is ObjectKind.IMAGE
-        if is_image and key == submission.storage_key and self._repeats_rival(submission):
-            entries = tuple(replace(entry, detector=None, reference=None) for entry in entries)
+        if is_image and key == submission.storage_key:
+            digests = self._find_repeated_digests(submission)
+            entries = tuple(
+                replace(entry, detector=None, reference=None) if entry.file.digest in digests else entry
+                for entry in entries
+            )
         sequence = self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed)
         contention = open_object.find_contention() or UNSET
         manifest: Manifest

@@ -30,8 +30,8 @@ class Coverage:
         for batch in batches:
             self.attempted |= {entry.file.name: entry for entry in batch.manifest.batch_entries}
             file_names = {entry.detector: entry.file.name for entry in batch.manifest.batch_entries}
-            for name in file_names.values():
-                self.lost_files.pop(name, None)
+            for entry in batch.manifest.batch_entries:
+                self.lost_files.pop(entry.file.name, None)
             for result in batch.decode_batch().results:
                 if result.status is DetectorStatus.FAILED:
                     entry = self.attempted[file_names[result.detector]]

@@ -44,13 +44,13 @@ def find_resubmitted_digests(rival: ObjectContents, catalog: Catalog, manifests:
 
     A camera that got a conflict may have submitted it again. Only images of its size and labels are read.
     """
-    key, exposure = rival.manifests[0].object_key, rival.manifests[0].exposure
+    keys, exposure = {manifest.object_key for manifest in rival.manifests}, rival.manifests[0].exposure
     total_bytes = sum(entry.file.size for entry in rival.entries.values())
     rows = catalog.list_objects(ObjectKind.IMAGE, exposure.readout_time - _MAX_READOUT_ERROR_S, None, None)
     sequences = (
         row.sequence
         for row in rows
-        if row.object_key != key
+        if row.object_key not in keys
         and (row.total_bytes, row.exposure.field, row.exposure.band, row.exposure.is_calibration)
         == (total_bytes, exposure.field, exposure.band, exposure.is_calibration)
     )

@@ -48,7 +48,7 @@ from polaris_relay.model.manifest import (
     SupplementaryManifest,
     get_parent_id,
 )
-from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id
+from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id, is_rival_id
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import (
     ReprocessReply,
@@ -274,6 +274,13 @@ class SupplementSealer:
         entries += [coverage.attempted[name] for name in recovered_names]
         if not entries:
             return False
+        if is_rival_id(parent.object_id):
+            rival = self._contents.get_contents(parent.object_key)
+            digests = find_resubmitted_digests(rival, self._context.catalog, self._manifests)
+            entries = [
+                replace(entry, detector=None, reference=None) if entry.file.digest in digests else entry
+                for entry in entries
+            ]
         pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         # Without any reference, the batch names the files and the reason.
         reference = pinned or self._select_reference(parent, None)
