@@ -43,7 +43,6 @@ async def damaged_image(start_observatory, tmp_path, monkeypatch):
         await tasks.close()
 
 
-@pytest.mark.xfail(strict=True, reason="K229")
 async def test_every_file_in_the_directory_gets_a_notice(damaged_image):
     _, _, unreported_paths = damaged_image
     await wait_until(lambda: not unreported_paths, test_recovery.TIMEOUT_S)

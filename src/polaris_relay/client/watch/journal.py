@@ -72,6 +72,8 @@ class PendingImage(msgspec.Struct):
     files: list[PendingFile]
     refused_names: frozenset[str] = frozenset()
     """The names in a refused declaration, except those that the summit's image lacks."""
+    has_lost_file: bool = False
+    """Whether a sealed file is at no site and not in the directory, so that the image cannot be saved."""
 
     @property
     def image_id(self) -> str:

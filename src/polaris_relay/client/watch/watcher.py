@@ -136,6 +136,16 @@ def _is_published(image: PendingImage, status: ObjectStatus) -> bool:
     return names >= {file.name for file in image.files}
 
 
+def _list_published_digests(status: ObjectStatus) -> set[bytes]:
+    """Return the digests of the sidecars, and of the files that the committed batch has results for."""
+    return {
+        entry.file.digest
+        for manifest in status.manifests
+        for entry in manifest.batch_entries
+        if entry.detector is None or manifest.sequence == status.committed_sequence
+    }
+
+
 def _has_declared_fingerprint(image: PendingImage, name: str, status: ObjectStatus) -> bool:
     """Whether the sealed file `name` may be that of `image`, for which release 0.5 journaled no digest."""
     sealed = get_provenance(status).fingerprints.get(name)
@@ -301,7 +311,21 @@ class DirectoryWatcher:
                 on_held(status)
         if _is_published(image, status):
             self._published_ids.add(image.submission_id)
-        return Milestone.SAVED in status.milestones
+        if Milestone.SAVED in status.milestones:
+            return True
+        if image.has_lost_file and await self._has_published_all_files(image, status):
+            async with self._planning_lock:
+                image.files = []  # Their records stay, so a scan archives them again without alerts.
+            return True
+        return False
+
+    async def _has_published_all_files(self, image: PendingImage, status: ObjectStatus) -> bool:
+        """Whether each science file of `image` has been processed for its batch or a supplementary one."""
+        keys = (ObjectKey(ObjectKind.IMAGE, image_id) for image_id in status.supplement_ids)
+        statuses = [status, *[await self._client.get_object_status(key) for key in keys]]
+        return set[bytes]().union(*map(_list_published_digests, statuses)) >= {
+            file.digest for file in image.files
+        }
 
     async def _fetch_status(self, image: PendingImage) -> ObjectStatus:
         """Return the status of `image`, or of the rival image that has all its files."""
@@ -473,6 +497,8 @@ class DirectoryWatcher:
         declaration, lost_files = image.declaration, [file for file in vanished if file.name in names]
         for file in lost_files:
             report_vanished_file(file.local_path)
+        sealed_digests = {entry.file.digest for entry in _list_sealed_files(status).values()}
+        image.has_lost_file |= any(file.digest in sealed_digests for file in lost_files)
         if not delivery.is_declared or (status and status.manifests and not has_same_time(image, status)):
             image.refused_names |= names  # An image with this ID at the summit is that of another exposure.
         if not delivery.is_declared and len(lost_files) < len(image.files):
