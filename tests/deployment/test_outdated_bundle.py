@@ -1,11 +1,11 @@
-"""A host that has run with a generation refuses earlier ones, whichever bundle is installed later."""
+"""An outdated bundle readmits no replaced host and no retired key."""
 
 import pytest
 
 from polaris_relay.config.file import load_config
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.cluster_processes import run_reaper
-from tests.deployment.loopback import Deployment, write_loopback_config
+from tests.deployment.loopback import Deployment, run_deployment, write_loopback_config
 from tests.polling import wait_until
 
 
@@ -24,3 +24,14 @@ async def test_outdated_bundle_does_not_readmit_a_replaced_host(tmp_path):
     installed_path = deployment.get_installed_directory("summit-relay-0") / "polaris.toml"
     installed_path.write_text(outdated_text)
     assert not GenerationTable(load_config(installed_path)).accept_generation("base-relay-0", 0)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="K230")
+async def test_gateway_whose_every_key_is_retired_exits(tmp_path):
+    async with run_deployment(write_loopback_config(tmp_path)) as deployment:
+        for step in ("add-key", "use-key", "retire-key"):
+            await deployment.run_command("token", step)
+        process = deployment.processes.pop("main-gateway-0")
+        await deployment.restart_nodes(*deployment.list_nodes("base"))
+        await wait_until(lambda: "Error: every token key" in process.log_path.read_text())

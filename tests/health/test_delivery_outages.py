@@ -259,3 +259,19 @@ def test_candidate_of_main_that_base_commits_in_an_ocean_outage_waits_for_a_gate
     cluster.cut_links()
     cluster.wait_until(lambda: cluster.gateways[MAIN_GATEWAY].batches.durable, "the batch")
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K231")
+def test_latency_ends_at_a_site_that_was_down_during_the_outage():
+    cluster = commit_without_gateways()
+    cluster.wait_until(lambda: cluster.ledgers[BASE].batches.durable, "the copy")
+    cluster.ledgers[BASE].crash_process()
+    cluster.scheduler.advance_clock(6)
+    cluster.ledgers[MAIN].crash_process()
+    cluster.scheduler.advance_clock(6)
+    cluster.ledgers[BASE].start_process()
+    delivery_time = restart_gateways(cluster)
+    cluster.scheduler.advance_clock(30)
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+    cluster.ledgers[MAIN].start_process()
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)

@@ -17,6 +17,7 @@ from polaris_relay.gateway.state import GatewayState
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.model.errors import AuthenticationError
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers
+from polaris_relay.protocol.gateway_messages import RevocationQuery
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.security.credentials import create_client_context, create_server_context
@@ -175,9 +176,27 @@ async def test_host_from_a_backup_before_a_key_rotation_refuses_the_retired_key(
         restored.authenticate_token(token)
 
 
-def test_revocation_with_an_unknown_key_from_a_gateway_is_not_stored(config, tmp_path):
+def test_revocation_with_an_unknown_key_from_a_gateway_is_not_stored_or_forwarded(config, tmp_path):
     ledger_config = install_bundle(config, LEDGER, tmp_path / "bundles")
     rotate_key(config)
     nodes = connect_nodes({GATEWAY: config, LEDGER: ledger_config})
     nodes[GATEWAY].add_revocation(certificates.revoke_reader(config, "reader"))
     assert RevocationSet(ledger_config, LEDGER, Mock()).token_ids == set()
+    other = "base-gateway-0"
+    nodes[other] = Mock()
+    nodes[LEDGER].handle_message(Envelope(other, RevocationQuery(b""), 0.0))
+    assert nodes[other].handle_message.call_args.args[0].message.revocations == []
+
+
+@pytest.mark.xfail(strict=True, reason="K230")
+async def test_retirement_of_a_key_ends_its_open_streams(config):
+    old_token = issue_token(config, "old")
+    token_keys.add_key(config)
+    token_keys.use_key(config)
+    worker = WorkerState(config, GATEWAY, Mock(), Mock())
+    old_claims, new_claims = map(worker.authenticate_token, (old_token, issue_token(config, "new")))
+    token_keys.retire_keys(config)
+    await worker.apply_update(GatewayState(revoked_token_ids=frozenset(read_revocations(config))), [])
+    worker.check_claims(new_claims)
+    with pytest.raises(AuthenticationError, match="retired"):
+        worker.check_claims(old_claims)
