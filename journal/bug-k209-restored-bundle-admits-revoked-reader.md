@@ -12,5 +12,5 @@ enforced, but neither stored nor sent on, so a compromised gateway cannot make i
 **Test.** `tests/protocol/test_revocations.py`: `test_host_from_a_backup_before_a_key_rotation_learns_later_revocations` and
 `test_host_from_a_backup_before_a_key_rotation_refuses_the_retired_key`.
 
-**Cost.** The outdated gateway accepts no token until it has a current key. If that key is lost with the newer `deployment/`, rotate again.
+**Cost.** The outdated gateway does not run (K230) until it has a current key. If that key is lost with the newer `deployment/`, rotate again.
 A key that release 0.5.0 retired has no such record.

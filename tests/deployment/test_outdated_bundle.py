@@ -27,7 +27,6 @@ async def test_outdated_bundle_does_not_readmit_a_replaced_host(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="K230")
 async def test_gateway_whose_every_key_is_retired_exits(tmp_path):
     async with run_deployment(write_loopback_config(tmp_path)) as deployment:
         for step in ("add-key", "use-key", "retire-key"):

@@ -261,7 +261,6 @@ def test_candidate_of_main_that_base_commits_in_an_ocean_outage_waits_for_a_gate
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K231")
 def test_latency_ends_at_a_site_that_was_down_during_the_outage():
     cluster = commit_without_gateways()
     cluster.wait_until(lambda: cluster.ledgers[BASE].batches.durable, "the copy")

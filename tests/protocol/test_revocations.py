@@ -188,7 +188,6 @@ def test_revocation_with_an_unknown_key_from_a_gateway_is_not_stored_or_forwarde
     assert nodes[other].handle_message.call_args.args[0].message.revocations == []
 
 
-@pytest.mark.xfail(strict=True, reason="K230")
 async def test_retirement_of_a_key_ends_its_open_streams(config):
     old_token = issue_token(config, "old")
     token_keys.add_key(config)

@@ -115,7 +115,9 @@ def create_report(
         outages=merge_outages(
             outage
             for outage in outages
-            if outage.start_time < until and (outage.end_time or wall_time) > since
+            if outage.start_time < until
+            and (outage.end_time or wall_time) > since
+            and outage.end_time != outage.start_time
         ),
         copy_counts_by_site={
             site: dict.fromkeys(CopyState, 0) | dict(Counter(summary.copies[site] for summary in summaries))

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from functools import lru_cache, partial
 from pathlib import Path
 from typing import NamedTuple, Protocol
@@ -81,9 +81,8 @@ class WorkerState:
         self.tickets = TicketIssuer(config, node_name)
         self.public_keys = read_public_keys(config)
         self._keys_by_id = dict(zip(list_trusted_key_ids(config), self.public_keys, strict=True))
-        self._verify_token = lru_cache(maxsize=16_384)(
-            lambda token: verify_claims(token, self.public_keys, TOKEN_AUDIENCE)
-        )
+        self._key_ids_by_claims: defaultdict[TokenClaims, set[str]] = defaultdict(set)
+        self._verify_token = lru_cache(maxsize=16_384)(self._verify_signature)
         self._reported_is_current = False
         self._delivery_delays_s = deque([0.0], maxlen=2)
         """The longest delay since each of the last two fresh batches arrived."""
@@ -142,6 +141,15 @@ class WorkerState:
         for listener in self.listeners:
             listener.handle_tick(now)
 
+    def _verify_signature(self, token: str) -> TokenClaims:
+        """Also record the signing key, whose retirement ends the open streams of `token`."""
+        for key_id, key in self._keys_by_id.items():
+            with contextlib.suppress(AuthenticationError):
+                claims = verify_claims(token, [key], TOKEN_AUDIENCE)
+                self._key_ids_by_claims[claims].add(key_id)
+                return claims
+        return verify_claims(token, self.public_keys, TOKEN_AUDIENCE)  # Raises the error with its cause.
+
     def authenticate_token(self, token: str) -> TokenClaims:
         claims = self._verify_token(token)
         self.check_claims(claims)
@@ -150,6 +158,8 @@ class WorkerState:
     def check_claims(self, claims: TokenClaims) -> None:
         if claims.token_id in self.state.revoked_token_ids:
             raise AuthenticationError(f"token {claims.token_id} is revoked")
+        if (key_ids := self._key_ids_by_claims.get(claims)) and key_ids <= self.state.revoked_token_ids:
+            raise AuthenticationError(f"token {claims.token_id} has a retired key")
         if time.time() >= claims.expiry_time:
             raise AuthenticationError(f"token {claims.token_id} expired at {format_time(claims.expiry_time)}")
 

@@ -15,11 +15,12 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.peer_gateways import STATUS_INTERVAL_S
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory
 from polaris_relay.gateway.state import GatewayState
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import ConfigError, RetryableError
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
 from polaris_relay.node.watchdog import monitor_progress
 from polaris_relay.runtime.fork_server import ForkServer
 from polaris_relay.runtime.host import get_core_count
+from polaris_relay.security.tokens import list_trusted_key_ids
 from polaris_relay.transport.mesh import Mesh
 
 _CATCH_UP_LINK_TIMEOUTS = 2.5
@@ -36,7 +37,8 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
     backend: GatewayBackend = GatewayBackend(config, node_name, lambda *arguments: mesh.send(*arguments))
     on_message = filter_senders(config, node_name, backend.handle_message)
     mesh = Mesh(config, node_name, on_message=on_message, on_view=backend.handle_view)
-    node = config.nodes[node_name]
+    node, key_ids = config.nodes[node_name], list_trusted_key_ids(config)
+    _validate_token_keys(key_ids, backend.revocations.token_ids)
     async with contextlib.AsyncExitStack() as stack:
         _create_listener(node, reuse_port=False).close()  # Fails if another gateway has the port.
         stack.callback(MemoryDirectory(Path(node.data_directory)).delete_files)
@@ -49,14 +51,28 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
         stack.callback(backend.queries.close)
         await mesh.start()
         stack.push_async_callback(mesh.close)
-        async with asyncio.TaskGroup() as tasks:
-            for supervisor in supervisors:
-                tasks.create_task(supervisor.supervise_worker())
-            tasks.create_task(_synchronize_revocations(backend))
-            tasks.create_task(_supervise_query_process(backend))
-            catch_up_timeout_s = _CATCH_UP_LINK_TIMEOUTS * config.settings.link_timeout_s
-            with monitor_progress("batch store") as report_progress:
-                await _replicate_batches(backend, mesh, supervisors, catch_up_timeout_s, report_progress)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                for supervisor in supervisors:
+                    tasks.create_task(supervisor.supervise_worker())
+                tasks.create_task(_synchronize_revocations(backend))
+                tasks.create_task(_supervise_query_process(backend))
+                catch_up_timeout_s = _CATCH_UP_LINK_TIMEOUTS * config.settings.link_timeout_s
+                with monitor_progress("batch store") as report_progress:
+                    await _replicate_batches(
+                        backend, mesh, supervisors, catch_up_timeout_s, report_progress, key_ids
+                    )
+        except* ConfigError as errors:
+            raise errors.exceptions[0] from None
+
+
+def _validate_token_keys(key_ids: list[str], revoked_ids: frozenset[str]) -> None:
+    """Such a gateway would end every subscriber with status 401, so it must not run."""
+    if revoked_ids.issuperset(key_ids):
+        raise ConfigError(
+            f"every token key of this bundle is retired: {key_ids=}; install the current bundle or, "
+            "if that is lost, rotate the token key"
+        )
 
 
 def _create_listener(node: NodeConfig, *, reuse_port: bool) -> socket.socket:
@@ -87,6 +103,7 @@ async def _replicate_batches(
     supervisors: list[WorkerSupervisor],
     catch_up_timeout_s: float,
     report_progress: Callable[[], None],
+    key_ids: list[str],
 ) -> None:
     catch_up_deadline = time.monotonic() + catch_up_timeout_s
     revocations, published = backend.revocations, GatewayState()
@@ -111,6 +128,7 @@ async def _replicate_batches(
             advertisement=backend.advertisement,
         )
         if state != published:
+            _validate_token_keys(key_ids, state.revoked_token_ids)
             published = state
             for supervisor in supervisors:
                 supervisor.publish_state(state, fresh_batches)
