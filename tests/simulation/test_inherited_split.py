@@ -1,0 +1,39 @@
+"""An ID for which release 0.5.0 has committed two batches. All times are virtual."""
+
+import pytest
+
+from polaris_relay.model.partner import Partner, encode_token
+from polaris_relay.testbed.simulation.checker import SafetyChecker
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
+from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
+from tests.references.test_simulated_references import replace_disks
+from tests.simulation.test_repair import OCEAN_LINKS, cut_links
+from tests.simulation.test_rival_sidecar import create_exposures
+
+
+def commit_exposure(cluster, submission, partner, ledger):
+    cluster.connect_only(SUMMIT, ledger)
+    submission.token, submission.is_first = encode_token(bytes(16), partner), False
+    for _ in range(20):
+        cluster.camera.submit_once(submission)
+        cluster.scheduler.advance_clock(1.0)
+    assert cluster.ledgers[ledger].batches.sequences
+
+
+@pytest.mark.xfail(strict=True, reason="K228: each side takes the other's exposure for an unpublished rival")
+def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch):
+    monkeypatch.setattr(SafetyChecker, "check_publication", lambda *arguments: None)
+    cluster, first, second = create_exposures()
+    with inject_bug(SeededBug.NO_VOTE_LOG):
+        cluster.ledgers[BASE].crash_process()
+        commit_exposure(cluster, first, Partner.PRIMARY, MAIN)
+        cut_links(cluster, OCEAN_LINKS)
+        replace_disks(cluster, {process.name: None for process in cluster.list_site_processes("summit")})
+        cluster.ledgers[BASE].start_process()
+        commit_exposure(cluster, second, Partner.STANDBY, BASE)
+    cluster.network.filters.clear()
+    cut_links(cluster, [])
+    cluster.scheduler.advance_clock(60.0)
+    base_batches, main_batches = (cluster.ledgers[name].batches.sequences for name in (BASE, MAIN))
+    assert base_batches != main_batches
+    assert len(base_batches) == len(main_batches) == 1
