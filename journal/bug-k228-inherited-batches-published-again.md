@@ -6,6 +6,10 @@
 
 **Cause.** Each side took the other's exposure for a rival that had lost the ID and had no batch.
 
-**Open.** An attempt sealed no rival image for an exposure whose batch a peer advertises, and delayed a ledger's first scan by 4 s. It passed on a local cluster, but its other effects are unchecked.
+**Fix.** An exposure whose batch a peer advertises gets no rival image. `status` and `verify` still report the two batches.
 
-**Test.** An expected failure in `tests/simulation/test_inherited_split.py`.
+That alone left one rival image, which a ledger sealed 0.7 s after its start. A ledger therefore seals none in its first 4 s, which is the cost.
+
+**Test.** `tests/simulation/test_inherited_split.py`.
+
+**Limit.** A site that has both manifests, and has heard from no holder of the other batch by then, cannot tell that exposure from an ordinary rival.

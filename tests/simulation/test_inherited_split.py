@@ -1,7 +1,5 @@
 """An ID for which release 0.5.0 has committed two batches. All times are virtual."""
 
-import pytest
-
 from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
@@ -20,7 +18,6 @@ def commit_exposure(cluster, submission, partner, ledger):
     assert cluster.ledgers[ledger].batches.sequences
 
 
-@pytest.mark.xfail(strict=True, reason="K228: each side takes the other's exposure for an unpublished rival")
 def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch):
     monkeypatch.setattr(SafetyChecker, "check_publication", lambda *arguments: None)
     cluster, first, second = create_exposures()

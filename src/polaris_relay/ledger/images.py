@@ -43,6 +43,8 @@ class ImageTracker:
         self.open_images: dict[SequenceNumber, OpenImage] = {}
         self.without_local_batch = EMPTY_SEQUENCES
         """The FRESH, LATE and QUEUED images."""
+        self.known_batches = EMPTY_SEQUENCES
+        """The batches that this ledger holds or that a peer has advertised."""
         self.without_known_batch = EMPTY_SEQUENCES
         """Those of `without_local_batch` for which no peer has advertised a batch either."""
 
@@ -112,6 +114,7 @@ class ImageTracker:
                 del self.open_images[sequence]
 
     def record_known_batches(self, known: SequenceSet) -> None:
+        self.known_batches = known
         self.without_known_batch = self.without_local_batch and self.without_local_batch - known
 
     def open_queued_images(self, candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:

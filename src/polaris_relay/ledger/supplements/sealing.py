@@ -60,6 +60,8 @@ from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
 
+_START_DELAY_S = 4.0
+"""Lets the peers of a restarted ledger advertise their batches before it seals a rival image."""
 _SCAN_INTERVAL_S = 0.5
 _MANIFESTS_PER_SCAN = 8
 _SUMMARIES_PER_SCAN = 32
@@ -245,8 +247,13 @@ class SupplementSealer:
         """Seal the next image that a rival of the chain's parent is owed. Return whether any is owed."""
         parent = chain.parent
         winner = self._contents.merge_manifests(parent.object_key, parent.sequence)
-        if not (rivals := winner.list_complete_rivals()):
+        published = self._images.known_batches  # Release 0.5.0 could commit both exposures.
+        if not (
+            rivals := [item for item in winner.list_complete_rivals() if item.sequences[0] not in published]
+        ):
             return False
+        if self._scan_time < self._context.start_time + _START_DELAY_S:
+            return True
         batches, numbers = list(chain.batches), itertools.count(1)
         while self._batches.find_sequence(rival_id := format_rival_id(parent.object_id, next(numbers))):
             other = self._load_chain(rival_id)
