@@ -22,20 +22,30 @@ A lead that reproduced has a bug ID and a file of its own. This page records the
 
 All of these come from a machine with a load average of 50 to 180 on 32 cores.
 
-- With relays of 8 MB, each of several fault histories had about a dozen statuses that called an image held at `summit` or `base` although
-  its files were gone just afterwards. Six of eight that were examined coincided with an eviction. Release 0.5.0 had five in one run.
-- The same histories ended with a `verify` that found files missing at the summit, probably from K165. They also had images that waited
-  over 60 s with a path up: 4 with release 0.5.0, 5 before the fix of K173, and 19 after it, in one run each.
+- The histories with relays of 8 MB gave K165, K199, K200 and K212. With those fixes, `verify` passed in all six runs, and the last run without
+  faults passed every check. Runs with faults still fail two checks:
+  - "Held" within 1.4 s of an eviction's deletion, 11 times in the last run: 7 at a ledger that was cut off from the site, and 4 in requests
+    that began before the deletion.
+  - Waits over 60 s, 4 in the last run. The traced ones were refused for lack of space, because references and partial images took over half of
+    the summit's 16 MB. One run without faults, at a load average of 150, had 15.
 - One history had three late deliveries with `late=false`. Under overload, another run of release 0.5.0 had 393 that were 1 to 3 s late without the flag.
-- A coordinator that reused a partial image's ID within 10 s once mixed two exposures, and was told saved.
-- A watched late file of a rival image once became a partial `ID+2`.
+- `reference add` once returned while `base` was down with erased disks, and the three other sites held the reference.
+- `--resubmit` once joined another camera's declaration, and kept waiting for that camera's sidecar.
+- While a rival waited, `status ID` once combined its readout time with the winner's batch.
+
+## Seen outside a cluster
+
+- Undersampled, shifted stars (sigma 0.35) gave 37 false alerts without a warning, mostly of low reliability.
+- Seeing that varies over a frame biased fluxes by 25%. Faint stars biased a zero point by 0.3 magnitudes, with a warning.
+- A column `Right Ascension (h)` is read as degrees, with a warning.
 
 ## From reading the code, not yet tried
 
-- A plug-in that imports, and then crashes in every run at only one site, may fail its detectors although the other site has results.
-- Since the fix of K63, a rolled-back vote log may give two batches without a rival.
-- The fix of K145 may suppress the alerts of a mislabeled rival that is submitted again with the right labels.
-- The watcher may attach the next exposure's early sidecar to the previous image.
-- One very large file may be refilled and evicted without end, because a refill assumes that files spread evenly over relays.
-- A generation that a node knows only from its configuration is not recorded, so an outdated bundle may readmit a replaced host.
-- `fetch` may say that a site knows no image while the bucket cannot return its manifest.
+- A late file that reaches a rival image just before its copy under another ID is sealed may get alerts twice.
+- A wait that names only an ID may succeed at a summit ledger that is cut off from the only one that knows a loser without uploads.
+- A summit that rebuilds from its bucket, or a new ledger that has never listed its bucket, may answer 404 for an image that is only there.
+- Watched exposures that are under 5 s apart may mix after a dropped detector.
+- `verify` may ignore an unreachable sibling ledger.
+- A reader who was added after a restored backup of `deployment/` may have to be added again before `revoke-reader` accepts the name.
+- Quantized padding at the sky's level that is under about 56 pixels wide may stay unmasked without a warning.
+- Wide defocused rings without any paired source may still be registered by their hot pixels.
