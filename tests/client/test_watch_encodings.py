@@ -34,6 +34,20 @@ def test_mosaic_is_new_if_only_its_second_extension_has_new_pixels(watch, frame_
     assert watch.plan_changes().keys() == watch.archive_only_ids == {"a+3"}
 
 
+@pytest.mark.xfail(strict=True, reason="K232: only three images are sampled")
+@pytest.mark.parametrize(("frame_count", "weight_map_count"), [(4, 0), (16, 0), (1, 1), (4, 4)])
+def test_quantized_mosaic_with_an_edited_time_is_only_archived(watch, frame_count, weight_map_count):
+    frames = [*watch.generator.normal(1000, 10, (frame_count, 20, 300)).astype(np.float32)]
+    frames += [np.ones((20, 300), np.float32)] * weight_map_count
+    watch.start()
+    for minute in range(2):
+        write_tiles(path := watch.directory / "a.fits.fz", frames, minute, quantize_level=16 - minute)
+        os.utime(path, (minute, minute))
+        assert watch.plan_changes()
+        frames = [fits.getdata(path, index + 1) for index in range(len(frames))]
+    assert watch.archive_only_ids == {"a+2"}
+
+
 @pytest.mark.parametrize(
     ("codecs", "minute"),
     [
