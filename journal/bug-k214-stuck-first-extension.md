@@ -11,6 +11,6 @@ time.
 another time, the file is a version only if a sample of each of its images matches.
 
 **Cost.** Two more samples in the journal, and another pass over a gzipped file. A quantized mosaic of over three images whose
-time card is edited is published again.
+time card was edited was then published again, which is K232.
 
 **Test.** `tests/client/test_watch_encodings.py::test_mosaic_is_new_if_only_its_second_extension_has_new_pixels`.

@@ -21,7 +21,9 @@ def write_tiles(path, frames, minute, **options):
     )
 
 
-@pytest.mark.parametrize(("frame_count", "is_dated"), [(2, False), (2, True), (3, False), (8, True)])
+@pytest.mark.parametrize(
+    ("frame_count", "is_dated"), [(2, False), (2, True), (3, False), (8, False), (8, True)]
+)
 def test_mosaic_is_new_if_only_its_second_extension_has_new_pixels(watch, frame_count, is_dated):
     frames = watch.generator.normal(1000, 10, (frame_count, 20, 300)).astype(np.float32)
     watch.start()
@@ -34,7 +36,6 @@ def test_mosaic_is_new_if_only_its_second_extension_has_new_pixels(watch, frame_
     assert watch.plan_changes().keys() == watch.archive_only_ids == {"a+3"}
 
 
-@pytest.mark.xfail(strict=True, reason="K232: only three images are sampled")
 @pytest.mark.parametrize(("frame_count", "weight_map_count"), [(4, 0), (16, 0), (1, 1), (4, 4)])
 def test_quantized_mosaic_with_an_edited_time_is_only_archived(watch, frame_count, weight_map_count):
     frames = [*watch.generator.normal(1000, 10, (frame_count, 20, 300)).astype(np.float32)]

@@ -90,7 +90,7 @@ class PixelIdentity(msgspec.Struct, frozen=True):
     image_count: int = 0
     """0 in a record from before release 0.6."""
     further_samples: tuple[PixelSample | None, ...] = ()
-    """Those of the middle and the last image of a file with several."""
+    """Those of the images after the first."""
 
     @property
     def samples(self) -> list[PixelSample | None]:
@@ -139,7 +139,6 @@ def read_pixel_identity(path: Path) -> PixelIdentity:
     digest, other_digest, is_tile_compressed = hash_image_data(path)
     content_key = blake3(digest + other_digest + str(path.stat().st_size).encode()).digest(16)
     images = list(iterate_pixel_samples(path))
-    further_indexes = sorted(index for index in {len(images) // 2, len(images) - 1} if index > 0)
     return PixelIdentity(
         *(digest, is_tile_compressed, content_key, *read_pixel_sample(path)),
         has_unstable_encoding=any(
@@ -147,7 +146,7 @@ def read_pixel_identity(path: Path) -> PixelIdentity:
             for sample, header in images
         ),
         image_count=len(images),
-        further_samples=tuple(images[index][0] for index in further_indexes),
+        further_samples=tuple(sample for sample, _ in images[1:]),
     )
 
 

@@ -147,8 +147,8 @@ class FitsRecord(msgspec.Struct, frozen=True):
         if has_same_data:
             return has_same_path or has_same_header or pixels.has_same_content(other.pixels)
         if is_match is not None:
-            # The sampled images may be those of dead detectors.
-            is_decisive = has_same_time or pixels.image_count <= matches.count(True)
+            # If only the first image is compared, it may be that of a dead detector.
+            is_decisive = has_same_time or pixels.image_count <= len(matches)
             return is_match and is_decisive and (has_same_path or self.has_same_name_and_date(other))
         if has_same_format:
             return has_same_path and has_same_header and self.has_same_name_and_time(other)
