@@ -97,3 +97,20 @@ def test_batch_of_release_0_3_0_can_be_recomputed(tmp_path):
         for task in batch.manifest.list_tasks()
     }
     assert encode_batch(batch.manifest, results) == batch.data
+
+
+@pytest.mark.xfail(strict=True, reason="K234")
+@pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
+def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
+    rng, (rows, columns) = np.random.default_rng(0), np.indices((400, 400))
+    stars = [(x, y, rng.uniform(1e4, 1e5)) for x in range(50, 400, 60) for y in range(50, 400, 60)]
+    frames = []
+    for fwhm, sources in zip(fwhms, (stars, [*stars, (200.2, 200.7, 50_000)]), strict=True):
+        alpha_squared = fwhm**2 / (4 * (2**0.4 - 1))
+        profiles = (
+            flux * (1 + ((columns - x) ** 2 + (rows - y) ** 2) / alpha_squared) ** -2.5
+            for x, y, flux in sources
+        )
+        frames.append(rng.poisson(1000 + sum(profiles) * 1.5 / (np.pi * alpha_squared)).astype("f4"))
+    detections = get_detections(process_files(*write_pair(tmp_path, *frames)))
+    assert detections["psfFlux"] == pytest.approx([-50_000], rel=0.1)

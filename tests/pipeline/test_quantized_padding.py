@@ -1,14 +1,20 @@
 """After coarse lossy compression, padding is masked, sky is searched, and an ambiguous region is named."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from astropy.io import fits
 
+from polaris_relay.pipeline import quantized_padding
+from polaris_relay.pipeline.inputs import open_file_pair
 from tests.pipeline.frames import (
     SIDE,
     TRANSIENT,
     assert_detections_match,
+    create_task,
     get_detections,
+    observe_sources,
     process_files,
     render_gaussians,
     write_pair,
@@ -89,3 +95,28 @@ def test_padding_that_equals_the_sky_around_it_is_named(tmp_path):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K95: sky with new sources has the same pixels")
 def test_padding_that_equals_the_sky_around_it_gives_no_alert(tmp_path):
     assert_detections_match(process_padding_within_quiet_sky(tmp_path)[0], [TRANSIENT])
+
+
+@pytest.mark.xfail(strict=True, reason="K233")
+@pytest.mark.parametrize(
+    ("sky", "level", "method"), [(0.1, 4, DITHER), (0.5, 4, DITHER), (0.5, 16, NO_DITHER)]
+)
+def test_quantized_sky_with_few_counts_is_not_padding(tmp_path, sky, level, method):
+    pixels = observe_sources(STARS / (1, 1, 100), 1, sky)
+    hdu = fits.CompImageHDU(pixels, quantize_level=level, quantize_method=method, dither_seed=5)
+    assert np.isfinite(read_masked_pixels(tmp_path, hdu)).all()
+
+
+def read_masked_pixels(directory, hdu):
+    hdu.writeto(path := directory / "sky.fits")
+    with open_file_pair(create_task(path, path), path, path) as files:
+        return files.read_images(0)[0].pixels
+
+
+@pytest.mark.xfail(strict=True, reason="K235")
+def test_chance_runs_of_coarse_sky_cause_no_search_of_the_whole_image(tmp_path):
+    pixels = np.random.default_rng(0).normal(np.linspace(1000, 1030, 2048), 10, (2048, 2048)).astype("f4")
+    hdu = fits.CompImageHDU(pixels, quantize_level=1, quantize_method=DITHER, dither_seed=5)
+    with mock.patch.object(quantized_padding, "_find_cores", wraps=quantized_padding._find_cores) as spy:
+        assert np.isfinite(read_masked_pixels(tmp_path, hdu)).all()
+    assert max(call.args[0].size for call in spy.call_args_list) < pixels.size / 10

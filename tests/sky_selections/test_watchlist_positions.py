@@ -298,3 +298,42 @@ def test_warning_of_a_commented_row_reaches_standard_error(tmp_path, arguments):
     command = [sys.executable, *arguments, *options]
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=False)
     assert "ignoring 1 rows that begin with '#', first line 2" in result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="K236")
+@pytest.mark.parametrize(
+    ("frame", "suffix"),
+    [(FK4(), "ecsv"), (FK5(equinox="J1975"), "ecsv"), (FK4(equinox="B1900"), "ecsv"), (FK4(), "fits")],
+)
+@pytest.mark.filterwarnings("ignore:Attribute .* cannot be added to FITS Header")
+def test_skycoord_metadata_states_the_frame(tmp_path, frame, suffix):
+    TARGETS.transform_to(frame).to_table().write(path := tmp_path / f"list.{suffix}")
+    assert_positions(path)
+
+
+@pytest.mark.xfail(strict=True, reason="K236")
+@pytest.mark.parametrize(
+    "comment", ["Coordinates: J2027.0", "J2027 positions", "apparent coordinates", "Positions: apparent"]
+)
+def test_comment_with_a_current_equinox_is_refused(tmp_path, comment):
+    (path := tmp_path / "list.csv").write_text(f"# {comment}\nra,dec\n150,2")
+    with pytest.raises(InvalidInputError, match="a comment mentions"):
+        read_watchlist(path, radius_arcsec=1)
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        "J2000.0",
+        "PSR J2021+3651",
+        "SDSS J202712.3+101010",
+        "RX J2015.6+3711",
+        "Epoch J2016.0",
+        "ICRS at J2016.0",
+        "J2015.5 (Gaia DR2)",
+        "positions, apparent magnitudes",
+    ],
+)
+def test_comment_with_a_name_or_an_epoch_states_no_frame(tmp_path, comment):
+    (path := tmp_path / "list.csv").write_text(f"# {comment}\nra,dec\n150,2")
+    assert_positions(path, SkyCoord([150], [2], unit="deg"))
