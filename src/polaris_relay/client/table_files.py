@@ -17,9 +17,11 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+from astropy.coordinates import frame_transform_graph
 from astropy.io import ascii as ascii_tables
 from astropy.io import fits, registry, votable
 from astropy.table import Column, Table
+from astropy.time import Time
 from astropy.utils.data import get_readable_fileobj
 
 from polaris_relay.model.errors import InvalidInputError
@@ -96,13 +98,20 @@ def _annotate_fits_column(column: Column, header: Any, number: int) -> None:
 
 
 def list_header_frames(header: Any) -> list[tuple[Any, Any]]:
-    """Return the frame that the FITS keywords in the mapping `header` declare, if any."""
+    """Return the frame that the FITS or astropy keywords in the mapping `header` declare, if any."""
     # EPOCH is the former name of EQUINOX, and recent catalogs use it for the epoch of their positions.
     epoch = header.get("EPOCH")
     equinox = (
         epoch if not epoch or re.fullmatch(r"[BJ]?(1900|1950|2000)(\.0*)?", str(epoch)) else f"EPOCH={epoch}"
     )
-    frame = header.get("RADESYS", header.get("RADECSYS")), header.get("EQUINOX", equinox)
+    # SkyCoord.to_table() writes `frame` and `equinox`. Other writers use FRAME for an exposure's number.
+    name = str(header.get("frame", header.get("FRAME"))).lower()
+    system = name if name in frame_transform_graph.get_names() else None
+    system = "FK4-NO-E" if system == "fk4noeterms" else system
+    equinox = header.get("EQUINOX", header.get("equinox", equinox))
+    if isinstance(equinox, Time):
+        equinox = equinox.byear_str if name.startswith("fk4") else equinox.jyear_str
+    frame = header.get("RADESYS", header.get("RADECSYS", system)), equinox
     return [frame] if any(frame) else []
 
 

@@ -54,9 +54,12 @@ _PUNCTUATION = str.maketrans("\N{MINUS SIGN}\N{EN DASH}\N{PRIME},", "--'.")
 _OLD_EQUINOX = re.compile(r"\b(?:B1[89]\d\d|1855|1875|1900|1950|1975)\b")
 _OTHER_FRAME = re.compile(
     r"(?i)\b(?:FK4|(?:equinox|FK5)\W*J?(?!2000)\d{4}|JNow\b|(?:equinox|equator) of date"
+    r"|apparent (?:coord\w*|positions?|places?|RA\b)|(?:coord\w*|positions?|frame)(?:\s*[:=]| are)\s*apparent"
+    r"|J(?!2000|2015\.5|2016)20\d\d(?!(?:\.\d+)?[-+\N{MINUS SIGN}]\d|\d)"
     r"|(?:B1[89]\d\d|J19\d\d(?!\.\d+[-+])|(?<![.:])(?<!C )1950)(?![-+]?\d))"
 )
-"""In free text, a mention of a frame that is not J2000. A name such as J1939+2134 is none."""
+"""In free text, a mention of a frame that is not J2000. A name such as J1939+2134 is none, nor are
+Gaia's epochs J2015.5 and J2016."""
 _EPOCH = re.compile(r"(?i)\bEp(och)?\W*J[\d.]+")
 _FRAME_COLUMNS = {
     "equinox|eq|equi": r"(?i)(J?2000(\.0*)?|ICRS|nan)?",
