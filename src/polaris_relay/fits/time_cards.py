@@ -266,6 +266,15 @@ def _parse_instant(
     return instant
 
 
+def _read_time_offset(header: Header) -> float:
+    """Return TIMEOFFS, or else its OGIP equivalent: TIMEZERI plus TIMEZERF, or TIMEZERO."""
+    if (offset := header.get_checked_number("TIMEOFFS")) is not None:
+        return offset
+    if (offset := header.get_checked_number("TIMEZERI")) is not None:
+        return offset + (header.get_checked_number("TIMEZERF") or 0)
+    return header.get_checked_number("TIMEZERO") or 0
+
+
 def _read_relative_instant(
     convert_time: ConvertTime, header: Header, keyword: str, scale: TimeScale | None
 ) -> _Instant | None:
@@ -275,7 +284,7 @@ def _read_relative_instant(
         origin = origin_day + (header.get_checked_number("MJDREFF") or 0)
     if origin is None or (offset := header.get_checked_number(keyword)) is None:
         return None
-    offset += header.get_checked_number("TIMEOFFS") or 0
+    offset += _read_time_offset(header)
     days = offset * _read_unit_seconds(header, keyword) / SECONDS_PER_DAY
     if not (0 <= origin < _MAX_MJD and _MIN_MJD < origin + days < _MAX_MJD):
         raise CardError(f"{header.describe_card(keyword)} after MJDREF={origin} is not a valid time")
