@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
 from polaris_subtraction.saturation import Column
+from polaris_subtraction.stars import estimate_local_background
 
 _CHECKED_PEAK_COUNT = 8
 _MAX_FLUX_BIAS = 0.075
@@ -25,6 +26,7 @@ _MIN_CONFIRMING_SNR = 30
 _MIN_NEIGHBOR_RATIO = 0.1
 """Each pixel around the peak of a resolved source has this share of the peak, unlike with a cosmic ray."""
 _MIN_CONFIRMING_STAR_COUNT = 3
+_BACKGROUND_RADIUS_SIGMA = 5
 
 
 def _cut_stamp(pixels: NDArray[Any], x: float, y: float, radius: int) -> NDArray[Any]:
@@ -44,6 +46,11 @@ def _measure_flux_ratio(difference: Difference, match: Match, x: float, y: float
     is_undefined = difference.is_undefined
     if is_undefined is not None and _cut_stamp(is_undefined, x, y, int(2 * difference.point_sigma)).any():
         return math.nan
+    return _compute_curvature_ratio(difference, match, stamp)
+
+
+def _compute_curvature_ratio(difference: Difference, match: Match, stamp: NDArray[Any]) -> float:
+    """Return the curvature of the positive 3 x 3 `stamp` over that of the filtered Gaussian profile."""
     curvature_x, curvature_y = (
         -math.log(line[0] * line[2] / line[1] ** 2) for line in (stamp[1], stamp[:, 1])
     )
@@ -68,12 +75,31 @@ def _estimate_ratio_error(difference: Difference) -> float:
     return difference.point_sigma**2 / (2 * math.sqrt(difference.filter_variance.prod()))
 
 
+def _measure_profile_ratio(difference: Difference, match: Match, is_science: bool) -> float:
+    """Return the curvature ratio of the sources that gave the profile, in one filtered image; at least 1.
+
+    A profile with wings has a sharper core than its Gaussian, which is no bias of the flux.
+    """
+    if match.point_source_positions is None:
+        return 1.0
+    ratios, radius = [], int(_BACKGROUND_RADIUS_SIGMA * difference.point_sigma)
+    images = (difference.template, difference.score) if is_science else (difference.template,)
+    for x, y in (match.point_source_positions - difference.origin).tolist():
+        core, surroundings = (
+            np.sum([_cut_stamp(image, x, y, size) for image in images], axis=0) for size in (1, radius)
+        )
+        if core.shape == (3, 3) and (core := core - estimate_local_background(surroundings)).min() > 0:
+            ratios.append(_compute_curvature_ratio(difference, match, core / core.max()))
+    return max(float(np.median(ratios)), 1.0) if ratios else 1.0
+
+
 def _measure_biases(difference: Difference, match: Match, peaks: Column) -> Column:
     """Return the factor by which the profile overstates each peak's flux, or 1 unless it alone shows that."""
     biases, ratio_error = np.ones(peaks.shape[1]), _estimate_ratio_error(difference)
     snrs = np.abs(peaks[2]) / peaks[3]
+    profile_ratios = [_measure_profile_ratio(difference, match, is_science) for is_science in (False, True)]
     for index, peak in enumerate(peaks[:3].T.tolist()):
-        ratio = _measure_flux_ratio(difference, match, *peak)
+        ratio = _measure_flux_ratio(difference, match, *peak) / profile_ratios[peak[2] > 0]
         limit = 1 + math.hypot(_MEAN_BIAS_LIMIT[1], _SINGLE_BIAS_LIMIT[0] * ratio_error / snrs[index])
         if ratio > limit and _is_resolved(difference, *peak):
             biases[index] = ratio

@@ -99,7 +99,6 @@ def test_batch_of_release_0_3_0_can_be_recomputed(tmp_path):
     assert encode_batch(batch.manifest, results) == batch.data
 
 
-@pytest.mark.xfail(strict=True, reason="K234")
 @pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
 def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
     rng, (rows, columns) = np.random.default_rng(0), np.indices((400, 400))
