@@ -5,6 +5,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 from astropy.io import fits
+from scipy.ndimage import gaussian_filter
 
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.masks import mask_non_sky_pixels
@@ -257,3 +258,10 @@ def test_amplifier_whose_noise_is_far_below_the_quantization_step_is_not_padding
     hdu.writeto(path := tmp_path / "sky.fits")
     with open_file_pair(create_task(path, path), path, path) as files:
         assert np.isfinite(files.read_images(0)[0].pixels).all()
+
+
+def test_padding_is_masked_in_an_integer_image_with_correlated_noise():
+    noise = gaussian_filter(np.random.default_rng(0).normal(0, 60, (SIDE, SIDE)), 2.2)
+    image = Image(np.rint(200 + noise).astype("f4") * (X >= 64), np.inf, Header({}), Path(), 0)
+    mask_non_sky_pixels(image)
+    assert np.array_equal(np.isnan(image.pixels), X < 64)

@@ -49,7 +49,24 @@ def test_dithered_padding_at_the_sky_level_gives_no_alert(tmp_path, region, step
     frames[frame_index][region] = 200.3
     detections, warnings = process_with_compression(tmp_path, frames, frame_index, step, DITHER)
     assert_detections_match(detections, [TRANSIENT])
-    assert not any("no sensitivity" in warning for warning in warnings)
+    # At `step`, padding of 128 pixels would pass for sky anywhere in the image.
+    assert warnings == [
+        f"{['image file science.fits', 'reference file reference.fits'][frame_index]}: alerts in "
+        "x=0..255 y=0..255 may be stars behind padding: the region is searched as sky, but its lossy "
+        "compression is too coarse to show all padding at the sky's level"
+    ]
+    hdu = fits.CompImageHDU(frames[frame_index], quantize_level=-step, quantize_method=DITHER, dither_seed=5)
+    is_masked = np.isnan(read_masked_pixels(tmp_path, hdu))
+    assert is_masked[region].mean() > 0.98 and is_masked[~region].mean() < 0.01
+
+
+@pytest.mark.parametrize("region", [X < 70, (X > 170) & (X < 182), PADDED_REGIONS["rotated corners"]])
+def test_finely_dithered_padding_at_the_sky_level_has_no_warning(tmp_path, region):
+    frames = create_frames(STARS, 15)
+    frames[1][region] = 200.3
+    detections, warnings = process_with_compression(tmp_path, frames, 1, 4, DITHER)
+    assert_detections_match(detections, [TRANSIENT])
+    assert warnings == []
 
 
 @pytest.mark.parametrize("method", [DITHER, NO_DITHER])
@@ -97,7 +114,6 @@ def test_padding_that_equals_the_sky_around_it_gives_no_alert(tmp_path):
     assert_detections_match(process_padding_within_quiet_sky(tmp_path)[0], [TRANSIENT])
 
 
-@pytest.mark.xfail(strict=True, reason="K233")
 @pytest.mark.parametrize(
     ("sky", "level", "method"), [(0.1, 4, DITHER), (0.5, 4, DITHER), (0.5, 16, NO_DITHER)]
 )
@@ -113,10 +129,23 @@ def read_masked_pixels(directory, hdu):
         return files.read_images(0)[0].pixels
 
 
-@pytest.mark.xfail(strict=True, reason="K235")
 def test_chance_runs_of_coarse_sky_cause_no_search_of_the_whole_image(tmp_path):
     pixels = np.random.default_rng(0).normal(np.linspace(1000, 1030, 2048), 10, (2048, 2048)).astype("f4")
     hdu = fits.CompImageHDU(pixels, quantize_level=1, quantize_method=DITHER, dither_seed=5)
     with mock.patch.object(quantized_padding, "_find_cores", wraps=quantized_padding._find_cores) as spy:
         assert np.isfinite(read_masked_pixels(tmp_path, hdu)).all()
     assert max(call.args[0].size for call in spy.call_args_list) < pixels.size / 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: the compression error is unknown")
+@pytest.mark.parametrize("is_decompressed", [True, False])
+def test_padding_with_an_unknown_compression_error_gives_no_alert(tmp_path, is_decompressed):
+    frames = np.array(create_frames(STARS, 15)) + (-200 if is_decompressed else 800)
+    frames[1][X + X.T < 190] = 0
+    paths = write_pair(tmp_path, *frames)
+    options = {} if is_decompressed else {"compression_type": "HCOMPRESS_1", "hcomp_scale": 2.5}
+    hdu = fits.CompImageHDU(frames[1], quantize_level=4, quantize_method=DITHER, dither_seed=5, **options)
+    hdu.writeto(paths[1], overwrite=True)
+    if is_decompressed:
+        fits.writeto(paths[1], fits.getdata(paths[1]), overwrite=True)
+    assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])

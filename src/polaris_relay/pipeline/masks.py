@@ -12,7 +12,12 @@ from numpy.typing import NDArray
 from polaris_relay.fits.header import Header
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
-from polaris_relay.pipeline.quantized_padding import DISJOINT_ERROR_FACTOR, RUN_ERROR_FACTOR, QuantizedImage
+from polaris_relay.pipeline.quantized_padding import (
+    DISJOINT_ERROR_FACTOR,
+    NEAR_ERROR_FACTOR,
+    RUN_ERROR_FACTOR,
+    QuantizedImage,
+)
 
 _RANGE = r"(?:(\d+):(\d+)|-?\*)"
 _SECTION = re.compile(rf"\[{_RANGE},{_RANGE}\]")
@@ -130,19 +135,36 @@ def _fill_regions(pixels: Pixels, starts: NDArray[np.int64], value: float) -> No
                 was_equal = is_equal
 
 
-def _sample_noise(pixels: Pixels) -> Pixels | None:
-    """Return (left neighbor, pixel, right neighbor) columns of pixels that differ from both neighbors.
+def _sample_triples(pixels: Pixels) -> Pixels:
+    """Return the left neighbors, the pixels and the right neighbors of a sample of the rows."""
+    rows = pixels[:: max(len(pixels) // _SAMPLE_ROW_COUNT, 1)]
+    return np.array([rows[:, :-2], rows[:, 1:-1], rows[:, 2:]])
 
-    Returns None if the image has no noise.
-    """
-    step = max(len(pixels) // _SAMPLE_ROW_COUNT, 1)
-    before, center, after = pixels[::step, :-2], pixels[::step, 1:-1], pixels[::step, 2:]
+
+def _sample_noise(triples: Pixels) -> Pixels | None:
+    """Return the pixels that differ from both neighbors, or None if the image has no noise."""
+    before, center, after = triples
     is_varying = np.minimum(np.abs(center - before), np.abs(center - after)) > 0
     is_varying &= np.isfinite(before + center + after)
     minimum_count = np.count_nonzero(is_varying & (center < before) & (center < after))
+    # Rounding to integers makes many minima two pixels wide.
+    minimum_count += np.count_nonzero(
+        ((center < before) & (center == after))[:, :-1] & (center < after)[:, 1:]
+    )
     if minimum_count < max(_MIN_MINIMUM_COUNT, _MIN_MINIMUM_SHARE * np.count_nonzero(is_varying)):
         return None
-    return np.array([values[is_varying] for values in (before, center, after)])
+    return np.asarray(center[is_varying])
+
+
+def _is_low_count_sky(triples: Pixels, errors: Pixels, value: float) -> bool:
+    """Return whether `value` surrounds noise that comes in units above the quantization step."""
+    is_disjoint = np.abs(triples[::2] - triples[1]) > DISJOINT_ERROR_FACTOR * (errors[::2] + errors[1])
+    varying_count = np.count_nonzero(is_disjoint.all(axis=0) & np.isfinite(triples).all(axis=0))
+    distances = np.abs(triples - np.float32(value))
+    is_in_range = distances <= RUN_ERROR_FACTOR * errors
+    is_outlier = is_in_range[0] & ~is_in_range[1] & is_in_range[2] & np.isfinite(triples[1])
+    far_count = np.count_nonzero(is_outlier & (distances[1] > NEAR_ERROR_FACTOR * errors[1]))
+    return bool(far_count > max(_MAX_SKY_SHARE * varying_count, np.count_nonzero(is_outlier) / 2))
 
 
 def _list_longest_runs(pixels: Pixels, errors: Pixels) -> NDArray[np.float64]:
@@ -163,9 +185,10 @@ def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool) -> list[str
     `errors` has the shape of `pixels`, or one row that applies to all rows.
     """
     runs = _list_longest_runs(pixels, DISJOINT_ERROR_FACTOR * errors)
-    if runs.size == 0 or (sample := _sample_noise(pixels)) is None:
+    if runs.size == 0 or (sample := _sample_noise(triples := _sample_triples(pixels))) is None:
         return []
-    bright_level = np.percentile(sample[1], _BRIGHT_PERCENTILE)
+    bright_level = np.percentile(sample, _BRIGHT_PERCENTILE)
+    triple_errors = _sample_triples(np.broadcast_to(errors, pixels.shape))
     border, border_errors = _get_border(pixels), _get_border(np.broadcast_to(errors, pixels.shape))
     quantized = QuantizedImage(pixels, errors, is_dithered) if errors.any() else None
     for _ in range(_MAX_FILL_VALUE_COUNT):
@@ -174,15 +197,17 @@ def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool) -> list[str
         start, _, low, high = runs[runs[:, 1].argmax()]
         margin = (RUN_ERROR_FACTOR - 1) * errors.flat[int(start) % errors.size]
         is_same_value = (runs[:, 2] <= high + margin) & (runs[:, 3] >= low - margin)
+        lengths = runs[is_same_value, 1]
         starts, runs = runs[is_same_value, 0].astype(np.int64), runs[~is_same_value]
         # A bright plateau is a saturated star, unless it lines a part of the border as padding does.
         border_count = np.count_nonzero((border >= low - border_errors) & (border <= high + border_errors))
         if low > bright_level and border_count < min(pixels.shape) / 2:
             continue
+        if _is_low_count_sky(triples, triple_errors, (low + high) / 2):
+            continue
         if quantized:
-            quantized.mask_padding(float(low), float(high))
-        # Runs of a value that also surrounds the noise are the sky of an image with few counts.
-        elif (sample[::2] == low).all(axis=0).mean() <= _MAX_SKY_SHARE:
+            quantized.mask_padding(float(low), float(high), starts[np.argsort(-lengths, kind="stable")])
+        else:
             _fill_regions(pixels, starts, low)
     return quantized.list_warnings() if quantized else []
 

@@ -10,6 +10,7 @@ import math
 from collections import defaultdict
 
 import numpy as np
+from numpy.typing import NDArray
 
 from polaris_relay.pipeline.morphology import (
     Box,
@@ -27,7 +28,7 @@ RUN_ERROR_FACTOR = 1.25
 DISJOINT_ERROR_FACTOR = 0.99
 """Without dithering, the full ranges of adjacent quantization levels share a value."""
 _ROUNDING_ERROR_FACTOR = 1.0002
-_NEAR_ERROR_FACTOR = 3
+NEAR_ERROR_FACTOR = 3
 """An outlier is near if it is at most one quantization step out of range."""
 _MAX_CHANCE_PROBABILITY = 1e-7
 """That sky fills a block at a given position."""
@@ -47,6 +48,10 @@ _MAX_UNREPORTED_AREA = 128
 _MAX_SKY_VALUE_COUNT = 4
 """Bounds the time for quiet sky with a gradient, which has cores at every level."""
 _SAMPLE_COUNT = 200_000
+_PROBED_RUN_COUNT = 32
+_PROBE_RADIUS = 128
+_MIN_PROBED_IMAGE_SIZE = _PROBED_RUN_COUNT * (2 * _PROBE_RADIUS) ** 2
+"""A larger image is searched for a value only if one of its longest runs has a core nearby."""
 _MAX_NAMED_BOX_COUNT = 8
 _MASKED_WARNING = (
     "no sensitivity in {}: a region without noise or sources is masked as padding, but may be sky whose "
@@ -80,6 +85,14 @@ def _compute_block_area(is_in_range: Mask, is_outlier: Mask) -> int:
     return max(math.ceil(math.log(_MAX_CHANCE_PROBABILITY, share)), _MIN_BLOCK_AREA)
 
 
+def _compare_with_range(pixels: Pixels, errors: Pixels, low: float, high: float) -> tuple[Mask, int]:
+    """Return the pixels whose value may have been between `low` and `high`, and their block area."""
+    distances = np.abs(pixels - np.clip(pixels, low, high))
+    is_in_range = distances <= RUN_ERROR_FACTOR * errors
+    is_near = distances <= NEAR_ERROR_FACTOR * errors
+    return is_in_range, _compute_block_area(distances <= errors, is_near & ~is_in_range)
+
+
 def _find_common_value(values: Pixels, errors: Pixels) -> np.float32:
     """Return the original value that the most `values` can have had."""
     step = len(values) // _SAMPLE_COUNT + 1
@@ -93,7 +106,7 @@ def _shows_source(region: Mask, offsets: Pixels, errors: Pixels) -> bool:
     holes = erode_mask(close_mask(region, _SOURCE_RADIUS), _NOISE_RADIUS) & ~region
     offsets, errors = offsets[holes], errors[holes]
     above_count, below_count = (
-        np.count_nonzero((values > errors) & (values <= _NEAR_ERROR_FACTOR * errors))
+        np.count_nonzero((values > errors) & (values <= NEAR_ERROR_FACTOR * errors))
         for values in (offsets, -offsets)
     )
     return bool(above_count >= _MIN_OUTLIER_COUNT + _MIN_SOURCE_ASYMMETRY * below_count)
@@ -118,17 +131,33 @@ class QuantizedImage:
     def list_warnings(self) -> list[str]:
         return [warning.format(_describe_boxes(boxes)) for warning, boxes in self._boxes_by_warning.items()]
 
-    def mask_padding(self, low: float, high: float) -> None:
-        """Set the padding whose value is between about `low` and `high` to NaN."""
+    def mask_padding(self, low: float, high: float, run_starts: NDArray[np.int64]) -> None:
+        """Set the padding whose value is between about `low` and `high` to NaN.
+
+        `run_starts` has a flat index in each run of that value, longest run first.
+        """
+        if self._pixels.size > _MIN_PROBED_IMAGE_SIZE and not self._probe_runs(low, high, run_starts):
+            return
         if (value := self._find_fill_value(low, high)) is not None:
             self._mask_regions(self._pixels - value, 0, 0, 0)
 
+    def _probe_runs(self, low: float, high: float, run_starts: NDArray[np.int64]) -> bool:
+        """Return whether a core lies near one of the longest runs. If not, report coarse sky."""
+        pixels, errors, step = self._pixels, self._errors, self._pixels.size // _MIN_PROBED_IMAGE_SIZE
+        _, area = _compare_with_range(pixels[::step], errors[::step], low, high)
+        radius = max(_PROBE_RADIUS, _CORE_AREA_RATIO * area)
+        for start in run_starts[:_PROBED_RUN_COUNT].tolist():
+            row, column = divmod(start, pixels.shape[1])
+            window = np.s_[max(row - radius, 0) : row + radius, max(column - radius, 0) : column + radius]
+            is_in_range, _ = _compare_with_range(pixels[window], errors[window], low, high)
+            if _find_cores(is_in_range, area).any():
+                return True
+        self._report_coarse_sky((0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1), area)
+        return False
+
     def _find_fill_value(self, low: float, high: float) -> np.float32 | None:
         pixels, errors = self._pixels, self._errors
-        distances = np.abs(pixels - np.clip(pixels, low, high))
-        is_in_range = distances <= RUN_ERROR_FACTOR * errors
-        is_near = distances <= _NEAR_ERROR_FACTOR * errors
-        area = _compute_block_area(distances <= errors, is_near & ~is_in_range)
+        is_in_range, area = _compare_with_range(pixels, errors, low, high)
         box = 0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1
         if area > _MIN_BLOCK_AREA and self._sky_value_count >= _MAX_SKY_VALUE_COUNT:
             self._boxes_by_warning[_SEARCHED_WARNING].append(box)
@@ -151,7 +180,7 @@ class QuantizedImage:
         window = np.s_[top : top + offsets.shape[0], left : left + offsets.shape[1]]
         pixels, errors = self._pixels[window], _ROUNDING_ERROR_FACTOR * self._errors[window]
         is_in_range = np.abs(offsets) <= errors
-        is_outlier = (np.abs(offsets) <= _NEAR_ERROR_FACTOR * errors) & ~is_in_range
+        is_outlier = (np.abs(offsets) <= NEAR_ERROR_FACTOR * errors) & ~is_in_range
         area = max(_compute_block_area(is_in_range, is_outlier), min_area)
         self._report_coarse_sky((top, top + pixels.shape[0] - 1, left, left + pixels.shape[1] - 1), area)
         if not (cores := _find_cores(is_in_range, area)).any():
