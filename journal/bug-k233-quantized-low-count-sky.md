@@ -12,6 +12,6 @@ One count is many steps.
 over a step out of its range. No pixel is masked in 108 unpadded images of 9 skies and 6 encodings.
 
 **Cost.** Padding at the most common value of such a sky stays unmasked, as it does without compression. The skewed noise of such a sky can
-still give a few false alerts, compressed or not (K103).
+still give a few false alerts, compressed or not.
 
 **Test.** `tests/pipeline/test_quantized_padding.py::test_quantized_sky_with_few_counts_is_not_padding`.

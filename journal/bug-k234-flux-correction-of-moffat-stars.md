@@ -8,8 +8,9 @@
 filtered image.
 
 **Fix.** The correction is relative to the curvature of the sources that gave the profile, measured in the filtered image that has the
-alert's source.
+alert's source. Its error comes from the narrower of the two filters, so that noise causes no correction.
 
-**Cost.** A few small stamps for each frame with the warning. That warning keeps its condition, so such a field still has it.
+**Cost.** If the reference has the worse seeing, an alert among galaxies must be brighter to be corrected.
+A few small stamps for each frame with the warning. That warning keeps its condition, so such a field still has it.
 
 **Test.** `tests/pipeline/test_known_limits.py::test_flux_of_a_vanished_moffat_star_is_not_corrected`.

@@ -96,6 +96,9 @@ def _measure_profile_ratio(difference: Difference, match: Match, is_science: boo
 def _measure_biases(difference: Difference, match: Match, peaks: Column) -> Column:
     """Return the factor by which the profile overstates each peak's flux, or 1 unless it alone shows that."""
     biases, ratio_error = np.ones(peaks.shape[1]), _estimate_ratio_error(difference)
+    # The narrower of the two images' filters bounds the noise of a curvature.
+    min_variance = difference.filter_variance + np.minimum(match.excess_variance, 0)
+    ratio_error *= math.sqrt((difference.filter_variance / min_variance).prod())
     snrs = np.abs(peaks[2]) / peaks[3]
     profile_ratios = [_measure_profile_ratio(difference, match, is_science) for is_science in (False, True)]
     for index, peak in enumerate(peaks[:3].T.tolist()):

@@ -113,3 +113,14 @@ def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
         frames.append(rng.poisson(1000 + sum(profiles) * 1.5 / (np.pi * alpha_squared)).astype("f4"))
     detections = get_detections(process_files(*write_pair(tmp_path, *frames)))
     assert detections["psfFlux"] == pytest.approx([-50_000], rel=0.1)
+
+
+def test_noise_of_the_less_filtered_reference_causes_no_flux_correction(tmp_path):
+    stars = [(x, y, 50_000) for x in range(20, 400, 40) for y in range(20, 400, 40)]
+    vanished_stars = [(x, y, 8000) for x in range(40, 400, 40) for y in range(40, 400, 80)]
+    science = render_gaussians(400, stars, 1.2)
+    # The narrow source causes the warning, without which no flux is corrected.
+    reference = render_gaussians(400, stars + vanished_stars, 3) + render_gaussians(400, [(80, 80, 5e4)], 1.5)
+    frames = np.random.default_rng(0).normal([science, reference], 30).astype("f4")
+    problems = process_files(*write_pair(tmp_path, *frames)).result.problems
+    assert any(problem.reason.endswith("corrected: count=1") for problem in problems), problems
