@@ -112,3 +112,15 @@ def test_constant_weight_map_does_not_make_a_coarsely_quantized_exposure_a_versi
         os.utime(path, (minute, minute))
         assert watch.plan_changes()
     assert not watch.archive_only_ids
+
+
+@pytest.mark.xfail(strict=True, reason="K240")
+def test_file_with_a_larger_nextend_is_submitted_before_its_path_is_reused(watch):
+    watch.start()
+    for index, image_id in enumerate(["a", "a+2", "a+3"]):
+        primary = fits.PrimaryHDU(header=fits.Header({"NEXTEND": 3}))
+        hdus = fits.HDUList([primary, fits.ImageHDU(watch.generator.permutation(PIXELS))])
+        hdus.writeto(path := watch.directory / "a.fits", overwrite=True)
+        os.utime(path, (index, index))
+        assert watch.plan_changes() | watch.plan_after(18) == {image_id: ["a.fits"]}
+    assert not watch.archive_only_ids

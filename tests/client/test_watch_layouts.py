@@ -123,3 +123,28 @@ def test_late_detector_joins_an_image_whose_files_share_its_base_name(watch, lat
     assert list_submitted_paths(watch) == [paths]
     assert len({file.name for image in watch.pending for file in image.files}) == 3
     assert len({file.name for item in watch.declarations for file in item.files}) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="K242")
+@pytest.mark.parametrize("file_count", [1, 3])
+@pytest.mark.parametrize(
+    ("sidecar_name", "prefix"),
+    [
+        ("20260301_030000.json", "20260301_030030_"),
+        ("20260301030000.json", "20260301030030_"),
+        ("2026-03-01_03-00-00.json", "2026-03-01_03-00-30_"),
+        ("20260301T030000.125.json", "20260301T030030.250_"),
+        ("1772334000.json", "1772334030_"),
+        pytest.param(
+            "host0/meta.json",
+            "host1/",
+            marks=pytest.mark.xfail(strict=True, reason="K242: the directories are numbered like exposures"),
+        ),
+    ],
+)
+def test_sidecar_whose_number_names_no_exposure_joins_its_image(watch, file_count, sidecar_name, prefix):
+    paths = [watch.write(f"E/{prefix}D{index}.fits", 0, CCDNUM=index) for index in range(2)]
+    (sidecar := watch.directory / "E" / sidecar_name).parent.mkdir(exist_ok=True)
+    sidecar.write_text("{}")
+    watch.start(file_count=file_count)
+    assert watch.plan_after(2) == {"E": sorted(path.name for path in [*paths, sidecar])}

@@ -41,3 +41,43 @@ def test_detector_that_follows_its_preview_is_processed_once(watch, names, secon
     assert watch.plan_after(0) == watch.plan_after(1) == {}
     assert watch.plan_after(1) | watch.plan_after(60) == {"E": names}
     assert list_processed_files(watch) == ([["latest.fits"], names[1:]] if is_submitted else [names])
+
+
+def submit_mosaic_after_unpublished_preview(watch, names):
+    """Return the pending image of the preview."""
+    watch.pending = []
+    watch.start(REFERENCE_NAMES)
+    path = watch.write("latest.fits", 0, CCDNAME="A")
+    assert watch.plan_changes() == {"latest": ["latest.fits"]}
+    watch.write(f"E/{names[1]}", 0, CCDNAME="B")
+    shutil.copy(path, watch.directory / "E" / names[0])
+    assert "E" in watch.plan_changes() | watch.plan_after(60)
+    watch.held_ids = {image.submission_id for image in watch.pending}
+    return watch.pending.pop(0)
+
+
+@pytest.mark.xfail(strict=True, reason="K243")
+def test_detector_whose_preview_is_lost_is_processed(watch):
+    preview = submit_mosaic_after_unpublished_preview(watch, OTHER_NAMES)
+    (watch.directory / "latest.fits").unlink()
+    watch.journal.update_image(preview, preview.files, is_saved=False)
+    assert watch.plan_after(1) == {"E": OTHER_NAMES[:1]}
+    assert list_processed_files(watch)[-1] == OTHER_NAMES[:1]
+
+
+@pytest.mark.xfail(strict=True, reason="K243")
+@pytest.mark.parametrize(
+    "names",
+    [
+        OTHER_NAMES,
+        pytest.param(
+            REFERENCE_NAMES,
+            marks=pytest.mark.xfail(strict=True, reason="K243: it is declared as a missing science file"),
+        ),
+    ],
+)
+def test_detector_whose_preview_is_published_late_joins_its_image_without_alerts(watch, names):
+    preview = submit_mosaic_after_unpublished_preview(watch, names)
+    watch.journal.update_image(preview, [], is_saved=True)
+    assert watch.plan_after(1) == {"E": names[:1]}
+    assert not any(names[0] in files for files in list_processed_files(watch))

@@ -150,3 +150,58 @@ async def test_new_journal_skips_the_ids_that_a_reused_path_has_had(camera):
     camera.write_exposure("E")
     await wait_until(lambda: "E+101" in summit.declared or summit.request_count > 100)
     assert "E+101" in summit.declared
+
+
+@pytest.mark.xfail(strict=True, reason="K241")
+@pytest.mark.parametrize("second", [None, 0])
+@pytest.mark.parametrize("directory_name", ["E", "F"])
+@pytest.mark.parametrize("pixels", [None, np.zeros_like(PIXELS)])
+def test_spooled_exposure_with_an_edited_time_is_submitted_once(watch, second, directory_name, pixels):
+    watch.pending = []
+    watch.start(NAMES)
+    write_exposure(watch, second, NAMES[:1], pixels)
+    write_exposure(watch, second, NAMES[1:2])
+    assert watch.plan_changes() == {}
+    write_exposure(watch, second, NAMES[2:])
+    for path in watch.directory.glob("E/*"):
+        fits.setval(path, "DATE-OBS", value="2027-01-08T03:00:20")
+    directory = (watch.directory / "E").rename(watch.directory / directory_name)
+    for duration_s in (0, 2, 0, 60):
+        watch.plan_after(duration_s)
+    assert list_submitted_digests(watch) == [hash_files(directory.iterdir())]
+
+
+@pytest.mark.xfail(strict=True, reason="K241")
+def test_repeated_edits_and_a_rename_do_not_split_a_spooled_exposure(watch):
+    watch.start(NAMES)
+    write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    write_exposure(watch, 0, NAMES[2:])
+    for index in range(4):
+        for path in watch.directory.glob("E/*"):
+            fits.setval(path, "AIRMASS", value=index)
+            os.utime(path, (next(MODIFICATION_TIMES),) * 2)
+        assert watch.plan_after(0) == watch.plan_after(1.5) == {}
+    (watch.directory / "E").rename(watch.directory / "F")
+    assert watch.plan_changes() | watch.plan_after(60) == {"F": NAMES}
+
+
+def test_spooled_exposure_meets_its_deadline_while_its_path_stays_open(watch):
+    watch.start(NAMES)
+    write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    with (watch.directory / "E/a.fits").open("wb"):
+        assert {"E": NAMES[:2]} in [watch.plan_after(1) for _ in range(50)]
+
+
+@pytest.mark.xfail(strict=True, reason="K244: snapshots are only in memory")
+def test_spooled_exposure_that_is_overwritten_during_a_restart_is_submitted(watch):
+    watch.pending = []
+    watch.start(NAMES)
+    expected = write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    write_exposure(watch, 35)
+    watch.start(NAMES)
+    for duration_s in (2, 5, 60):
+        watch.plan_after(duration_s)
+    assert expected in list_submitted_digests(watch)
