@@ -1,4 +1,4 @@
-# K216: A mosaic whose extensions were appended slowly was published several times (partly open)
+# K216: A mosaic whose extensions were appended slowly was published several times (open)
 
 **Found by.** An independent tester.
 
@@ -6,13 +6,11 @@
 
 **Cause.** NEXTEND counted only while no HDU had data.
 
-**Fix.** A file with fewer extensions than its NEXTEND settles for 30 s. Treating it as truncated was rejected: a camera that
-leaves out a dead detector, and keeps the card, would get no alerts.
+**Failed attempts.** A wait of 30 s for a file with fewer extensions than its NEXTEND lost exposures under reused paths (K240), and
+was undone. Treating it as truncated was rejected: a camera that leaves out a dead detector, and keeps the card, would get no alerts.
 
-**Open.** A pause of over 30 s, or of over `--settle` without NEXTEND. The closed prefix is a valid file whose alerts are due, so
+**Open.** Any pause of over `--settle`. The closed prefix is a valid file whose alerts are due, so
 no wait is right. The longer file would have to be processed without its first extensions, which a declaration cannot request.
-
-**Cost.** A file with a wrong NEXTEND is submitted 30 s later.
 
 **Test.** `tests/client/test_watch_encodings.py::test_mosaic_whose_extensions_are_appended_is_submitted_once`, with an expected
 failure for each open trigger.

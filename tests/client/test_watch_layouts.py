@@ -125,7 +125,6 @@ def test_late_detector_joins_an_image_whose_files_share_its_base_name(watch, lat
     assert len({file.name for item in watch.declarations for file in item.files}) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="K242")
 @pytest.mark.parametrize("file_count", [1, 3])
 @pytest.mark.parametrize(
     ("sidecar_name", "prefix"),

@@ -56,7 +56,6 @@ def submit_mosaic_after_unpublished_preview(watch, names):
     return watch.pending.pop(0)
 
 
-@pytest.mark.xfail(strict=True, reason="K243")
 def test_detector_whose_preview_is_lost_is_processed(watch):
     preview = submit_mosaic_after_unpublished_preview(watch, OTHER_NAMES)
     (watch.directory / "latest.fits").unlink()
@@ -65,7 +64,6 @@ def test_detector_whose_preview_is_lost_is_processed(watch):
     assert list_processed_files(watch)[-1] == OTHER_NAMES[:1]
 
 
-@pytest.mark.xfail(strict=True, reason="K243")
 @pytest.mark.parametrize(
     "names",
     [

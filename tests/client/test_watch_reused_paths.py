@@ -152,7 +152,6 @@ async def test_new_journal_skips_the_ids_that_a_reused_path_has_had(camera):
     assert "E+101" in summit.declared
 
 
-@pytest.mark.xfail(strict=True, reason="K241")
 @pytest.mark.parametrize("second", [None, 0])
 @pytest.mark.parametrize("directory_name", ["E", "F"])
 @pytest.mark.parametrize("pixels", [None, np.zeros_like(PIXELS)])
@@ -171,7 +170,6 @@ def test_spooled_exposure_with_an_edited_time_is_submitted_once(watch, second, d
     assert list_submitted_digests(watch) == [hash_files(directory.iterdir())]
 
 
-@pytest.mark.xfail(strict=True, reason="K241")
 def test_repeated_edits_and_a_rename_do_not_split_a_spooled_exposure(watch):
     watch.start(NAMES)
     write_exposure(watch, 0)

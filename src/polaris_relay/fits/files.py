@@ -95,16 +95,6 @@ def is_header_only(path: Path) -> bool:
     return False
 
 
-def lacks_announced_extensions(path: Path) -> bool:
-    """Return whether `path` has fewer extensions than the NEXTEND of a primary HDU without data."""
-    with contextlib.suppress(*_FORMAT_ERRORS):
-        header = read_fits_header(path)
-        primary = Header(header.cards if header else {})
-        if (announced_count := primary.get_number("NEXTEND")) and primary.data_bytes == 0:
-            return sum(1 for _ in read_extension_headers(path)) < announced_count
-    return False
-
-
 def iterate_images(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
     """Yield the header of each image, and the file at its data."""
     with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:

@@ -26,6 +26,8 @@ _MAX_ARRIVAL_GAP_S = 10.0
 """Between the undated files of one exposure, if their paths may also be those of two exposures."""
 _TIMESTAMP_PATTERN = re.compile(r"\dT\d\d\D?\d\d\D?\d\d\D*$")
 """Ends a name whose last number is a time of day, and so may differ between the files of one exposure."""
+_DATE_TIME_PATTERN = re.compile(r"20\d\d(\D?)\d\d\1\d\d\D?\d\d(\D?)\d\d\2\d\d|\d{10}")
+"""A date with a time of day, or a Unix time. A date with a six-digit sequence number matches too."""
 
 ListReferenceFiles = Callable[[WatchedFile], Collection[str]]
 """Returns the names of the image files in the reference of a science file. Empty if it has none."""
@@ -102,9 +104,10 @@ def belongs_to_other_exposure(sidecar: Path, fits_paths: Collection[Path]) -> bo
     shared = _list_exposure_numbers(
         sidecar.name, (name for name in names if len(_list_numbers(name)) > len(numbers))
     )
-    is_other = (
-        len(shared) == 1 and numbers not in shared and not _TIMESTAMP_PATTERN.search(get_stem(sidecar.name))
+    has_timestamp = _TIMESTAMP_PATTERN.search(get_stem(sidecar.name)) or _DATE_TIME_PATTERN.search(
+        sidecar.name
     )
+    is_other = len(shared) == 1 and numbers not in shared and not has_timestamp
     return is_other or names_next_exposure(sidecar.name, names)
 
 

@@ -19,7 +19,7 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.client.watch.writers import find_writable_files
-from polaris_relay.fits.files import is_header_only, is_truncated, lacks_announced_extensions
+from polaris_relay.fits.files import is_header_only, is_truncated
 
 logger = logging.getLogger(__name__)
 
@@ -29,8 +29,6 @@ TRUNCATION_TIMEOUT_S = 120.0
 It exceeds the time for which NFS hides another host's writes by default: 30 s of write-back delay plus 60 s
 of attribute caching.
 """
-_EXTENSION_TIMEOUT_S = 30.0
-"""Replaces `settle_s` for a file with fewer extensions than NEXTEND. It ends before the deadline."""
 FINGERPRINT_PREFIX_BYTES = 16
 """The part of a fingerprint that covers the path, size and modification time. Release 0.5 had no other."""
 _UNCACHED_FILE_COUNT = 2000
@@ -65,7 +63,6 @@ class WatchedFile(msgspec.Struct, eq=False):
     modification_time_ns: int = 0
     is_checked: bool = False
     """Whether `state` has been determined since the file settled."""
-    min_settle_s: float = 0.0
     source: str = ""
     """Caches the result of `find_source`."""
 
@@ -217,8 +214,7 @@ class DirectoryScanner:
         candidates = [
             file
             for file in files
-            if not file.is_final
-            and now - file.change_monotonic >= max(timeouts_s[file.state], file.min_settle_s)
+            if not file.is_final and now - file.change_monotonic >= timeouts_s[file.state]
         ]
         writable_paths = find_writable_files(file.path for file in candidates)
         for file in candidates:
@@ -234,9 +230,6 @@ def _check_closed_file(file: WatchedFile, unchanged_s: float) -> FileState:
         lacks_extension = file.state is FileState.CLOSED_EARLY and is_header_only(path)
         # Some writers never pad the last block.
         if not lacks_extension and not is_truncated(path, requires_padding=not has_timed_out):
-            if unchanged_s < _EXTENSION_TIMEOUT_S and lacks_announced_extensions(path):
-                file.min_settle_s = _EXTENSION_TIMEOUT_S
-                return FileState.WRITING
             return FileState.COMPLETE
     except OSError:
         return FileState.COMPLETE  # The next reader reports the error.

@@ -14,7 +14,9 @@ from pathlib import Path
 
 import msgspec
 
+from polaris_relay.client.watch.exposures import get_stem
 from polaris_relay.client.watch.inspector import Inspection, report_vanished_file
+from polaris_relay.client.watch.journal import FitsRecord
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile, has_fingerprint
 from polaris_relay.runtime.durable import create_directory, open_descriptor, sync_directory, sync_file
 
@@ -139,6 +141,9 @@ class ExposureSpool:
     ) -> set[WatchedFile]:
         """Let later versions replace the vanished FITS files, or else make `snapshot` due."""
         versions = _find_versions(snapshot, inspections)
+        if now < snapshot.timeout_monotonic:  # A file cannot be recognized as a version until it settles.
+            stems = {get_stem(file.path.name) for file in inspections if not file.is_final}
+            snapshot.loss_times |= {file: now for file in versions if get_stem(file.path.name) in stems}
         if snapshot.due_monotonic is None:
             if versions and all(versions.values()):
                 for file in versions:
@@ -159,6 +164,13 @@ class ExposureSpool:
         return set(snapshot.files).union(*versions.values())
 
 
+def _may_be_version(record: FitsRecord, earlier: FitsRecord) -> bool:
+    """Only the pixels and the detector cards survive both a move and an edit of the time."""
+    return record.has_same_exposure(earlier) or (
+        record.pixels.digest == earlier.pixels.digest and record.header.has_same_detector(earlier.header)
+    )
+
+
 def _find_versions(
     snapshot: ExposureSnapshot, inspections: dict[WatchedFile, Inspection]
 ) -> dict[WatchedFile, list[WatchedFile]]:
@@ -175,15 +187,26 @@ def _find_versions(
         and file not in snapshot.files
         and file.fingerprint.startswith(prefixes.get((file.path, item.digest), b""))
     }
+    candidates = {
+        lost: (earlier, {file: item for file, item in records.items() if _may_be_version(item, earlier)})
+        for lost in snapshot.loss_times
+        if (earlier := snapshot.files[lost].record)
+    }
+    # Repeated noise shows that a new time is an edit.
+    edited_headers = {
+        item.header
+        for _, matches in candidates.values()
+        for item in matches.values()
+        if item.pixels.has_noise
+    }
     return {
         lost: [
             file
-            for file, record in records.items()
-            if record.has_same_exposure(earlier)
-            and (
-                record.header.has_same_time(earlier.header) or record.header.has_similar_time(earlier.header)
+            for file, record in matches.items()
+            if any(
+                record.header.has_same_time(header) or record.header.has_similar_time(header)
+                for header in (earlier.header, *edited_headers)
             )
         ]
-        for lost in snapshot.loss_times
-        if (earlier := snapshot.files[lost].record)
+        for lost, (earlier, matches) in candidates.items()
     }

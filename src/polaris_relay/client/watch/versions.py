@@ -69,6 +69,7 @@ class VersionSelector:
         unsettled_headers = {inspections[file].header for file in ranks if not file.is_checked}
         files = sorted(inspections, key=lambda file: (len(file.path.name), file.path))
         for file in sorted(files, key=lambda file: ranks.get(file, ()), reverse=True):
+            inspections[file].has_processed_preview = False  # The summit may have lost the preview.
             if (record := inspections[file].record) is None:
                 yield file, False
             elif is_selected(record) or self._journal.list_versions(record):
@@ -84,6 +85,12 @@ class VersionSelector:
             for image in (pending if repeated else ())
             for file in image.files[:1]
             for name in image.missing_names
+        }
+        placeholder_directories = {
+            file.local_path.parent
+            for image in (pending if repeated else ())
+            if image.declaration.file_count
+            for file in image.files[:1]
         }
         for file, record in repeated:
             versions = self._journal.list_versions(record)
@@ -104,7 +111,9 @@ class VersionSelector:
             inspections[file].has_processed_preview = has_preview
             may_join = may_be_dead_detector or has_preview
             if may_join and (
-                file.path in missing_paths or _joins_new_files(file, record, new_files.get(file.path.parent))
+                file.path in missing_paths
+                or (has_preview and file.path.parent in placeholder_directories)
+                or _joins_new_files(file, record, new_files.get(file.path.parent))
             ):
                 # A dead detector repeats the pixels of another exposure or detector.
                 if not has_preview or unpublished_ids.isdisjoint(item for item, _ in versions):
