@@ -1,7 +1,5 @@
 """Files that are unreachable when their image is saved, and that reappear unchanged under their paths."""
 
-import pytest
-
 from tests.client import test_watch_delivery, test_watch_planner
 from tests.client.fits_files import PIXELS, write_fits
 from tests.client.test_watch_delivery import wait_until
@@ -32,13 +30,11 @@ async def submit_exposures_across_directory_outage(camera):
     await wait_until(lambda: all(map(camera.has_notice, camera.directory.glob("night/*"))))
 
 
-@pytest.mark.xfail(strict=True, reason="K256")
 async def test_next_exposure_is_named_by_its_files(camera):
     await submit_exposures_across_directory_outage(camera)
     assert camera.held_ids == ["night", "night_second"]
 
 
-@pytest.mark.xfail(strict=True, reason="K257")
 async def test_saved_sidecar_does_not_join_the_next_exposure(camera):
     await submit_exposures_across_directory_outage(camera)
     assert list(map(sorted, camera.summit.stored.values())) == [
@@ -49,7 +45,6 @@ async def test_saved_sidecar_does_not_join_the_next_exposure(camera):
     assert [notice["image_id"] for notice in camera.read_notices() if path in notice["paths"]] == ["night"]
 
 
-@pytest.mark.xfail(strict=True, reason="K256")
 def test_late_file_joins_its_image(watch):
     watch.pending = []
     watch.write("one/a.fits", 0, CCDNAME="a")

@@ -23,6 +23,7 @@ from polaris_relay.model.errors import ConflictError
 
 _SCHEMA = """
 CREATE TABLE IF NOT EXISTS saved_files (fingerprint BLOB PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS deferred_notices (fingerprint BLOB PRIMARY KEY, digest BLOB) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS watch_submissions (
     submission_id TEXT PRIMARY KEY, image_id TEXT, source BLOB, time_cards TEXT, file_count INTEGER,
     is_processed INTEGER, pending BLOB);
@@ -251,6 +252,12 @@ class WatchJournal(IngestJournal):
             row = database.execute(query, parameters).fetchone()
         return row[0] if row else None
 
+    def has_deferred_notice(self, file: PendingFile) -> bool:
+        """Whether `file` itself, and not a copy, was among the `unreported_files` of a saved image."""
+        query = "SELECT 1 FROM deferred_notices WHERE fingerprint = ? AND digest = ?"
+        with self._open_transaction() as database:
+            return bool(database.execute(query, (file.fingerprint, file.digest)).fetchall())
+
     def has_submission(self, submission_id: str) -> bool:
         query = "SELECT 1 FROM watch_submissions WHERE submission_id = ?"
         with self._open_transaction() as database:
@@ -358,9 +365,13 @@ class WatchJournal(IngestJournal):
             database.execute("REPLACE INTO closed_images VALUES (?)", (image_id,))
 
     def add_saved_aliases(self, fingerprints: list[bytes], records: list[FitsRecord]) -> None:
-        """Record other names of saved files. They belong to no submission."""
+        """Record other names of saved files. A record that belongs to a submission stays in it."""
+        query = "SELECT 1 FROM fits_records WHERE fingerprint = ? AND submission_id != ''"
         with self._open_transaction() as database:
-            _insert_records(database, "", records)
+            aliases = [
+                item for item in records if not database.execute(query, (item.fingerprint,)).fetchall()
+            ]
+            _insert_records(database, "", aliases)
             database.executemany("REPLACE INTO saved_files VALUES (?)", zip(fingerprints))
 
     def list_pending_images(self) -> list[PendingImage]:
@@ -391,6 +402,10 @@ class WatchJournal(IngestJournal):
             database.executemany(
                 "REPLACE INTO saved_files VALUES (?)",
                 [(file.fingerprint,) for file in saved_files if file not in unreported_files],
+            )
+            database.executemany(
+                "REPLACE INTO deferred_notices VALUES (?, ?)",
+                [(file.fingerprint, file.digest) for file in saved_files if file in unreported_files],
             )
             database.executemany(
                 "REPLACE INTO saved_contents VALUES (?, ?, ?)",

@@ -190,6 +190,7 @@ class ImagePlanner:
         """
         self._summit_error = None
         inspections = self._inspector.inspect_new_files(pending, now)
+        self._report_saved_sidecars(inspections, now)
         unheld_ids = {image.submission_id for image in pending}.difference(held_ids)
         missing_files = {
             (image.image_id, name): image.declaration.exposure
@@ -242,6 +243,17 @@ class ImagePlanner:
                 _report_planning_error(source, error)
                 self._inspector.postpone_files(members, now)
         return images
+
+    def _report_saved_sidecars(self, inspections: dict[WatchedFile, Inspection], now: float) -> None:
+        """Report the sidecars that lack only their notice, and remove them from `inspections`."""
+        sidecars = {
+            file: inspections.pop(file)
+            for file, item in list(inspections.items())
+            if file.is_final
+            and not item.header
+            and self._journal.has_deferred_notice(item.describe_file(file))
+        }
+        self._versions.report_copies(sidecars, now, requires_same_time=True)
 
     def _plan_snapshots(
         self, unheld_ids: set[str], missing_files: dict[tuple[str, str], Exposure], now: float
