@@ -228,3 +228,52 @@ async def test_journal_does_not_add_files_of_a_retake_to_the_first_exposure(
             submission = camera.ingest_image(retaken_paths[-1:], "image")
         with pytest.raises(ConflictError, match="another camera or exposure"):
             await submission
+
+
+def create_retakes(paths, camera_id=None):
+    """Return two declarations of one ID without fingerprints, 35 s apart."""
+    files = [DeclaredFile(path.name) for path in paths]
+    return [
+        Declaration(create_key("image"), Exposure(time.time() - age_s), files, camera_id=camera_id)
+        for age_s in (3600, 3565)
+    ]
+
+
+@pytest.mark.xfail(strict=True, reason="K246")
+async def test_journal_of_a_readout_host_does_not_mix_a_retake(tiny_cluster, tmp_path):
+    async with (
+        open_camera(tiny_cluster, tmp_path) as (camera, paths),
+        AsyncIngestClient(camera.config, tmp_path / "host") as host,
+    ):
+        retaken_paths = SKY.write_exposure(tmp_path / "other", 1).paths
+        for declaration, files in zip(create_retakes(paths), (paths, retaken_paths), strict=True):
+            await host.upload_files(await camera.declare_object(declaration), files[:-1])
+        with pytest.raises(ConflictError, match="another camera or exposure"):
+            await host.ingest_image(retaken_paths[-1:], "image")
+
+
+@pytest.mark.xfail(strict=True, reason="K248")
+async def test_restarted_coordinator_repeats_the_declaration_of_its_retake(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        first, retake = create_retakes(paths, "camera")
+        await camera.declare_object(first)
+        await camera.upload_files(await camera.declare_object(retake), paths)
+        await camera.wait_for_milestone(retake.object_key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        async with AsyncIngestClient(camera.config, camera.journal.path.parent) as restarted:
+            await restarted.declare_object(retake)
+            status = await restarted.wait_for_milestone(
+                retake.object_key, Milestone.SAVED, timeout_s=TIMEOUT_S
+            )
+        assert status.summary.saved
+
+
+@pytest.mark.xfail(strict=True, reason="K248")
+async def test_resubmitted_file_joins_a_sealed_retake(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        first, retake = create_retakes(paths)
+        await camera.declare_object(first)
+        await camera.upload_files(await camera.declare_object(retake), paths[:-1])
+        await camera.abandon_files("image")
+        await camera.wait_for_milestone(retake.object_key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        status = await camera.ingest_image(paths[-1:], "image", resubmit=True, timeout_s=TIMEOUT_S)
+        assert not status.missing_files and not status.abandoned_files

@@ -257,3 +257,13 @@ def test_new_batch_overtakes_the_backlog_although_supplements_have_a_later_epoch
         store_batches()
         store_batches(*(SequenceNumber(1, counter) for counter in range(20)))
     assert SequenceNumber(1, 0) in requested and SequenceNumber(1, 19) in requested
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K250: the summit advertises no decisions")
+def test_gateway_that_reaches_only_the_summit_is_not_current_without_the_batches_of_base():
+    cluster = RecordingCluster(has_bypass=True)
+    cluster.cut_links(*OCEAN_LINKS, "public-internet", "summit-main")
+    cluster.publish_image([BASE_GATEWAY])
+    cluster.cut_links(*OCEAN_LINKS, "public-internet", "summit-base")
+    replicator = cluster.gateways[MAIN_GATEWAY].machine
+    assert not replicator.is_current or replicator.committed_sequences

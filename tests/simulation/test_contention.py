@@ -1,11 +1,13 @@
 """A request that names only an ID is refused if it may mean another exposure. All times are virtual."""
 
 import pytest
+from msgspec.structs import replace
 
+from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.ledger.status import is_wait_ambiguous
 from polaris_relay.model.api import Abandonment
-from polaris_relay.model.errors import ConflictError, RetryableError
+from polaris_relay.model.errors import ConflictError, RetryableError, StorageFullError
 from polaris_relay.protocol.ingest_messages import SubmissionUpdate
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
@@ -156,3 +158,61 @@ def test_retake_within_10_s_under_an_explicit_camera_id_mixes_no_files():
     upload_once(cluster, create_host(cluster, image, 0, camera_id="camera"), stalled=NAMES[3:])
     upload_once(cluster, create_host(cluster, create_rival(image), 0, camera_id="camera"), stalled=NAMES[:3])
     assert get_status(cluster, image).missing_files
+
+
+@pytest.mark.xfail(strict=True, reason="K245")
+def test_late_file_of_a_declaration_with_a_new_readout_time_is_sealed_once():
+    cluster = create_cluster()
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    first, second = (create_host(cluster, image, offset_s, camera_id="camera") for offset_s in (-15, 0))
+    for host in (first, second):
+        upload_once(cluster, host, stalled=NAMES[-1:])
+    wait_for_manifest(cluster, first)
+    upload_once(cluster, second)
+    cluster.scheduler.advance_clock(5.0)
+    status = get_status(cluster, image)
+    assert status.summary.saved and list_files(*status.manifests) == sorted(image.files.values())
+
+
+@pytest.mark.xfail(strict=True, reason="K247")
+def test_retake_without_uploads_makes_the_wait_ambiguous():
+    cluster = create_cluster()
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    first = upload_once(cluster, create_host(cluster, image, -15, camera_id="camera"), stalled=NAMES[-1:])
+    upload_once(cluster, create_host(cluster, create_rival(image), 0, camera_id="camera"), stalled=NAMES)
+    wait_until_saved(cluster, upload_once(cluster, first))
+    assert is_ambiguous(cluster, image)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K193: it equals a late readout host")
+def test_retake_of_some_files_with_an_equal_camera_id_gets_a_conflict():
+    cluster = create_cluster()
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_host(cluster, image, -15, camera_id="camera"), stalled=NAMES[-1:])
+    retake = create_host(cluster, create_rival(image), 0, camera_id="camera")
+    retake.declaration = replace(retake.declaration, files=retake.declaration.files[-1:])
+    retake.token = cluster.ledgers[SUMMIT].machine.publisher.issue_token(cluster.scheduler.now)
+    with pytest.raises(ConflictError):
+        declare_again(cluster, retake)
+
+
+@pytest.mark.xfail(strict=True, reason="K249")
+def test_active_ledger_reserves_space_for_an_upload_that_a_sibling_has_planned():
+    cluster = create_cluster(3)
+    (relay,) = (relay for relay in cluster.relays.values() if relay.site == "summit")
+    relay.disk.capacity_bytes = sum(file.size for file in relay.disk.blocks) + 16_000_000
+    cluster.scheduler.advance_clock(3.0)
+    sibling, _, active = sorted(REPLICAS, key=lambda name: is_active(cluster, name))
+    first, second = cluster.camera.create_submission(), cluster.camera.create_submission()
+    for submission, ledger in ((first, sibling), (second, active)):
+        submission.stalled_names = set(submission.files)
+        cluster.camera.submit_once(submission, cluster.ledgers[ledger])
+        cluster.scheduler.advance_clock(0.03)
+    with pytest.raises(StorageFullError):
+        declare_again(cluster, second, active)
+    cluster.scheduler.advance_clock(REQUEST_TIMEOUT_S + 1)
+    assert declare_again(cluster, second, active).uploads
+
+
+def is_active(cluster, ledger):
+    return cluster.ledgers[ledger].machine.publisher.replicas.is_active

@@ -443,3 +443,24 @@ def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site, lacki
     limit_capacity(cluster, site, 0)
     cluster.wait_until(lambda: not count_files(cluster, site, retake.files.values()), "the eviction")
     assert not count_files(cluster, site, aborted.files.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K251: a restart drops the pending queries")
+def test_stored_images_count_as_held_after_a_catalog_loss_and_a_restart():
+    cluster = create_cluster(deadline_s=10.0)
+    limit_capacity(cluster, "summit", 6_000_000)
+    files = save_images(cluster, 12, file_sizes=FILE_SIZES)
+    cluster.scheduler.advance_clock(15.0)
+    queries = cluster.network.add_filter(ShareQuery, source=SUMMIT)
+    relay, ledger = cluster.relays["summit-relay-0"], cluster.ledgers[SUMMIT]
+    relay.crash_process()
+    relay.lose_catalog()
+    relay.start_process()
+    cluster.scheduler.advance_clock(5.0)
+    ledger.crash_process()
+    cluster.network.filters.remove(queries)
+    ledger.start_process()
+    cluster.scheduler.advance_clock(30.0)
+    assert len(ledger.machine.holdings.evicted) == 12 - count_files(cluster, "summit", files) / len(
+        FILE_SIZES
+    )
