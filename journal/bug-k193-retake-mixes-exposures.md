@@ -22,12 +22,13 @@ to its `camera_id` if it has declared the image with another one.
 
 An HTTP coordinator, or a restarted one with an explicit `camera_id`, can still mix a retake within 10 s if it declares no fingerprints. Its
 requests equal those of a second readout host with a skewed clock, which the manual lets join the image, so no rule can refuse only one.
+The same holds at any interval for a retake that declares only some of the files (K246).
 
 ## Test
 
 - `tests/node/test_own_files.py::test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_files`
 - `tests/simulation/test_own_files.py::test_aborted_exposure_does_not_fill_the_partial_image_of_its_retake`
-- The two tests of a retake in `tests/simulation/test_contention.py`, of which one is expected to fail
+- The tests of a retake in `tests/simulation/test_contention.py`, of which two are expected to fail
 
 ## Cost
 

@@ -239,7 +239,6 @@ def create_retakes(paths, camera_id=None):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="K246")
 async def test_journal_of_a_readout_host_does_not_mix_a_retake(tiny_cluster, tmp_path):
     async with (
         open_camera(tiny_cluster, tmp_path) as (camera, paths),
@@ -252,7 +251,6 @@ async def test_journal_of_a_readout_host_does_not_mix_a_retake(tiny_cluster, tmp
             await host.ingest_image(retaken_paths[-1:], "image")
 
 
-@pytest.mark.xfail(strict=True, reason="K248")
 async def test_restarted_coordinator_repeats_the_declaration_of_its_retake(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         first, retake = create_retakes(paths, "camera")
@@ -267,7 +265,6 @@ async def test_restarted_coordinator_repeats_the_declaration_of_its_retake(tiny_
         assert status.summary.saved
 
 
-@pytest.mark.xfail(strict=True, reason="K248")
 async def test_resubmitted_file_joins_a_sealed_retake(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         first, retake = create_retakes(paths)

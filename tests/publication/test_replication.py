@@ -10,7 +10,7 @@ from polaris_relay.protocol.publication_messages import BatchAdvertisement, Batc
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_committed_batch
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.samples import create_batch
 
@@ -259,11 +259,17 @@ def test_new_batch_overtakes_the_backlog_although_supplements_have_a_later_epoch
     assert SequenceNumber(1, 0) in requested and SequenceNumber(1, 19) in requested
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K250: the summit advertises no decisions")
-def test_gateway_that_reaches_only_the_summit_is_not_current_without_the_batches_of_base():
-    cluster = RecordingCluster(has_bypass=True)
-    cluster.cut_links(*OCEAN_LINKS, "public-internet", "summit-main")
-    cluster.publish_image([BASE_GATEWAY])
-    cluster.cut_links(*OCEAN_LINKS, "public-internet", "summit-base")
-    replicator = cluster.gateways[MAIN_GATEWAY].machine
-    assert not replicator.is_current or replicator.committed_sequences
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K250: an emptied site counts as evidence")
+def test_gateway_is_not_current_by_the_advertisement_of_an_emptied_site():
+    cluster = RecordingCluster()
+    publish_in_outage(cluster, 1)
+    cluster.network.add_filter(BatchTransfer, destination=BASE)
+    cluster.delay_results("base", 10.0)
+    cluster.lose_disk(BASE)
+    cluster.gateways[BASE_GATEWAY].crash_process()
+    cluster.scheduler.advance_clock(2.0)
+    for name in (MAIN, MAIN_GATEWAY):  # The routes to the summit converge later than those to `base`.
+        delayed = cluster.network.add_filter(BatchAdvertisement, source=SUMMIT, destination=name)
+        cluster.scheduler.call_later(2.0, cluster.network.release_filter, delayed)
+    restore_ocean_links(cluster)
+    assert not list_false_claims(cluster, MAIN_GATEWAY, 4.0)

@@ -160,9 +160,7 @@ def test_retake_within_10_s_under_an_explicit_camera_id_mixes_no_files():
     assert get_status(cluster, image).missing_files
 
 
-@pytest.mark.xfail(strict=True, reason="K245")
-def test_late_file_of_a_declaration_with_a_new_readout_time_is_sealed_once():
-    cluster = create_cluster()
+def upload_late_file_with_new_readout_time(cluster):
     image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     first, second = (create_host(cluster, image, offset_s, camera_id="camera") for offset_s in (-15, 0))
     for host in (first, second):
@@ -170,11 +168,25 @@ def test_late_file_of_a_declaration_with_a_new_readout_time_is_sealed_once():
     wait_for_manifest(cluster, first)
     upload_once(cluster, second)
     cluster.scheduler.advance_clock(5.0)
+    return second
+
+
+def test_late_file_of_a_declaration_with_a_new_readout_time_is_sealed_once():
+    cluster = create_cluster()
+    image = upload_late_file_with_new_readout_time(cluster)
     status = get_status(cluster, image)
     assert status.summary.saved and list_files(*status.manifests) == sorted(image.files.values())
 
 
-@pytest.mark.xfail(strict=True, reason="K247")
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="K245: a manifest has only one readout time")
+def test_declaration_with_a_new_readout_time_gets_the_plan_of_its_own_files():
+    cluster = create_cluster()
+    image = upload_late_file_with_new_readout_time(cluster)
+    assert {upload.stored for upload in declare_again(cluster, image, SUMMIT).uploads} == set(
+        image.files.values()
+    )
+
+
 def test_retake_without_uploads_makes_the_wait_ambiguous():
     cluster = create_cluster()
     image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
@@ -193,10 +205,9 @@ def test_retake_of_some_files_with_an_equal_camera_id_gets_a_conflict():
     retake.declaration = replace(retake.declaration, files=retake.declaration.files[-1:])
     retake.token = cluster.ledgers[SUMMIT].machine.publisher.issue_token(cluster.scheduler.now)
     with pytest.raises(ConflictError):
-        declare_again(cluster, retake)
+        declare_again(cluster, retake, SUMMIT)
 
 
-@pytest.mark.xfail(strict=True, reason="K249")
 def test_active_ledger_reserves_space_for_an_upload_that_a_sibling_has_planned():
     cluster = create_cluster(3)
     (relay,) = (relay for relay in cluster.relays.values() if relay.site == "summit")

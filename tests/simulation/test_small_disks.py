@@ -10,7 +10,7 @@ from polaris_relay.ledger.health_facts import find_space_shortage
 from polaris_relay.model.api import Abandonment
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
-from polaris_relay.model.shares import StorageFault
+from polaris_relay.model.shares import NO_CLAIMS, StorageFault
 from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, ShareQuery, VerificationRequest
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
@@ -454,7 +454,8 @@ def test_stored_images_count_as_held_after_a_catalog_loss_and_a_restart():
     queries = cluster.network.add_filter(ShareQuery, source=SUMMIT)
     relay, ledger = cluster.relays["summit-relay-0"], cluster.ledgers[SUMMIT]
     relay.crash_process()
-    relay.lose_catalog()
+    relay.disk.claims = NO_CLAIMS
+    limit_capacity(cluster, "summit", 0)
     relay.start_process()
     cluster.scheduler.advance_clock(5.0)
     ledger.crash_process()

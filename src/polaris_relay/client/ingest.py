@@ -289,7 +289,7 @@ class AsyncIngestClient(AsyncClient):
             camera_id,
             readout_time,
         )
-        is_coordinator = camera_id is None or has_changed
+        is_coordinator = camera_id is None or has_changed or (first and first.camera_id is None)
         camera_id = self.journal.get_camera_id() if camera_id is None else camera_id
         is_retake = bool(
             is_coordinator
@@ -457,7 +457,9 @@ class AsyncIngestClient(AsyncClient):
         # Marks the exception as retrieved, in case `describe_files` fails too.
         token_requests[0].add_done_callback(lambda task: task.cancelled() or task.exception())
         try:
-            declaration = await asyncio.to_thread(lambda: self._complete_declaration(describe_files()))
+            declaration = await asyncio.to_thread(
+                lambda: self._complete_declaration(describe_files(), resubmit)
+            )
         except BaseException:
             token_requests[0].cancel()
             raise
@@ -493,12 +495,14 @@ class AsyncIngestClient(AsyncClient):
             finally:
                 self._unfinished_file_count -= len(declaration.files)
 
-    def _complete_declaration(self, declaration: Declaration) -> Declaration:
+    def _complete_declaration(self, declaration: Declaration, resubmit: bool) -> Declaration:
         """Return `declaration` with every file that this journal's camera has declared for the image."""
         if declaration.object_key.kind is not ObjectKind.IMAGE:
             return declaration
         earlier = self.journal.find_declaration(declaration.object_key)
-        return complete_declaration(declaration, earlier) if earlier else declaration
+        if earlier is None or (resubmit and earlier.camera_id is None):
+            return declaration  # After a retake, the journal does not identify the exposure.
+        return complete_declaration(declaration, earlier)
 
     async def _record_declaration(self, declaration: Declaration, is_retake: bool = False) -> None:
         if declaration.object_key.kind is ObjectKind.IMAGE:

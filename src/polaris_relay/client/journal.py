@@ -53,6 +53,17 @@ def get_journal_path(config: ClusterConfig, journal_directory: Path | None) -> P
     return directory / f"ingest-v1-{cluster_id}.sqlite"
 
 
+def _is_other_exposure(declaration: Declaration, recorded: Declaration) -> bool:
+    """Return whether `declaration` has another `camera_id` and readout time, and no link to `recorded`."""
+    return (
+        declaration.camera_id != recorded.camera_id
+        and declaration.exposure.readout_time != recorded.exposure.readout_time
+        and declaration.token is not None
+        and not declaration.adds_files
+        and not any(file.fingerprint and file.is_image for file in declaration.files)
+    )
+
+
 class IngestJournal:
     """Several threads and processes may share one journal. Every method returns after its write is synced."""
 
@@ -91,6 +102,7 @@ class IngestJournal:
         """Keep `declaration`, which the summit has accepted, unless it adds no file to the recorded one."""
         image_id, recorded = declaration.object_key.object_id, self.find_declaration(declaration.object_key)
         if recorded is not None:
+            is_retake |= _is_other_exposure(declaration, recorded)
             if is_retake:
                 declaration = recorded
             elif not {file.name for file in declaration.files} > {file.name for file in recorded.files}:

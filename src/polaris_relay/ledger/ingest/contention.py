@@ -25,6 +25,8 @@ def _is_covered(submission: Submission, other: Submission) -> bool:
         return False
     if submission.files:  # Two exposures can have equal sidecars.
         return any(submission.assignments[name].detector for name in submission.files)
+    if submission.exposure.readout_time > other.exposure.readout_time:
+        return False
     # The camera has replaced its own declaration before any upload.
     return provenance.camera_id is not None and provenance.camera_id == other_provenance.camera_id
 

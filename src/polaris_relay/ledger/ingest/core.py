@@ -32,7 +32,7 @@ from polaris_relay.ledger.ingest.pairing import assign_files
 from polaris_relay.ledger.ingest.pinning import Pinner
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.ingest.sealing import STALL_TIMEOUT_S, Sealer
-from polaris_relay.ledger.ingest.space_grants import SpaceGrants, SpaceRequest
+from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S, SpaceGrants, SpaceRequest
 from polaris_relay.ledger.ingest.submission import (
     Submission,
     check_repetition,
@@ -580,7 +580,14 @@ class IngestCore:
             readout_time=exposure.readout_time,
         )
         if self._context.replicas.is_active or not self._holdings.reports:
-            self._space_grants.request_grant(request, self._list_free_bytes(), now)
+            sibling_keys = (
+                item.key
+                for item in self._open_objects.objects.values()
+                if now < item.progress_time + REQUEST_TIMEOUT_S
+                and (leading := item.find_leading_submission())
+                and leading.declaring_ledger in self._context.replicas.siblings
+            )
+            self._space_grants.request_grant(request, self._list_free_bytes(), now, sibling_keys)
         else:
             missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
             self._space_grants.check_spare_space(request, self._list_free_bytes(), missing_count)

@@ -231,7 +231,7 @@ class Sealer:
             manifest = LateFilesManifest(
                 sequence=sequence,
                 object_key=submission.storage_key,
-                exposure=submission.exposure,
+                exposure=contents.manifests[0].exposure,  # With another one, it would be a rival.
                 entries=entries,
                 missing_files=absent_names,
                 abandoned_files=tuple(abandoned_names),

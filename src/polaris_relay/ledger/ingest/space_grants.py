@@ -122,8 +122,17 @@ class SpaceGrants:
         ):
             raise StorageFullError(f"only the active ledger can grant space to {request.object_key}")
 
-    def request_grant(self, request: SpaceRequest, relay_free_bytes: Collection[int], now: float) -> None:
-        """Return if the object may upload its missing files. Raises StorageFullError if it must wait."""
+    def request_grant(
+        self,
+        request: SpaceRequest,
+        relay_free_bytes: Collection[int],
+        now: float,
+        sibling_keys: Iterable[ObjectKey] = (),
+    ) -> None:
+        """Return if the object may upload its missing files. Raises StorageFullError if it must wait.
+
+        `sibling_keys` are the objects that may be uploading after a sibling's `check_spare_space`.
+        """
         key = request.object_key
         if not request.missing_count:
             return
@@ -141,6 +150,10 @@ class SpaceGrants:
             item for item in self._entries.values() if item.queue_order < order and not item.is_deferred
         ]
         reserved_bytes = sum(other.missing_bytes for other in preceding)
+        if relay_free_bytes:
+            reserved_bytes += self.estimate_upload_bytes(
+                item for item in sibling_keys if item not in self._entries
+            )
         # A relay's last free bytes hold no whole file.
         free_bytes = sum(max(byte_count - entry.file_bytes, 0) for byte_count in relay_free_bytes)
         free_bytes = max(free_bytes - sum(byte_count for _, byte_count in self._recent_writes), 0)
