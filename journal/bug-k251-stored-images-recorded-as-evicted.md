@@ -10,4 +10,5 @@ disk as held. No data was lost, and further ingests corrected the counts.
 **Attempts.** None is built. Querying every evicted image at each start grows with the survey. The K165 fix stays, because a summit that fetches
 every image onto a new disk is worse.
 
-**Test.** `tests/simulation/test_small_disks.py::test_stored_images_count_as_held_after_a_catalog_loss_and_a_restart`, which is expected to fail.
+**Test.** `tests/simulation/test_small_disks.py::test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss`, which is expected to fail.
+It shows the false record while the queries are pending. In the simulator, a restart of the ledger alone corrects it.

@@ -445,23 +445,18 @@ def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site, lacki
     assert not count_files(cluster, site, aborted.files.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K251: a restart drops the pending queries")
-def test_stored_images_count_as_held_after_a_catalog_loss_and_a_restart():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K251: an unclaimed image counts as absent")
+def test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss():
     cluster = create_cluster(deadline_s=10.0)
     limit_capacity(cluster, "summit", 6_000_000)
     files = save_images(cluster, 12, file_sizes=FILE_SIZES)
     cluster.scheduler.advance_clock(15.0)
-    queries = cluster.network.add_filter(ShareQuery, source=SUMMIT)
+    cluster.network.add_filter(ShareQuery, source=SUMMIT)
     relay, ledger = cluster.relays["summit-relay-0"], cluster.ledgers[SUMMIT]
     relay.crash_process()
     relay.disk.claims = NO_CLAIMS
     limit_capacity(cluster, "summit", 0)
     relay.start_process()
     cluster.scheduler.advance_clock(5.0)
-    ledger.crash_process()
-    cluster.network.filters.remove(queries)
-    ledger.start_process()
-    cluster.scheduler.advance_clock(30.0)
-    assert len(ledger.machine.holdings.evicted) == 12 - count_files(cluster, "summit", files) / len(
-        FILE_SIZES
-    )
+    absent_count = 12 - count_files(cluster, "summit", files) // len(FILE_SIZES)
+    assert len(ledger.machine.holdings.evicted) <= absent_count
