@@ -12,6 +12,8 @@ from polaris_relay.protocol.publication_messages import (
     AcceptRequest,
     Ballot,
     BatchTransfer,
+    CatchUpReply,
+    CatchUpRequest,
     Register,
 )
 from polaris_relay.publication.membership import Membership
@@ -304,3 +306,21 @@ def test_image_commits_during_a_one_way_cut_between_its_partner_and_the_summit(
     cluster.network.add_filter(source=source, destination=destination)
     cluster.submit_image_once(partner)
     cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=20.0)
+
+
+@pytest.mark.xfail(strict=True, reason="K258")
+def test_both_of_two_replacements_join_if_only_one_request_finds_the_other_joining():
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
+    absent, first, second = cluster.config.list_ledgers("base")
+    cluster.network.add_filter(CatchUpRequest, CatchUpReply, source=absent)
+    requests = cluster.network.add_filter(CatchUpRequest, source=second, destination=first)
+    cluster.replace_dead_hosts(absent, first, second)
+    cluster.scheduler.advance_clock(5.0)
+    cluster.network.release_filter(requests)
+
+    def has_joined(name):
+        facts = cluster.ledgers[name].membership_records.list_facts(name)
+        return sum(fact.startswith("joined-") for fact in facts) == 2
+
+    assert has_joined(first)
+    cluster.wait_until(lambda: has_joined(second), "the second ledger's joins", 30.0)
