@@ -308,7 +308,6 @@ def test_image_commits_during_a_one_way_cut_between_its_partner_and_the_summit(
     cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=20.0)
 
 
-@pytest.mark.xfail(strict=True, reason="K258")
 def test_both_of_two_replacements_join_if_only_one_request_finds_the_other_joining():
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3)
     absent, first, second = cluster.config.list_ledgers("base")

@@ -52,6 +52,8 @@ class CatchUp:
         self.listed_batches: dict[str, SequenceSet] = {}
         """What each member of that quorum listed."""
         self._refresh_time = -math.inf
+        self.joining_incarnations: set[bytes] = set()
+        """The sibling processes that were joining at the same time as this one."""
 
     @property
     def is_joining(self) -> bool:
@@ -62,6 +64,8 @@ class CatchUp:
             return
         if reply.is_joining:
             # Neither of two replacements could ever read both siblings.
+            if self.is_joining:
+                self.joining_incarnations.add(reply.origin.incarnation)
             self._membership.finish_joining(self.site)
             return
         ledger = reply.origin.ledger

@@ -345,7 +345,7 @@ class Voter:
             return
         catch_up.timer.reset_backoff()
         fields = self._membership.create_origin(), request.number, origin.incarnation, request.site
-        if not catch_up.is_joining:
+        if not catch_up.is_joining and origin.incarnation not in catch_up.joining_incarnations:
             batches = self._batches.durable | self._batches.copied_decisions
             reply = CatchUpReply(*fields, self._acceptor.list_registers(), batches)
             self._outbox.send(origin.ledger, reply)
