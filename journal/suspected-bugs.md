@@ -31,6 +31,10 @@ All of these come from a machine with a load average of 50 to 180 on 32 cores.
 - One history had three late deliveries with `late=false`. Under overload, another run of release 0.5.0 had 393 that were 1 to 3 s late without the flag.
 - `reference add` once returned while `base` was down with erased disks, and the three other sites held the reference.
 - `--resubmit` once joined another camera's declaration, and kept waiting for that camera's sidecar.
+- After a catalog loss, a summit once held 152 images, where its `capacity_gb` allows 108.
+- Files that a watcher of release 0.5.0 had saved, and that then moved, got no notice in two of two runs.
+- A watched mosaic once became no image when every detector had been previewed first.
+- After a refused reference, `reference add` of the confirmed files by release 0.5.0 once exited with 75.
 - While a rival waited, `status ID` once combined its readout time with the winner's batch.
 
 ## Seen outside a cluster
@@ -38,6 +42,8 @@ All of these come from a machine with a load average of 50 to 180 on 32 cores.
 - Undersampled, shifted stars (sigma 0.35) gave 37 false alerts without a warning, mostly of low reliability.
 - Seeing that varies over a frame biased fluxes by 25%. Faint stars biased a zero point by 0.3 magnitudes, with a warning.
 - A column `Right Ascension (h)` is read as degrees, with a warning.
+- Poisson sky of 0.02 to 0.3 counts gave up to 5 false alerts in 400 by 400 pixels. Moffat stars can get a false "may be too bright" warning.
+- A padded pair of 85 megapixels at `-q 1` takes 13 s of CPU time to read and mask, of the 18 s that its compressed size allows.
 
 ## From reading the code, not yet tried
 
@@ -45,6 +51,9 @@ All of these come from a machine with a load average of 50 to 180 on 32 cores.
 - A wait that names only an ID may succeed at a summit ledger that is cut off from the only one that knows a loser without uploads.
 - A summit that rebuilds from its bucket, or a new ledger that has never listed its bucket, may answer 404 for an image that is only there.
 - Watched exposures that are under 5 s apart may mix after a dropped detector.
+- A spooled exposure may lose the non-constant frame of a stuck detector to the next exposure (K241).
+- A watched mosaic may get no alerts under a reused path, if its first image repeats and no other has a usable sample (K232).
+- The wait of at least 10 s for the other site's result may make an image of 50 to 60 s late (K195).
 - `verify` may ignore an unreachable sibling ledger.
 - A reader who was added after a restored backup of `deployment/` may have to be added again before `revoke-reader` accepts the name.
 - Quantized padding at the sky's level that is under about 56 pixels wide may stay unmasked without a warning.
