@@ -12,3 +12,4 @@ every image onto a new disk is worse.
 
 **Test.** `tests/simulation/test_small_disks.py::test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss`, which is expected to fail.
 It shows the false record while the queries are pending. In the simulator, a restart of the ledger alone corrects it.
+That can take 20 to 30 s, as `test_stored_images_are_adopted_after_a_catalog_loss_and_a_ledger_restart` shows, which is also expected to fail.

@@ -315,6 +315,26 @@ def test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_r
     cluster.wait_until(lambda: count_files(cluster, site, files) == len(files), "the refill")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K251: unclaimed images count as absent")
+def test_stored_images_are_adopted_after_a_catalog_loss_and_a_ledger_restart():
+    cluster = create_cluster(deadline_s=5.0)
+    files = save_images(cluster, 40, file_sizes=FILE_SIZES)
+    cluster.scheduler.advance_clock(10.0)
+    relay = cluster.relays["summit-relay-0"]
+    relay.crash_process()
+    relay.disk.claims = NO_CLAIMS
+    limit_capacity(cluster, "summit", 1_000_000)
+    relay.start_process()
+    cluster.wait_until(lambda: relay.disk.claims.evicted, "the first eviction record")
+    cluster.restart_ledger(SUMMIT)
+    cluster.scheduler.advance_clock(20.0)
+    ledger = cluster.ledgers[SUMMIT].machine
+    held_keys = {ledger.manifests.get_manifest(sequence).object_key for sequence in ledger.holdings.receipts}
+    stored_keys = {file.object_key for file in files if relay.disk.holds_file(file)}
+    assert stored_keys
+    assert not stored_keys - held_keys
+
+
 @pytest.mark.parametrize("site", ["summit", "base"])
 def test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it(monkeypatch, site):
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, 0, {site: 3}, tick_interval_s=0.2))
