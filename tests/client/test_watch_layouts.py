@@ -147,3 +147,14 @@ def test_sidecar_whose_number_names_no_exposure_joins_its_image(watch, file_coun
     sidecar.write_text("{}")
     watch.start(file_count=file_count)
     assert watch.plan_after(2) == {"E": sorted(path.name for path in [*paths, sidecar])}
+
+
+@pytest.mark.xfail(strict=True, reason="K260")
+@pytest.mark.parametrize("stems", [("20260301_030000", "20260301_030035"), ("1772334000", "1772334035")])
+def test_next_timestamped_sidecar_does_not_replace_a_dropped_detector(watch, stems):
+    paths = [watch.write(f"night/{stems[0]}_D{index}.fits", 0, CCDNUM=index) for index in range(2)]
+    for stem in stems:
+        (watch.directory / f"night/{stem}.json").write_text("{}")
+    watch.start(file_count=4)
+    plans = watch.plan_after(2) | watch.plan_after(60)
+    assert list(plans.values()) == [[f"{stems[0]}.json", *(path.name for path in paths)]]
