@@ -39,6 +39,8 @@ All of these come from a machine with a load average of 50 to 180 on 32 cores.
 
 ## Seen outside a cluster
 
+- At 39d0d44, one of 1,000 whole-system schedules fails P4 (`polaris simulate --seed 20180`). Most ledgers of `base` are down, a summit host was
+  replaced, and the summit has restarted. The last prepare requests of `main` get no reply from it. Whether this is a wait of K63 was not determined.
 - Undersampled, shifted stars (sigma 0.35) gave 37 false alerts without a warning, mostly of low reliability.
 - Seeing that varies over a frame biased fluxes by 25%. Faint stars biased a zero point by 0.3 magnitudes, with a warning.
 - A column `Right Ascension (h)` is read as degrees, with a warning.
@@ -54,6 +56,8 @@ All of these come from a machine with a load average of 50 to 180 on 32 cores.
 - A spooled exposure may lose the non-constant frame of a stuck detector to the next exposure (K241).
 - A watched mosaic may get no alerts under a reused path, if its first image repeats and no other has a usable sample (K232).
 - The wait of at least 10 s for the other site's result may make an image of 50 to 60 s late (K195).
+- Two declarations at different summit ledgers within milliseconds may both get the last free space (K249).
+- The sidecar of a saved exposure whose directory is renamed may join a new exposure that arrives there.
 - `verify` may ignore an unreachable sibling ledger.
 - A reader who was added after a restored backup of `deployment/` may have to be added again before `revoke-reader` accepts the name.
 - Quantized padding at the sky's level that is under about 56 pixels wide may stay unmasked without a warning.

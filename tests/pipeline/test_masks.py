@@ -267,7 +267,6 @@ def test_padding_is_masked_in_an_integer_image_with_correlated_noise():
     assert np.array_equal(np.isnan(image.pixels), X < 64)
 
 
-@pytest.mark.xfail(strict=True, reason="K259")
 def test_padded_image_with_replicated_pixels_keeps_its_sky():
     pixels = np.kron(np.random.default_rng(0).normal(200, 5, (SIDE // 2, SIDE // 2)), np.ones((2, 2)))
     image = Image(pixels.astype("f4") * (X >= 64), np.inf, Header({}), Path(), 0)

@@ -153,7 +153,7 @@ def _sample_noise(triples: Pixels) -> Pixels | None:
     )
     if minimum_count < max(_MIN_MINIMUM_COUNT, _MIN_MINIMUM_SHARE * np.count_nonzero(is_varying)):
         return None
-    return np.asarray(center[is_varying])
+    return np.asarray(center[is_varying]) if np.count_nonzero(is_varying) >= _MIN_MINIMUM_COUNT else None
 
 
 def _is_low_count_sky(triples: Pixels, errors: Pixels, value: float) -> bool:
