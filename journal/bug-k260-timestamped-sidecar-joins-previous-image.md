@@ -1,6 +1,6 @@
 # K260: The next exposure's timestamped sidecar joins a waiting image (open)
 
-**Found by.** An independent tester.
+**Found by.** An independent tester, with a test of the planner.
 
 **Symptom.** An exposure lacks a detector, and `20260301_030035.json` of the next one completes its `--file-count`.
 

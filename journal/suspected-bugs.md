@@ -1,6 +1,6 @@
 # Suspected bugs
 
-A lead that reproduced has a bug ID and a file of its own. This page records the rest.
+A lead that reproduced has a bug ID and a file of its own. K252 to K255 are unused. This page records the rest.
 
 | Lead | Reproduced as | Tried without a bug, or not tried |
 | --- | --- | --- |
