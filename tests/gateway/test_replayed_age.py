@@ -6,26 +6,31 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.gateway.replica import BatchReplica
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.publication.samples import create_batch
 
 NAME = "base-gateway-0"
 UNKNOWN_DOWNTIME = pytest.mark.xfail(
-    strict=True, reason="K137: only the camera's clock shows the time from a commit to a gateway's start"
+    strict=True, reason="K137: no monotonic clock shows the time from a commit to a reboot"
 )
 
 
 @pytest.mark.parametrize(
-    ("commit_latency_s", "downtime_s", "uptime_s", "clock_step_s"),
+    ("commit_latency_s", "downtime_s", "uptime_s", "clock_step_s", "has_rebooted"),
     [
-        (80, 0, 0, -120),
-        (5, 0, 70, -120),
-        (5, 10, 10, 0),
-        pytest.param(5, 70, 0, -120, marks=UNKNOWN_DOWNTIME),
+        (80, 0, 0, -120, False),
+        (5, 0, 70, -120, False),
+        (5, 10, 10, 0, False),
+        (5, 70, 0, -120, False),
+        (5, 10, 10, 0, True),
+        (5, 0, 70, -120, True),
+        pytest.param(5, 70, 0, -120, True, marks=UNKNOWN_DOWNTIME),
     ],
 )
 async def test_replayed_batch_keeps_its_age(
-    tmp_path, monkeypatch, commit_latency_s, downtime_s, uptime_s, clock_step_s
+    tmp_path, monkeypatch, commit_latency_s, downtime_s, uptime_s, clock_step_s, has_rebooted
 ):
     config, batch = plan_cluster(ClusterOptions()).config, create_batch()
     config.nodes[NAME] = replace(config.nodes[NAME], data_directory=str(tmp_path))
@@ -40,7 +45,8 @@ async def test_replayed_batch_keeps_its_age(
     await replica.close()
 
     read_monotonic, read_wall_time, elapsed_s = time.monotonic, time.time, downtime_s
-    monkeypatch.setattr(time, "monotonic", lambda: read_monotonic() + elapsed_s)
+    boot_time = read_monotonic() + downtime_s if has_rebooted else 0
+    monkeypatch.setattr(time, "monotonic", lambda: read_monotonic() + elapsed_s - boot_time)
     monkeypatch.setattr(time, "time", lambda: read_wall_time() + elapsed_s)
     replica = BatchReplica(config, NAME)
     await replica.open()
@@ -49,3 +55,17 @@ async def test_replayed_batch_keeps_its_age(
     served = await replica.create_served_batch(batch)
     await replica.close()
     assert expected_age_s - 1 < served.age_s < expected_age_s + 20
+
+
+def test_arrival_time_is_never_too_early(tmp_path):
+    store, arrival_times = FileBatchStore(tmp_path), []
+    for index in range(100):
+        arrival_times.append(time.monotonic())
+        store.put_batch(create_batch(index))
+    store.commit()
+    store.close()
+    stop_time = time.monotonic()
+    store = FileBatchStore(tmp_path)
+    for index, arrival_time in enumerate(arrival_times):
+        assert arrival_time <= store.get_latest_arrival_time(SequenceNumber(1, index)) < stop_time
+    store.close()

@@ -106,6 +106,7 @@ class BatchReplica:
         if (readout := self._replicator.camera_clock.convert_time(readout_time)) is None:
             return None
         latest_commit = self._start_time if manifest.sequence in self._initial_sequences else time.monotonic()
+        latest_commit = min(latest_commit, self._store.get_latest_arrival_time(manifest.sequence))
         latency_s = (self._store.get_commit_time(manifest.object_id) or readout_time) - readout_time
         return min(readout, latest_commit - latency_s)
 

@@ -13,6 +13,7 @@ import errno
 import functools
 import logging
 import math
+import time
 from collections import Counter
 from pathlib import Path
 from typing import Protocol
@@ -36,6 +37,7 @@ logger = logging.getLogger(__name__)
 MAX_UNWRITTEN_BYTES = 256 * 1024**2
 _FILES_PER_DIRECTORY = 1000
 _MAX_CACHED_OUTCOMES = 1024
+_MAX_ARRIVAL_TIMES = 64
 INDEX_FILE_NAME = "batches.sqlite"
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """Read errors that say nothing about the file."""
@@ -142,6 +144,8 @@ class FileBatchStore(BatchStore):
         self._database = Database(directory / INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
         self._unwritten: dict[SequenceNumber, tuple[BatchHeader, CommittedBatch]] = {}
         self._written = self._indexed = self._copied = EMPTY_SEQUENCES
+        self._arrival_times: dict[SequenceNumber, float] = {}
+        """Monotonic, of the last batches, in the order of their arrival. Row 2 of `sequence_sets`."""
         self._is_dirty = False
         self.counters: Counter[str] = Counter()
         self.is_writable = True
@@ -155,6 +159,13 @@ class FileBatchStore(BatchStore):
         if sequence not in self.sequences:
             self._unwritten[sequence] = create_listed_header(batch, commit_time), batch
             self.sequences = self.sequences.with_number(sequence)
+            self._arrival_times.setdefault(sequence, time.monotonic())
+            if len(self._arrival_times) > _MAX_ARRIVAL_TIMES:
+                del self._arrival_times[next(iter(self._arrival_times))]
+
+    def get_latest_arrival_time(self, sequence: SequenceNumber) -> float:
+        """Return a monotonic time by which the store had the batch. A reboot only makes it too late."""
+        return self._arrival_times.get(sequence, next(iter(self._arrival_times.values()), math.inf))
 
     def put_decisions(self, headers: list[BatchHeader]) -> None:
         headers = [header for header in headers if header.sequence not in self._indexed]
@@ -257,6 +268,8 @@ class FileBatchStore(BatchStore):
 
     def _load_index(self) -> None:
         records = dict(self._database.query("SELECT id, record FROM sequence_sets"))
+        with contextlib.suppress(CorruptDataError):
+            self._arrival_times = dict(decode_record(records.get(2, b""), list[tuple[SequenceNumber, float]]))
         try:
             self._copied = decode_record(records[1], SequenceSet) if 1 in records else EMPTY_SEQUENCES
             self._written, self._indexed = decode_record(records.get(0, b""), tuple[SequenceSet, SequenceSet])
@@ -302,6 +315,8 @@ class FileBatchStore(BatchStore):
         if self._is_dirty:
             record = encode_record((self._written, self._indexed))
             self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,), key="sets")
+            record = encode_record(list(self._arrival_times.items()))
+            self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (2, ?)", (record,), key="times")
             self._is_dirty = False
         self._database.commit()
         self.durable, self.decided, self.copied_decisions = self._written, self._indexed, self._copied
