@@ -158,3 +158,74 @@ def test_next_timestamped_sidecar_does_not_replace_a_dropped_detector(watch, ste
     watch.start(file_count=4)
     plans = watch.plan_after(2) | watch.plan_after(60)
     assert list(plans.values()) == [[f"{stems[0]}.json", *(path.name for path in paths)]]
+
+
+TIMESTAMP_FORMATS = ["20260301_030{:03}", "20260301T030{:03}", "1772334{:03}", "20260301_030{0:03}_{0}"]
+
+
+def write_sidecar(watch, name):
+    (path := watch.directory / name).parent.mkdir(exist_ok=True)
+    path.write_text(name)
+    return path
+
+
+@pytest.mark.xfail(strict=True, reason="K260")
+@pytest.mark.parametrize("file_count", [1, 4])
+@pytest.mark.parametrize("offset_s", [0, 10])
+@pytest.mark.parametrize("stem_format", TIMESTAMP_FORMATS)
+def test_each_exposure_of_a_night_gets_one_timestamped_sidecar(watch, stem_format, offset_s, file_count):
+    watch.pending, expected = [], []
+    watch.start(file_count=file_count)
+    sidecar = write_sidecar(watch, f"night/{stem_format.format(0)}.json")
+    for second in (0, 20, 40):
+        stem, detectors = stem_format.format(second + offset_s), range(3 if second else 2)
+        paths = [watch.write(f"night/{stem}_D{index}.fits", second, CCDNUM=index) for index in detectors]
+        expected.append(sorted([sidecar, *paths]))
+        sidecar = write_sidecar(watch, f"night/{stem_format.format(second + 20)}.json")
+        plan_and_hold(watch, 0, 2, 45, 1)
+    assert list_submitted_paths(watch) == expected
+    assert watch.declarations[0].file_count == (4 if file_count > 1 else None)
+
+
+@pytest.mark.xfail(strict=True, reason="K260")
+@pytest.mark.parametrize("late_count", [0, 1])
+@pytest.mark.parametrize("stem_format", TIMESTAMP_FORMATS[:3])
+def test_next_timestamped_sidecar_does_not_complete_a_submitted_image(watch, stem_format, late_count):
+    watch.pending, prefix = [], f"night/{stem_format.format(0)}"
+    watch.start(file_count=3 + late_count)
+    paths = [write_sidecar(watch, f"{prefix}.json"), watch.write(f"{prefix}_D0.fits", 0, CCDNUM=0)]
+    plan_and_hold(watch, 0, 2, 45)
+    write_sidecar(watch, f"night/{stem_format.format(50)}.json")
+    paths += [watch.write(f"{prefix}_D1.fits", 0, CCDNUM=1) for _ in range(late_count)]
+    plan_and_hold(watch, 0, 2, 45)
+    assert list_submitted_paths(watch) == [paths]
+
+
+@pytest.mark.parametrize(
+    "detector_count", [pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="K260")), 3]
+)
+@pytest.mark.parametrize("name_format", ["meta_000{}.json", "meta_20260301T03000{}.json"])
+def test_second_sidecar_of_a_series_counts_only_if_no_detector_is_absent(watch, name_format, detector_count):
+    for index in range(detector_count):
+        watch.write(f"night/image_{'abc'[index]}.fits", 0, CCDNAME="ABC"[index])
+    for number in (1, 2):
+        write_sidecar(watch, f"night/{name_format.format(number)}")
+    watch.start(NAMES, file_count=detector_count + 2)
+    assert bool(watch.plan_after(2)) == (detector_count == 3)
+    watch.plan_after(45)
+    assert [item.file_count or len(item.files) for item in watch.declarations] == [5]
+
+
+@pytest.mark.parametrize("name_format", ["20260301_03000{0}_D{0}.json", "20260301_030030_D{0}.json"])
+def test_each_detector_keeps_its_timestamped_sidecar(watch, name_format):
+    paths = [watch.write(f"E/20260301_030030_D{index}.fits", 0, CCDNUM=index) for index in range(3)]
+    paths += [write_sidecar(watch, f"E/{name_format.format(index)}") for index in range(3)]
+    watch.start(NAMES, file_count=6)
+    assert watch.plan_after(2) == {"E": sorted(path.name for path in paths)}
+
+
+def test_lower_file_count_includes_the_sidecar_of_each_remaining_detector(watch):
+    paths = [watch.write(f"E/D{index}.fits", 0, CCDNUM=index) for index in range(2)]
+    paths += [write_sidecar(watch, f"E/meta_D{index}.json") for index in range(2)]
+    watch.start(NAMES, file_count=4)
+    assert watch.plan_after(2) == {"E": sorted(path.name for path in paths)}
