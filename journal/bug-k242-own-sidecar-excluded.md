@@ -9,9 +9,15 @@ With `--file-count`, the image stayed partial.
 
 **Fix.** A date with a time of day, with any separators, and a Unix time are exempt too.
 
-**Open.** Numbered directories. These paths have the form of `night/E0/meta.json` and `night/E1/`, where joining mixes two exposures and
-can hide a dropped detector. That is worse, so the fix of K213 stays.
+**Open.** In two layouts, cameras with opposite meanings leave the same files at the same times, so no rule is right for both. Joining would
+let an image count as saved with another exposure's sidecar in place of its own, so the sidecar stays out.
 
-**Cost.** A sequence number that looks like a timestamp keeps only the next exposure's sidecar out of an image.
+- Numbered directories. `E/host0/meta.json` and `E/host1/` differ only in their words from `night/E0/meta.json` and `night/E1/`. Letting the sidecar join once its
+  directory has had no FITS file for `seal_timeout_s` was considered, but an aborted exposure leaves that too.
+- Several waiting exposures in one directory, and a sidecar whose timestamp lies between theirs. It may follow the first or precede the second. The order of
+  the whole series does not decide, because one dropped or stale sidecar reverses it.
 
-**Test.** `tests/client/test_watch_layouts.py::test_sidecar_whose_number_names_no_exposure_joins_its_image`, with an expected failure.
+**Cost.** The exemption caused K260.
+
+**Test.** `tests/client/test_watch_layouts.py::test_sidecar_whose_number_names_no_exposure_joins_its_image` and
+`test_sidecars_with_other_timestamps_join_the_exposures_of_a_backlog`, with an expected failure for each open trigger.

@@ -149,7 +149,6 @@ def test_sidecar_whose_number_names_no_exposure_joins_its_image(watch, file_coun
     assert watch.plan_after(2) == {"E": sorted(path.name for path in [*paths, sidecar])}
 
 
-@pytest.mark.xfail(strict=True, reason="K260")
 @pytest.mark.parametrize("stems", [("20260301_030000", "20260301_030035"), ("1772334000", "1772334035")])
 def test_next_timestamped_sidecar_does_not_replace_a_dropped_detector(watch, stems):
     paths = [watch.write(f"night/{stems[0]}_D{index}.fits", 0, CCDNUM=index) for index in range(2)]
@@ -169,7 +168,6 @@ def write_sidecar(watch, name):
     return path
 
 
-@pytest.mark.xfail(strict=True, reason="K260")
 @pytest.mark.parametrize("file_count", [1, 4])
 @pytest.mark.parametrize("offset_s", [0, 10])
 @pytest.mark.parametrize("stem_format", TIMESTAMP_FORMATS)
@@ -187,7 +185,6 @@ def test_each_exposure_of_a_night_gets_one_timestamped_sidecar(watch, stem_forma
     assert watch.declarations[0].file_count == (4 if file_count > 1 else None)
 
 
-@pytest.mark.xfail(strict=True, reason="K260")
 @pytest.mark.parametrize("late_count", [0, 1])
 @pytest.mark.parametrize("stem_format", TIMESTAMP_FORMATS[:3])
 def test_next_timestamped_sidecar_does_not_complete_a_submitted_image(watch, stem_format, late_count):
@@ -201,9 +198,7 @@ def test_next_timestamped_sidecar_does_not_complete_a_submitted_image(watch, ste
     assert list_submitted_paths(watch) == [paths]
 
 
-@pytest.mark.parametrize(
-    "detector_count", [pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="K260")), 3]
-)
+@pytest.mark.parametrize("detector_count", [2, 3])
 @pytest.mark.parametrize("name_format", ["meta_000{}.json", "meta_20260301T03000{}.json"])
 def test_second_sidecar_of_a_series_counts_only_if_no_detector_is_absent(watch, name_format, detector_count):
     for index in range(detector_count):
@@ -229,3 +224,19 @@ def test_lower_file_count_includes_the_sidecar_of_each_remaining_detector(watch)
     paths += [write_sidecar(watch, f"E/meta_D{index}.json") for index in range(2)]
     watch.start(NAMES, file_count=4)
     assert watch.plan_after(2) == {"E": sorted(path.name for path in paths)}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K242: a sidecar may precede or follow its files"
+)
+def test_sidecars_with_other_timestamps_join_the_exposures_of_a_backlog(watch):
+    watch.pending, expected = [], []
+    for second in (0, 20):
+        paths = [
+            watch.write(f"night/17723340{second + 10}_D{index}.fits", second, CCDNUM=index)
+            for index in range(2)
+        ]
+        expected.append([write_sidecar(watch, f"night/17723340{second:02}.json"), *paths])
+    watch.start(file_count=3)
+    watch.plan_after(45)
+    assert list_submitted_paths(watch) == expected

@@ -26,7 +26,9 @@ _MAX_ARRIVAL_GAP_S = 10.0
 """Between the undated files of one exposure, if their paths may also be those of two exposures."""
 _TIMESTAMP_PATTERN = re.compile(r"\dT\d\d\D?\d\d\D?\d\d\D*$")
 """Ends a name whose last number is a time of day, and so may differ between the files of one exposure."""
-_DATE_TIME_PATTERN = re.compile(r"20\d\d(\D?)\d\d\1\d\d\D?\d\d(\D?)\d\d\2\d\d|\d{10}")
+_DATE_TIME_PATTERN = re.compile(
+    r"(?:20\d\d(\D?)\d\d\1\d\d\D?\d\d(\D?)\d\d\2\d\d|[\d-]*\dT\d\d\D?\d\d\D?\d\d|\d{10})\d*(?:\.\d+)?"
+)
 """A date with a time of day, or a Unix time. A date with a six-digit sequence number matches too."""
 
 ListReferenceFiles = Callable[[WatchedFile], Collection[str]]
@@ -48,6 +50,16 @@ class ExposureFiles(msgspec.Struct):
     @property
     def first_header(self) -> HeaderIdentity:
         return min(self.images.values(), key=_get_time_key, default=HeaderIdentity("", ()))
+
+    def count_doubtful_sidecars(self) -> int:
+        """Count the complete sidecars that differ from another only in numbers that no FITS file has."""
+        fits_numbers = set(map(_list_numbers, self.fits_names))
+        series = [
+            (file.path.parent, get_name_format(file.path.name))
+            for file in self.sidecars
+            if file.is_final and _list_numbers(file.path.name) not in fits_numbers
+        ]
+        return len(series) - len(set(series))
 
 
 def _get_time_key(identity: HeaderIdentity) -> tuple[float, str]:
@@ -93,6 +105,21 @@ def names_next_exposure(sidecar_name: str, fits_names: Iterable[str]) -> bool:
     return _list_exposure_numbers(sidecar_name, fits_names) == {(*numbers[:-1], numbers[-1] - 1)}
 
 
+def has_other_timestamp(sidecar_name: str, fits_names: Iterable[str]) -> bool:
+    """Whether `sidecar_name` is timestamped like `fits_names`, and differs from all of them."""
+    numbers = _list_exposure_numbers(sidecar_name, fits_names)
+    is_other = bool(numbers) and _list_numbers(sidecar_name) not in numbers
+    return is_other and _DATE_TIME_PATTERN.search(sidecar_name) is not None
+
+
+def _list_shared_numbers(sidecar_name: str, fits_names: Iterable[str]) -> set[tuple[int, ...]]:
+    """Where a further number names the detector, those of the sidecar name an exposure."""
+    count = len(_list_numbers(sidecar_name))
+    return _list_exposure_numbers(
+        sidecar_name, (name for name in fits_names if len(_list_numbers(name)) > count)
+    )
+
+
 def belongs_to_other_exposure(sidecar: Path, fits_paths: Collection[Path]) -> bool:
     """Whether a number that `fits_paths` share, in a directory or in their names, differs in `sidecar`."""
     shared_parts = Path(os.path.commonpath([path.parent for path in fits_paths])).parts if fits_paths else ()
@@ -100,14 +127,8 @@ def belongs_to_other_exposure(sidecar: Path, fits_paths: Collection[Path]) -> bo
         if own != other:
             return get_name_format(own) == get_name_format(other)
     names, numbers = [path.name for path in fits_paths], _list_numbers(sidecar.name)
-    # Where a further number names the detector, those of the sidecar name an exposure.
-    shared = _list_exposure_numbers(
-        sidecar.name, (name for name in names if len(_list_numbers(name)) > len(numbers))
-    )
-    has_timestamp = _TIMESTAMP_PATTERN.search(get_stem(sidecar.name)) or _DATE_TIME_PATTERN.search(
-        sidecar.name
-    )
-    is_other = len(shared) == 1 and numbers not in shared and not has_timestamp
+    shared = _list_shared_numbers(sidecar.name, names)
+    is_other = len(shared) == 1 and numbers not in shared and not _DATE_TIME_PATTERN.search(sidecar.name)
     return is_other or names_next_exposure(sidecar.name, names)
 
 
@@ -195,7 +216,32 @@ def split_exposures(
     unassigned = ExposureFiles({})
     for file in sorted(identities.keys() - images.keys(), key=lambda file: file.path):
         (_find_owner(file.path, exposures) or unassigned).sidecars.append(file)
+    for exposure in exposures:
+        unassigned.sidecars += _remove_surplus_sidecars(exposure)
     return [*exposures, unassigned] if unassigned.sidecars else exposures
+
+
+def _remove_surplus_sidecars(exposure: ExposureFiles) -> list[WatchedFile]:
+    """Keep one sidecar of each timestamped series, and return the others.
+
+    That is the last one that is not later than the FITS files, or else the first.
+    """
+    fits_names, series = exposure.fits_names, dict[tuple[Path, str], list[WatchedFile]]()
+    for file in sorted(exposure.sidecars, key=lambda file: _list_numbers(file.path.name)):
+        if _DATE_TIME_PATTERN.search(name := file.path.name) and _list_exposure_numbers(name, fits_names):
+            # Otherwise the other numbers may name a detector, which has a series of its own.
+            names_exposure = len(_list_shared_numbers(name, fits_names)) == 1
+            key = get_name_format(name) if names_exposure else _DATE_TIME_PATTERN.sub("", name)
+            series.setdefault((file.path.parent, key), []).append(file)
+    surplus = []
+    for files in (files for files in series.values() if len(files) > 1):
+        earlier = [file for file in files if not has_later_number(file.path.name, fits_names)]
+        own = earlier[-1] if earlier else files[0]
+        surplus += [
+            file for file in files if file is not own and has_other_timestamp(file.path.name, fits_names)
+        ]
+    exposure.sidecars = [file for file in exposure.sidecars if file not in surplus]
+    return surplus
 
 
 def _group_simultaneous_files(

@@ -169,6 +169,10 @@ class SubmittedImage(msgspec.Struct):
     def fits_paths(self) -> list[Path]:
         return [Path(os.fsdecode(record.path)) for record in self.records]
 
+    @property
+    def has_sidecars(self) -> bool:
+        return self.file_count > len(self.records)
+
 
 def _insert_records(database: sqlite3.Connection, submission_id: str, records: list[FitsRecord]) -> None:
     for record in records:

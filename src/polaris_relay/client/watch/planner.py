@@ -28,6 +28,7 @@ from polaris_relay.client.watch.exposures import (
     get_stem,
     group_undated_paths,
     has_later_number,
+    has_other_timestamp,
     name_exposure,
     split_exposures,
 )
@@ -116,6 +117,12 @@ def _remove_unfinished_copies(exposure: ExposureFiles, parent: SubmittedImage | 
         for file, header in exposure.images.items()
         if file.is_final or get_stem_path(file.path) not in stem_paths
     }
+
+
+def _may_be_late_sidecar(file: WatchedFile, image: SubmittedImage) -> bool:
+    """An image that has a sidecar takes none with another timestamp, which may be the next exposure's."""
+    fits_names = (path.name for path in image.fits_paths)
+    return not (image.has_sidecars and has_other_timestamp(file.path.name, fits_names))
 
 
 def _report_planning_error(source: str, error: Exception) -> None:
@@ -300,6 +307,8 @@ class ImagePlanner:
             nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
             parent = self._find_parent(exposure, nearest, missing_files) if is_new else None
             submitted_count, is_late = parent.file_count if parent else 0, parent is not None
+            if parent:
+                exposure.sidecars = [file for file in exposure.sidecars if _may_be_late_sidecar(file, parent)]
             parent = None if parent and parent.is_closed else parent
             if not is_due and self._may_have_unread_files(exposure):
                 continue
@@ -504,8 +513,9 @@ class ImagePlanner:
             or first.path.name.startswith(get_stem(file.path.name))
             for file in sidecars
         )
-        is_own = is_own and not any(
-            belongs_to_other_exposure(file.path, image.fits_paths) for file in sidecars
+        is_own = is_own and all(
+            _may_be_late_sidecar(file, image) and not belongs_to_other_exposure(file.path, image.fits_paths)
+            for file in sidecars
         )
         if not (is_own and image.file_count < self._options.file_count and first.path.exists()):
             return False
@@ -592,7 +602,12 @@ class ImagePlanner:
 
     def _count_expected_images(self, exposure: ExposureFiles) -> int:
         if self._options.file_count > 1:
-            return self._options.file_count - sum(file.is_final for file in exposure.sidecars)
+            image_count = self._options.file_count - sum(file.is_final for file in exposure.sidecars)
+            if exposure.images and (doubtful_count := exposure.count_doubtful_sidecars()):
+                # These may be of other exposures, so they do not stand for a detector of the reference.
+                detector_count = len(self._get_reference_files(next(iter(exposure.images))))
+                return max(image_count, min(image_count + doubtful_count, detector_count))
+            return image_count
         if not exposure.images or self._options.settle_s == 0:
             return 0
         return len(self._get_reference_files(next(iter(exposure.images)))) + len(
