@@ -37,13 +37,16 @@ class Watch:
         for module in (planner, scanner, versions):
             monkeypatch.setattr(module, "time", type("Clock", (), {"time": lambda: start_time + self.now}))
 
-    def start(self, reference_names=(), keywords=COMMON_KEYWORDS, **options):
+    def start(self, *arguments, **options):
+        self.create_planner(*arguments, **options)
+        assert self.plan_after(0) == {}
+
+    def create_planner(self, reference_names=(), keywords=COMMON_KEYWORDS, **options):
         detectors = {name: name[0].upper() for name in reference_names}
         config, options = ClusterConfig({}, {}, {}, keywords=keywords), WatchOptions(settle_s=2, **options)
         self.planner = ImagePlanner(
             config, self.directory, options, self.journal, create_declaration, lambda _: detectors
         )
-        assert self.plan_after(0) == {}
 
     def plan_after(self, duration_s):
         self.now += duration_s

@@ -203,3 +203,90 @@ def test_spooled_exposure_that_is_overwritten_during_a_restart_is_submitted(watc
     for duration_s in (2, 5, 60):
         watch.plan_after(duration_s)
     assert expected in list_submitted_digests(watch)
+
+
+def restart_planner(watch):
+    """Unlike `Watch.start`, this lets the first scan submit images."""
+    watch.create_planner(NAMES)
+    watch.pending = watch.journal.list_pending_images()
+
+
+@pytest.mark.xfail(strict=True, reason="K244")
+@pytest.mark.parametrize("downtime_s", [0, 600])
+@pytest.mark.parametrize("is_overwritten_first", [False, True])
+@pytest.mark.parametrize("seconds", [(None, None), (0, 35)])
+def test_spooled_exposure_survives_repeated_restarts(watch, seconds, is_overwritten_first, downtime_s):
+    watch.start(NAMES)
+    (path := watch.directory / "E/meta.json").parent.mkdir()
+    path.write_text("first")
+    first = write_exposure(watch, seconds[0]) | hash_files([path])
+    assert watch.plan_changes() == {}
+    watch.now += downtime_s
+    if not is_overwritten_first:
+        restart_planner(watch)
+        assert watch.plan_after(0) == {}
+    path.write_text("second")
+    second = write_exposure(watch, seconds[1]) | hash_files([path])
+    for _ in range(3):
+        restart_planner(watch)
+        for duration_s in (0, 2, 1, 60):
+            watch.plan_after(duration_s)
+    assert list_submitted_digests(watch) == [first, second]
+    spool_directory = spool.get_spool_directory(watch.journal.path)
+    assert all(
+        hash_files([spool_directory / digest.hex()]) == {digest.hex(): digest} for digest in first.values()
+    )
+
+
+def move_directory(path):
+    return path.parent.rename(path.parent.with_name("F")) / path.name
+
+
+@pytest.mark.parametrize("downtime_s", [0, 600])
+@pytest.mark.parametrize("change_file", [lambda path: path, edit_airmass, replace_by_gzip, move_directory])
+def test_spooled_exposure_that_is_completed_during_a_restart_is_submitted_once(
+    watch, change_file, downtime_s
+):
+    watch.start(NAMES)
+    write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    write_exposure(watch, 0, NAMES[2:])
+    directory = change_file(watch.directory / "E/a.fits").parent
+    expected = hash_files(directory.iterdir())
+    watch.now += downtime_s
+    restart_planner(watch)
+    assert len(watch.plan_changes()) == 1
+    shutil.rmtree(directory)
+    restart_planner(watch)
+    assert watch.plan_changes() == watch.plan_after(60) == {}
+    assert list_submitted_digests(watch) == [expected]
+
+
+def test_exposure_that_is_journaled_just_before_a_crash_is_not_restored(watch, monkeypatch):
+    watch.start(NAMES)
+    expected = write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    with monkeypatch.context() as patch:
+        patch.setattr(spool.ExposureSpool, "remove_files", lambda *_: None)
+        assert watch.plan_after(45) == {"E": NAMES[:2]}
+    shutil.rmtree(watch.directory / "E")
+    restart_planner(watch)
+    assert watch.plan_changes() == watch.plan_after(60) == {}
+    assert list_submitted_digests(watch) == [expected]
+
+
+@pytest.mark.xfail(strict=True, reason="K244")
+def test_spooled_exposure_survives_a_watcher_of_another_directory(watch):
+    watch.start(NAMES)
+    expected, directory = write_exposure(watch, 0), watch.directory
+    assert watch.plan_changes() == {}
+    shutil.rmtree(directory / "E")
+    watch.directory = directory.with_name("other")
+    write_exposure(watch, 20)
+    restart_planner(watch)
+    assert watch.plan_changes() == watch.plan_after(10) == {}
+    watch.directory = directory
+    restart_planner(watch)
+    watch.plan_changes()
+    watch.plan_after(3)
+    assert list_submitted_digests(watch) == [expected]
