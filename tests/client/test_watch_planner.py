@@ -13,7 +13,7 @@ import pytest
 from astropy.io import fits
 
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.watch import planner, scanner, versions, writers
+from polaris_relay.client.watch import planner, scanner, spool, versions, writers
 from polaris_relay.client.watch.identity import read_pixel_identity
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.planner import QUIET_PERIOD_S, ImagePlanner, WatchOptions
@@ -34,7 +34,7 @@ class Watch:
         self.declarations, self.held_ids = [], set()
         self.generator = np.random.default_rng(2)
         start_time = time.time()
-        for module in (planner, scanner, versions):
+        for module in (planner, scanner, spool, versions):
             monkeypatch.setattr(module, "time", type("Clock", (), {"time": lambda: start_time + self.now}))
 
     def start(self, *arguments, **options):

@@ -192,7 +192,6 @@ def test_spooled_exposure_meets_its_deadline_while_its_path_stays_open(watch):
         assert {"E": NAMES[:2]} in [watch.plan_after(1) for _ in range(50)]
 
 
-@pytest.mark.xfail(strict=True, reason="K244: snapshots are only in memory")
 def test_spooled_exposure_that_is_overwritten_during_a_restart_is_submitted(watch):
     watch.pending = []
     watch.start(NAMES)
@@ -211,7 +210,6 @@ def restart_planner(watch):
     watch.pending = watch.journal.list_pending_images()
 
 
-@pytest.mark.xfail(strict=True, reason="K244")
 @pytest.mark.parametrize("downtime_s", [0, 600])
 @pytest.mark.parametrize("is_overwritten_first", [False, True])
 @pytest.mark.parametrize("seconds", [(None, None), (0, 35)])
@@ -263,6 +261,7 @@ def test_spooled_exposure_that_is_completed_during_a_restart_is_submitted_once(
 
 
 def test_exposure_that_is_journaled_just_before_a_crash_is_not_restored(watch, monkeypatch):
+    watch.pending = []
     watch.start(NAMES)
     expected = write_exposure(watch, 0)
     assert watch.plan_changes() == {}
@@ -275,14 +274,13 @@ def test_exposure_that_is_journaled_just_before_a_crash_is_not_restored(watch, m
     assert list_submitted_digests(watch) == [expected]
 
 
-@pytest.mark.xfail(strict=True, reason="K244")
 def test_spooled_exposure_survives_a_watcher_of_another_directory(watch):
     watch.start(NAMES)
     expected, directory = write_exposure(watch, 0), watch.directory
     assert watch.plan_changes() == {}
     shutil.rmtree(directory / "E")
     watch.directory = directory.with_name("other")
-    write_exposure(watch, 20)
+    watch.directory.mkdir()
     restart_planner(watch)
     assert watch.plan_changes() == watch.plan_after(10) == {}
     watch.directory = directory

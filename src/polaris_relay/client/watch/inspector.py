@@ -100,6 +100,9 @@ class FileInspector:
             if not self.record_move(file, inspection, requires_same_time=True)
         }
 
+    def restore_files(self, files: Iterable[WatchedFile]) -> None:
+        self._scanner.restore_files(files)
+
     def postpone_files(self, files: Iterable[WatchedFile], now: float) -> None:
         """Ignore `files` for RETRY_DELAY_S, and then read them again."""
         self._retry_times |= {file.fingerprint: now + RETRY_DELAY_S for file in files}

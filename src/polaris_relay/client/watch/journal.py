@@ -42,6 +42,7 @@ CREATE TABLE IF NOT EXISTS saved_contents (
 CREATE TABLE IF NOT EXISTS watch_start (id INTEGER PRIMARY KEY, start_time REAL);
 CREATE TABLE IF NOT EXISTS used_numbers (base_id TEXT PRIMARY KEY, last_number INTEGER) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS closed_images (image_id TEXT PRIMARY KEY) WITHOUT ROWID;
+CREATE TABLE IF NOT EXISTS spooled_snapshots (directory BLOB, snapshot BLOB);
 CREATE TABLE IF NOT EXISTS exposure_times (submission_id TEXT PRIMARY KEY, time_s REAL) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS record_times (
     time_s REAL, detector_names BLOB, fingerprint BLOB, PRIMARY KEY (time_s, fingerprint)) WITHOUT ROWID;
@@ -266,6 +267,29 @@ class WatchJournal(IngestJournal):
         query = "SELECT 1 FROM watch_submissions WHERE submission_id = ?"
         with self._open_transaction() as database:
             return bool(database.execute(query, (submission_id,)).fetchall())
+
+    def has_record(self, fingerprint: bytes) -> bool:
+        query = "SELECT 1 FROM fits_records WHERE fingerprint IN (?, ?)"
+        with self._open_transaction() as database:
+            return bool(
+                database.execute(query, (fingerprint, fingerprint[:FINGERPRINT_PREFIX_BYTES])).fetchall()
+            )
+
+    def list_snapshots(self) -> list[tuple[Path, bytes]]:
+        """Return each encoded snapshot of the spool with its watched directory, oldest first."""
+        with self._open_transaction() as database:
+            rows = database.execute(
+                "SELECT directory, snapshot FROM spooled_snapshots ORDER BY rowid"
+            ).fetchall()
+        return [(Path(os.fsdecode(directory)), snapshot) for directory, snapshot in rows]
+
+    def replace_snapshots(self, directory: Path, snapshots: list[bytes]) -> None:
+        key = os.fsencode(directory)
+        with self._open_transaction() as database:
+            database.execute("DELETE FROM spooled_snapshots WHERE directory = ?", (key,))
+            database.executemany(
+                "INSERT INTO spooled_snapshots VALUES (?, ?)", [(key, item) for item in snapshots]
+            )
 
     def find_unused_id(self, base_id: str) -> str:
         """Return the first of `base_id`, `base_id`+2, `base_id`+3... that no watched image has had."""

@@ -164,7 +164,8 @@ class ImagePlanner:
         self._moved_files = {} if moved_files is None else moved_files
         self._earlier_sources: dict[Path, str] = {}
         """By directory, the source from which pending files have moved there."""
-        self._spool = ExposureSpool(journal.path, options.settle_s)
+        self._spool = ExposureSpool(journal, directory, options.settle_s)
+        self._is_spool_restored = False
         self._inspector = FileInspector(
             *(directory, options.settle_s, self._id_pattern, config.keywords, journal),
             *(self._moved_files, self._spool.has_copy),
@@ -196,6 +197,9 @@ class ImagePlanner:
         `held_ids` are the `pending` images that the summit holds, and `published_ids` those with a batch.
         """
         self._summit_error = None
+        if not self._is_spool_restored:
+            self._inspector.restore_files(self._spool.restore_snapshots(self._exposure_timeout_s, now))
+            self._is_spool_restored = True
         inspections = self._inspector.inspect_new_files(pending, now)
         self._report_saved_sidecars(inspections, now)
         unheld_ids = {image.submission_id for image in pending}.difference(held_ids)
@@ -269,7 +273,6 @@ class ImagePlanner:
         for snapshot in self._spool.snapshots:
             if snapshot.due_monotonic is not None and snapshot.due_monotonic <= now:
                 try:
-                    self._spool.sync_copies(snapshot)
                     yield from self._plan_source(
                         snapshot.source, snapshot.files, False, unheld_ids, missing_files, now, is_due=True
                     )

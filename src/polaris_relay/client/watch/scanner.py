@@ -12,7 +12,7 @@ import random
 import re
 import stat
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 import msgspec
@@ -115,6 +115,11 @@ class DirectoryScanner:
         self._errors: dict[str, str | None] = {}
         self._last_scan_time: float | None = None
         """The Unix time at which the last complete scan started."""
+        self._restored_files: dict[bytes, WatchedFile] = {}
+
+    def restore_files(self, files: Iterable[WatchedFile]) -> None:
+        """Let a scan return each of `files`, from before a restart, in place of a new WatchedFile."""
+        self._restored_files = {file.fingerprint: file for file in files}
 
     def list_unsaved_files(self, now: float) -> list[WatchedFile]:
         """Return each file that `find_saved` did not know when its directory was last listed.
@@ -181,7 +186,8 @@ class DirectoryScanner:
         listing.saved_fingerprints |= self._find_saved(files.keys() - listing.saved_fingerprints)
         for fingerprint, (file_path, metadata) in files.items():
             if fingerprint not in listing.saved_fingerprints:
-                listing.unsaved_files[fingerprint] = earlier.unsaved_files.get(fingerprint) or WatchedFile(
+                known = earlier.unsaved_files.get(fingerprint) or self._restored_files.get(fingerprint)
+                listing.unsaved_files[fingerprint] = known or WatchedFile(
                     *(Path(file_path), fingerprint, self._estimate_readout(metadata, earlier), now),
                     size=metadata.st_size,
                     modification_time_ns=metadata.st_mtime_ns,

@@ -2,13 +2,15 @@
 
 Invariants:
 - An exposure waits as one snapshot, so no file of the next exposure can replace one of its files.
-- The copy of a vanished file is durable before its image is journaled.
+- A snapshot is in the journal, so a restart continues its wait. Its copies are durable before that.
 - A copy is deleted once the summit holds its image.
 """
 
 import contextlib
 import logging
+import os
 import shutil
+import time
 from collections.abc import Collection
 from pathlib import Path
 
@@ -16,8 +18,14 @@ import msgspec
 
 from polaris_relay.client.watch.exposures import get_stem
 from polaris_relay.client.watch.inspector import Inspection, report_vanished_file
-from polaris_relay.client.watch.journal import FitsRecord
-from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile, has_fingerprint
+from polaris_relay.client.watch.journal import FitsRecord, PendingFile, WatchJournal
+from polaris_relay.client.watch.scanner import (
+    FINGERPRINT_PREFIX_BYTES,
+    FileState,
+    WatchedFile,
+    has_fingerprint,
+)
+from polaris_relay.model.errors import PolarisError
 from polaris_relay.runtime.durable import create_directory, open_descriptor, sync_directory, sync_file
 
 logger = logging.getLogger(__name__)
@@ -50,12 +58,72 @@ class ExposureSnapshot(msgspec.Struct, eq=False):
         return {file for file, inspection in self.files.items() if inspection.header}
 
 
+class _SpooledFile(msgspec.Struct):
+    file: PendingFile
+    readout_time: float
+    inspection: Inspection
+
+    def restore_file(self, now: float) -> WatchedFile:
+        file = self.file
+        return WatchedFile(
+            *(file.local_path, file.fingerprint, self.readout_time, now, FileState.COMPLETE),
+            *(file.size, file.modification_time_ns),
+            is_checked=True,
+        )
+
+
+class _JournaledSnapshot(msgspec.Struct):
+    source: bytes
+    files: list[_SpooledFile]
+
+
+def _encode_snapshot(snapshot: ExposureSnapshot) -> bytes:
+    files = [
+        _SpooledFile(item.describe_file(file), file.readout_time, item)
+        for file, item in snapshot.files.items()
+    ]
+    return msgspec.msgpack.encode(_JournaledSnapshot(os.fsencode(snapshot.source), files))
+
+
 class ExposureSpool:
-    def __init__(self, journal_path: Path, settle_s: float) -> None:
-        self._directory = get_spool_directory(journal_path)
+    def __init__(self, journal: WatchJournal, watched_directory: Path, settle_s: float) -> None:
+        self._journal, self._watched_directory = journal, watched_directory
+        self._directory = get_spool_directory(journal.path)
         self._version_timeout_s = settle_s + _VERSION_TIMEOUT_S
-        self._names = {path.name for path in self._directory.glob("*")}
+        self._names: set[str] = set()
+        self._retained_digests: list[bytes] = []
+        """Those in the snapshots of other watched directories."""
+        self._journaled_files: list[set[WatchedFile]] | None = None
+        """The files of each snapshot in the journal. None if they are unknown."""
         self.snapshots: list[ExposureSnapshot] = []
+
+    def restore_snapshots(self, exposure_timeout_s: float, now: float) -> list[WatchedFile]:
+        """Read the journaled snapshots, and return their files. Requires the journal's lock."""
+        self._names = {path.name for path in self._directory.glob("*")}
+        for directory, encoded in self._journal.list_snapshots():
+            journaled = msgspec.msgpack.decode(encoded, type=_JournaledSnapshot)
+            if directory != self._watched_directory:
+                self._retained_digests += [item.file.digest for item in journaled.files]
+                continue
+            files = {
+                item.restore_file(now): item.inspection
+                for item in journaled.files
+                if not self._journal.has_record(item.file.fingerprint)  # A crash can follow `add_image`.
+            }
+            age_s = time.time() - min(item.readout_time for item in journaled.files)
+            snapshot = ExposureSnapshot(
+                os.fsdecode(journaled.source), files, now + exposure_timeout_s - age_s
+            )
+            self.snapshots += [snapshot] if snapshot.images else []
+        return [file for snapshot in self.snapshots for file in snapshot.files]
+
+    def _write_snapshots(self) -> None:
+        files = [set(snapshot.files) for snapshot in self.snapshots]
+        if files != self._journaled_files:
+            self._journal.replace_snapshots(
+                self._watched_directory, list(map(_encode_snapshot, self.snapshots))
+            )
+            self._journaled_files = files
 
     def has_copy(self, digest: bytes) -> bool:
         return digest.hex() in self._names
@@ -83,8 +151,9 @@ class ExposureSpool:
                 message = "cannot copy %s to %s: %s; submitting its image without waiting for missing files"
                 logger.warning(message, file.path, self._directory, error)
                 return False
-        self.remove_files(snapshot.files)
+        self._forget_files(snapshot.files)
         self.snapshots.append(snapshot)
+        self._write_snapshots()
         return True
 
     def _copy_file(self, file: WatchedFile, name: str) -> None:
@@ -97,19 +166,22 @@ class ExposureSpool:
             shutil.copyfile(file.path, self._directory / name)
             if not has_fingerprint(file.path, file.fingerprint):
                 raise OSError("the file has changed")
+            with open_descriptor(self._directory / name) as descriptor:
+                sync_file(descriptor)
+            sync_directory(self._directory)
         except OSError:
             (self._directory / name).unlink(missing_ok=True)
             raise
         self._names.add(name)
 
-    def sync_copies(self, snapshot: ExposureSnapshot) -> None:
-        for file in snapshot.files:
-            with open_descriptor(self.get_readable_path(file)) as descriptor:
-                sync_file(descriptor)
-        sync_directory(self._directory)
-
     def remove_files(self, files: Collection[WatchedFile]) -> None:
         """Forget `files`, and each snapshot that then has no FITS file."""
+        self._forget_files(files)
+        # The next scan repeats the write. The caller may have journaled an image that it must still return.
+        with contextlib.suppress(PolarisError):
+            self._write_snapshots()
+
+    def _forget_files(self, files: Collection[WatchedFile]) -> None:
         for snapshot in self.snapshots:
             snapshot.files = {file: item for file, item in snapshot.files.items() if file not in files}
         self.snapshots = [snapshot for snapshot in self.snapshots if snapshot.images]
@@ -118,7 +190,8 @@ class ExposureSpool:
         """`unheld_digests` are those of the journaled files that the summit does not hold yet."""
         if self._names:
             digests = [item.digest for snapshot in self.snapshots for item in snapshot.files.values()]
-            for name in self._names - {digest.hex() for digest in (*digests, *unheld_digests)}:
+            digests += [*self._retained_digests, *unheld_digests]
+            for name in self._names - {digest.hex() for digest in digests}:
                 with contextlib.suppress(OSError):
                     (self._directory / name).unlink(missing_ok=True)
                     self._names.remove(name)
