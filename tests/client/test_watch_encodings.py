@@ -5,6 +5,7 @@ import os
 import numpy as np
 import pytest
 from astropy.io import fits
+from blake3 import blake3
 
 from tests.client import test_watch_planner
 from tests.client.fits_files import PIXELS
@@ -124,4 +125,67 @@ def test_file_with_a_larger_nextend_is_submitted_before_its_path_is_reused(watch
         hdus.writeto(path := watch.directory / "a.fits", overwrite=True)
         os.utime(path, (index, index))
         assert watch.plan_changes() | watch.plan_after(18) == {image_id: ["a.fits"]}
+    assert not watch.archive_only_ids
+
+
+@pytest.mark.xfail(strict=True, reason="K272")
+@pytest.mark.parametrize(("quantize_level", "masked_rows"), [(0.5, []), (16, [10])])
+def test_mosaic_is_new_if_its_first_image_is_stuck_and_its_second_has_no_usable_sample(
+    watch, quantize_level, masked_rows
+):
+    stuck_frame, *frames = watch.generator.normal(1000, 10, (3, 20, 300)).astype(np.float32)
+    watch.start()
+    for minute, frame in enumerate(frames):
+        frame[masked_rows] = 0
+        write_tiles(path := watch.directory / "a.fits.fz", [stuck_frame], minute)
+        with fits.open(path, mode="append") as hdus:
+            hdus.append(fits.CompImageHDU(frame, quantize_level=quantize_level))
+        os.utime(path, (minute, minute))
+        assert watch.plan_changes()
+    assert not watch.archive_only_ids
+
+
+@pytest.mark.xfail(strict=True, reason="K215")
+@pytest.mark.parametrize("codec", ["RICE_1", "GZIP_2"])
+@pytest.mark.parametrize("tile_shape", [(7, 11), (60, 60)])
+def test_undated_rows_that_are_encoded_again_as_other_tiles_are_only_archived(watch, tile_shape, codec):
+    watch.start()
+    for index, (pixels, shape) in enumerate(
+        [(PIXELS, (1, 60)), (PIXELS, tile_shape), (PIXELS + 1, tile_shape)]
+    ):
+        write_tiles(
+            path := watch.directory / "a.fits.fz", [pixels], None, compression_type=codec, tile_shape=shape
+        )
+        os.utime(path, (index, index))
+        assert watch.plan_changes()
+    assert watch.archive_only_ids == {"a+2"}
+
+
+@pytest.mark.xfail(strict=True, reason="K216")
+@pytest.mark.parametrize("cards", [{}, {"DATE-OBS": "2027-01-08T03:00:00"}])
+def test_mosaic_waits_ten_seconds_for_each_announced_extension(watch, cards):
+    watch.start()
+    fits.PrimaryHDU(header=fits.Header({"NEXTEND": 7, **cards})).writeto(path := watch.directory / "a.fits")
+    for _ in range(6):
+        fits.append(path, watch.generator.permutation(PIXELS))
+        assert watch.plan_changes() == watch.plan_after(7) == {}
+    fits.append(path, watch.generator.permutation(PIXELS))
+    assert watch.plan_changes() == {"a": ["a.fits"]}
+    assert watch.plan_after(60) == {}
+
+
+@pytest.mark.parametrize("extension_counts", [(1, 1, 1), (1, 2, 3)])
+def test_file_that_is_overwritten_while_it_waits_for_an_extension_is_submitted(watch, extension_counts):
+    watch.pending, digests = [], []
+    watch.start()
+    for index, extension_count in enumerate(extension_counts):
+        hdus = [fits.ImageHDU(watch.generator.permutation(PIXELS)) for _ in range(extension_count)]
+        primary = fits.PrimaryHDU(header=fits.Header({"NEXTEND": 4}))
+        fits.HDUList([primary, *hdus]).writeto(path := watch.directory / "a.fits", overwrite=True)
+        os.utime(path, (index, index))
+        digests.append(blake3(path.read_bytes()).digest())
+        for duration_s in (0, 2, 0, 1):
+            watch.plan_after(duration_s)
+    watch.plan_after(10)
+    assert [image.files[0].digest for image in watch.pending] == digests
     assert not watch.archive_only_ids

@@ -240,3 +240,62 @@ def test_sidecars_with_other_timestamps_join_the_exposures_of_a_backlog(watch):
     watch.start(file_count=3)
     watch.plan_after(45)
     assert list_submitted_paths(watch) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="K273")
+@pytest.mark.parametrize("idle_s", [0, 45])
+def test_exposure_does_not_take_its_dropped_detector_from_one_that_is_four_seconds_later(watch, idle_s):
+    watch.pending, expected = [], [[], [], []]
+    watch.start(NAMES)
+    for index, paths in enumerate(expected):
+        for names in (NAMES[:1] if index else [], NAMES[1:]):
+            paths += [watch.write(f"night/E{index}/{name}", 4 * index, EXPTIME=1) for name in names]
+            plan_and_hold(watch, 0, 2)
+        plan_and_hold(watch, idle_s)
+    plan_and_hold(watch, 45)
+    assert list_submitted_paths(watch) == expected
+
+
+def test_hosts_whose_clocks_differ_by_more_than_a_short_exposure_write_one_image(watch):
+    for index, name in enumerate(NAMES):
+        watch.write(f"E/host{index}/{name}", 2 * index, EXPTIME=1)
+    watch.start(NAMES)
+    assert watch.plan_after(11) == {"E": NAMES}
+
+
+@pytest.mark.parametrize("late_s", [0, 45])
+def test_undated_files_that_are_named_by_raft_and_sensor_are_one_image(watch, late_s):
+    watch.pending, paths = [], []
+    watch.start(file_count=3)
+    for number, stem in enumerate(["0_1", "0_2", "1_0"]):
+        paths.append(watch.write(f"E/{stem}.fits", CCDNUM=number))
+        plan_and_hold(watch, 0, 2, late_s * (number == 1))
+    plan_and_hold(watch, 9)
+    assert list_submitted_paths(watch) == [paths]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K217: it may be a late file of a raft")
+def test_undated_file_that_precedes_its_exposure_by_over_ten_seconds_waits_for_it(watch):
+    watch.pending, expected = [], [[], []]
+    watch.start(file_count=3)
+    for index, detectors in [(0, [1, 2]), (1, [0]), (1, [1, 2])]:
+        expected[index] += [watch.write(f"night/{index}_{item}.fits", CCDNUM=item) for item in detectors]
+        plan_and_hold(watch, 0, 2, 15)
+    plan_and_hold(watch, 45)
+    assert list_submitted_paths(watch) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="K274")
+@pytest.mark.parametrize("idle_s", [None, 5])
+def test_saved_sidecar_of_a_renamed_directory_does_not_join_a_new_exposure(watch, idle_s):
+    watch.start(NAMES)
+    for name in NAMES:
+        watch.write(f"night/E0_{name}", 0, CCDNAME=name[0].upper())
+    write_sidecar(watch, "night/meta.json")
+    assert watch.plan_changes()
+    (watch.directory / "night").rename(watch.directory / "renamed")
+    if idle_s:
+        assert watch.plan_after(0) == watch.plan_after(idle_s) == {}
+    paths = [watch.write(f"renamed/E1_{name}", 30, CCDNAME=name[0].upper()) for name in NAMES]
+    plans = watch.plan_changes() | watch.plan_after(700)
+    assert list(plans.values()) == [[path.name for path in paths]]

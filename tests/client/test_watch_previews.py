@@ -79,3 +79,44 @@ def test_detector_whose_preview_is_published_late_joins_its_image_without_alerts
     watch.journal.update_image(preview, [], is_saved=True)
     assert watch.plan_after(1) == {"E": names[:1]}
     assert not any(names[0] in files for files in list_processed_files(watch))
+
+
+@pytest.mark.xfail(strict=True, reason="K243")
+def test_detector_that_follows_both_its_preview_and_its_image_is_processed_once(watch):
+    watch.pending = []
+    watch.start(REFERENCE_NAMES)
+    path = watch.write("latest.fits", 0, CCDNAME="A")
+    assert watch.plan_changes() == {"latest": ["latest.fits"]}
+    watch.journal.update_image(watch.pending.pop(), [], is_saved=True)
+    watch.write(f"E/{REFERENCE_NAMES[1]}", 0, CCDNAME="B")
+    assert watch.plan_changes() | watch.plan_after(60) == {"E": REFERENCE_NAMES[1:]}
+    assert watch.declarations[-1].file_count == 2
+    watch.held_ids = {watch.pending[0].submission_id}
+    shutil.copy(path, watch.directory / "E" / REFERENCE_NAMES[0])
+    assert watch.plan_changes() == {"E": REFERENCE_NAMES[:1]}
+    assert list_processed_files(watch) == [["latest.fits"], REFERENCE_NAMES[1:], []]
+
+
+@pytest.mark.xfail(strict=True, reason="K243")
+def test_preview_does_not_shorten_the_wait_of_its_mosaic(watch):
+    watch.start(REFERENCE_NAMES)
+    watch.write("latest.fits", 0, CCDNAME="A")
+    assert watch.plan_changes() == {"latest": ["latest.fits"]}
+    watch.write(f"E/{REFERENCE_NAMES[1]}", 0, CCDNAME="B")
+    assert watch.plan_changes() == watch.plan_after(20) == {}
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K243: it is declared as a missing science file"
+)
+def test_late_detector_whose_preview_follows_its_image_is_processed_once(watch):
+    watch.pending = []
+    watch.start(REFERENCE_NAMES)
+    watch.write(f"E/{REFERENCE_NAMES[1]}", 0, CCDNAME="B")
+    assert watch.plan_changes() | watch.plan_after(60) == {"E": REFERENCE_NAMES[1:]}
+    watch.held_ids = {watch.pending[0].submission_id}
+    path = watch.write("latest.fits", 0, CCDNAME="A")
+    watch.plan_changes()
+    shutil.copy(path, watch.directory / "E" / REFERENCE_NAMES[0])
+    watch.plan_changes()
+    assert sum(map(len, list_processed_files(watch))) == 2

@@ -288,3 +288,46 @@ def test_spooled_exposure_survives_a_watcher_of_another_directory(watch):
     watch.plan_changes()
     watch.plan_after(3)
     assert list_submitted_digests(watch) == [expected]
+
+
+@pytest.mark.xfail(strict=True, reason="K271")
+@pytest.mark.parametrize("pause_s", [1, 20])
+def test_next_frame_of_a_stuck_detector_does_not_replace_the_spooled_one(watch, pause_s):
+    watch.pending, expected = [], []
+    watch.start(NAMES)
+    for second, names in [(0, NAMES[1:2]), (20, NAMES[1:])]:
+        digests = write_exposure(watch, second, NAMES[:1], PIXELS)
+        for duration_s in (0, 2, pause_s if second else 0):
+            watch.plan_after(duration_s)
+        expected.append(digests | write_exposure(watch, second, names))
+        for duration_s in (0, 2, 0, 20):
+            watch.plan_after(duration_s)
+    assert list_submitted_digests(watch) == expected
+    assert not watch.archive_only_ids
+
+
+def test_slow_time_edit_of_a_spooled_exposure_is_submitted_once(watch):
+    watch.pending = []
+    watch.start(NAMES)
+    write_exposure(watch, 0)
+    assert watch.plan_changes() == {}
+    for name in NAMES[:2]:
+        fits.setval(watch.directory / "E" / name, "DATE-OBS", value="2027-01-08T03:00:20.000")
+        assert watch.plan_changes() == watch.plan_after(5) == {}
+    write_exposure(watch, 20, NAMES[2:])
+    assert watch.plan_changes() | watch.plan_after(60) == {"E": NAMES}
+    assert list_submitted_digests(watch) == [hash_files(watch.directory.glob("E/*"))]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K273: the clocks of detectors may differ by 5 s"
+)
+def test_exposures_under_five_seconds_apart_do_not_mix_in_reused_paths(watch):
+    watch.pending = []
+    watch.start(NAMES)
+    expected = write_exposure(watch, 0, NAMES[1:])
+    assert watch.plan_changes() == {}
+    for names in (NAMES[:1], NAMES[1:]):
+        write_exposure(watch, 4, names)
+        watch.plan_changes()
+    assert list_submitted_digests(watch)[0] == expected
