@@ -11,11 +11,14 @@ mixed image was saved.
 appear over 10 s apart are different exposures. Nearer ones wait 10 s, so that a repeated detector can divide them. Always
 dividing was rejected, because the directories may be those of readout hosts.
 
-**Open.** Undated files in one directory whose names do not contain a detector card's text, such as `0_1.fits` and `1_0.fits`. A
+Files in one directory whose names lack a detector card's text, such as `0_1.fits` and `1_0.fits`, also wait 10 s if two words of their paths vary.
+So does a late one before it joins its image.
+
+**Open.** Such a file that precedes the other files of its exposure by over 10 s, or whose header names no detector. A
 late file of a raft and a sensor looks the same, and must join. `--image-id-pattern` separates them.
 
-**Cost.** An undated image from several such directories waits 10 s. If one is over 10 s late, its files become a partial image of
+**Cost.** An undated image from several such directories, or with such names, waits 10 s. If one is over 10 s late, its files become a partial image of
 their own.
 
-**Test.** `tests/client/test_watch_layouts.py::test_undated_exposure_does_not_take_its_dropped_detector_from_the_next`, with an
-expected failure for each open trigger.
+**Tests.** In `tests/client/test_watch_layouts.py`, `test_undated_exposure_does_not_take_its_dropped_detector_from_the_next`, and
+`test_undated_file_that_precedes_its_exposure_by_over_ten_seconds_waits_for_it`, which is expected to fail.

@@ -10,7 +10,6 @@ images, or with a constant weight map, the alerts came twice.
 **Fix.** Every image is sampled. With another time, the file is a version if its first image matches and no other differs.
 This also separates undated mosaics whose only new pixels are in an extension that had no sample.
 
-**Cost.** About 300 bytes of journal for each extension. Under a reused path, a file counts as a version if its first image repeats a
-non-constant frame and none of the others has a usable sample.
+**Cost.** About 300 bytes of journal for each extension. Ignoring the undecided images caused K272.
 
 **Test.** `tests/client/test_watch_encodings.py::test_quantized_mosaic_with_an_edited_time_is_only_archived`.

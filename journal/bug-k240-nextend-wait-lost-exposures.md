@@ -9,6 +9,6 @@ exposure was archived, and nothing was logged.
 
 **Fix.** That wait is removed. The file cannot be told from the prefix of a mosaic, and a lost exposure is worse than repeated alerts.
 
-**Cost.** K216 is open again for pauses under 30 s.
+**Cost.** This reopened K216, whose present wait keeps a copy of the file.
 
 **Test.** `tests/client/test_watch_encodings.py::test_file_with_a_larger_nextend_is_submitted_before_its_path_is_reused`.

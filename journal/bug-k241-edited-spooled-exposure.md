@@ -10,8 +10,7 @@ times. Several edits and a rename split an exposure into partial images.
 **Fix.** A file that repeats the noise of a spooled one is its version at any time and path, and a constant file is if it shares that
 new time. The timeout restarts while a file with the stem of a vanished one is incomplete, until the exposure's wait ends.
 
-**Cost.** A stuck detector's non-constant frame looks like an edit. If the next exposure's copy settles before any other file of
-the waiting exposure changes, the waiting one loses that frame, with an error in the log.
+**Cost.** A stuck detector's frame looked like an edit, which caused K271.
 
 **Tests.** In `tests/client/test_watch_reused_paths.py`, `test_spooled_exposure_with_an_edited_time_is_submitted_once` and
 `test_repeated_edits_and_a_rename_do_not_split_a_spooled_exposure`.

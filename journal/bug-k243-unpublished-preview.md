@@ -10,8 +10,12 @@ outlived a lost preview, and the file joined a submitted image only under a decl
 
 **Fix.** Each scan computes that flag again. The file also joins a pending image of its directory that has a placeholder.
 
-**Open.** With the reference's names, the mosaic declares the file as a missing science file, which a later declaration cannot change.
-Declaring it as a sidecar would drop its alerts if the preview is lost. Withholding the whole mosaic would keep it from the summit for
-the whole outage. Neither was implemented.
+With the reference's names, the mosaic declared the file as a missing science file, which a later declaration cannot change. A detector that has a submitted
+preview is now declared as a placeholder. A preview also no longer counts as a recent image with one file, which ended its mosaic's wait.
 
-**Tests.** `tests/client/test_watch_previews.py::test_detector_whose_preview_*`, with an expected failure.
+**Open.** A preview that appears only after its partial image was submitted with the reference's names, and over `--settle` before the detector's file. That name is
+already declared. Withholding the preview until the file appears was rejected: if it never does, the preview is that detector's only data.
+
+**Cost.** If the previewed detector's file never appears, the batch names it `unnamed/N`.
+
+**Tests.** `tests/client/test_watch_previews.py`, in which `test_late_detector_whose_preview_follows_its_image_is_processed_once` is expected to fail.

@@ -128,7 +128,6 @@ def test_file_with_a_larger_nextend_is_submitted_before_its_path_is_reused(watch
     assert not watch.archive_only_ids
 
 
-@pytest.mark.xfail(strict=True, reason="K272")
 @pytest.mark.parametrize(("quantize_level", "masked_rows"), [(0.5, []), (16, [10])])
 def test_mosaic_is_new_if_its_first_image_is_stuck_and_its_second_has_no_usable_sample(
     watch, quantize_level, masked_rows
@@ -161,7 +160,6 @@ def test_undated_rows_that_are_encoded_again_as_other_tiles_are_only_archived(wa
     assert watch.archive_only_ids == {"a+2"}
 
 
-@pytest.mark.xfail(strict=True, reason="K216")
 @pytest.mark.parametrize("cards", [{}, {"DATE-OBS": "2027-01-08T03:00:00"}])
 def test_mosaic_waits_ten_seconds_for_each_announced_extension(watch, cards):
     watch.start()

@@ -60,10 +60,7 @@ def test_sidecar_of_an_earlier_exposure_does_not_replace_a_detector(watch):
         "night/E{}/D{}.fits",
         "night/E{}/D{}/image.fits",
         "night/E{}_D{}.fits",
-        pytest.param(
-            "night/{}_{}.fits",
-            marks=pytest.mark.xfail(strict=True, reason="K217: no word names the detector"),
-        ),
+        "night/{}_{}.fits",
     ],
 )
 def test_undated_exposure_does_not_take_its_dropped_detector_from_the_next(watch, path_format, idle_s):
@@ -242,7 +239,6 @@ def test_sidecars_with_other_timestamps_join_the_exposures_of_a_backlog(watch):
     assert list_submitted_paths(watch) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="K273")
 @pytest.mark.parametrize("idle_s", [0, 45])
 def test_exposure_does_not_take_its_dropped_detector_from_one_that_is_four_seconds_later(watch, idle_s):
     watch.pending, expected = [], [[], [], []]
@@ -285,7 +281,6 @@ def test_undated_file_that_precedes_its_exposure_by_over_ten_seconds_waits_for_i
     assert list_submitted_paths(watch) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="K274")
 @pytest.mark.parametrize("idle_s", [None, 5])
 def test_saved_sidecar_of_a_renamed_directory_does_not_join_a_new_exposure(watch, idle_s):
     watch.start(NAMES)

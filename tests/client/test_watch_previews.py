@@ -56,24 +56,16 @@ def submit_mosaic_after_unpublished_preview(watch, names):
     return watch.pending.pop(0)
 
 
-def test_detector_whose_preview_is_lost_is_processed(watch):
-    preview = submit_mosaic_after_unpublished_preview(watch, OTHER_NAMES)
+@pytest.mark.parametrize("names", [OTHER_NAMES, REFERENCE_NAMES])
+def test_detector_whose_preview_is_lost_is_processed(watch, names):
+    preview = submit_mosaic_after_unpublished_preview(watch, names)
     (watch.directory / "latest.fits").unlink()
     watch.journal.update_image(preview, preview.files, is_saved=False)
-    assert watch.plan_after(1) == {"E": OTHER_NAMES[:1]}
-    assert list_processed_files(watch)[-1] == OTHER_NAMES[:1]
+    assert watch.plan_after(1) == {"E": names[:1]}
+    assert list_processed_files(watch)[-1] == names[:1]
 
 
-@pytest.mark.parametrize(
-    "names",
-    [
-        OTHER_NAMES,
-        pytest.param(
-            REFERENCE_NAMES,
-            marks=pytest.mark.xfail(strict=True, reason="K243: it is declared as a missing science file"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("names", [OTHER_NAMES, REFERENCE_NAMES])
 def test_detector_whose_preview_is_published_late_joins_its_image_without_alerts(watch, names):
     preview = submit_mosaic_after_unpublished_preview(watch, names)
     watch.journal.update_image(preview, [], is_saved=True)
@@ -81,7 +73,6 @@ def test_detector_whose_preview_is_published_late_joins_its_image_without_alerts
     assert not any(names[0] in files for files in list_processed_files(watch))
 
 
-@pytest.mark.xfail(strict=True, reason="K243")
 def test_detector_that_follows_both_its_preview_and_its_image_is_processed_once(watch):
     watch.pending = []
     watch.start(REFERENCE_NAMES)
@@ -97,7 +88,6 @@ def test_detector_that_follows_both_its_preview_and_its_image_is_processed_once(
     assert list_processed_files(watch) == [["latest.fits"], REFERENCE_NAMES[1:], []]
 
 
-@pytest.mark.xfail(strict=True, reason="K243")
 def test_preview_does_not_shorten_the_wait_of_its_mosaic(watch):
     watch.start(REFERENCE_NAMES)
     watch.write("latest.fits", 0, CCDNAME="A")

@@ -290,7 +290,6 @@ def test_spooled_exposure_survives_a_watcher_of_another_directory(watch):
     assert list_submitted_digests(watch) == [expected]
 
 
-@pytest.mark.xfail(strict=True, reason="K271")
 @pytest.mark.parametrize("pause_s", [1, 20])
 def test_next_frame_of_a_stuck_detector_does_not_replace_the_spooled_one(watch, pause_s):
     watch.pending, expected = [], []

@@ -132,20 +132,26 @@ def belongs_to_other_exposure(sidecar: Path, fits_paths: Collection[Path]) -> bo
     return is_other or names_next_exposure(sidecar.name, names)
 
 
+def _list_labels(identity: HeaderIdentity) -> list[str]:
+    return [name for name in identity.detector_names if name and not name.isdigit()]
+
+
+def _has_labeled_names(images: dict[WatchedFile, HeaderIdentity], reference_names: Collection[str]) -> bool:
+    return all(
+        file.path.name not in reference_names
+        and any(label in file.path.name for label in _list_labels(identity))
+        for file, identity in images.items()
+    )
+
+
 def group_undated_paths(
     images: dict[WatchedFile, HeaderIdentity], reference_names: Collection[str]
 ) -> list[dict[WatchedFile, HeaderIdentity]]:
     """Group files without a time of day by the part of their paths that is not known to name a detector."""
     if any(identity.has_time_of_day for identity in images.values()):
         return [images]
-    labels = {
-        file: [name for name in item.detector_names if name and not name.isdigit()]
-        for file, item in images.items()
-    }
-    has_labeled_names = all(
-        file.path.name not in reference_names and any(label in file.path.name for label in labels[file])
-        for file in images
-    )
+    labels = {file: _list_labels(identity) for file, identity in images.items()}
+    has_labeled_names = _has_labeled_names(images, reference_names)
     has_equal_names = len({file.path.name for file in images}) < len(images)
     groups: dict[tuple[Path, str], dict[WatchedFile, HeaderIdentity]] = {}
     for file, identity in images.items():
@@ -302,14 +308,36 @@ def _is_one_exposure(images: dict[WatchedFile, HeaderIdentity], reference_names:
     """Exposures cannot overlap, so times within half of the duration are those of one exposure."""
     times_s = [identity.time_s for identity in images.values() if identity.time_s is not None]
     spread_s = max(times_s) - min(times_s) if times_s else 0.0
-    tolerance_s = min(identity.duration_s for identity in images.values()) / 2 or _TIME_RESOLUTION_S
+    tolerance_s = _get_time_tolerance_s(images)
     if spread_s > max(tolerance_s, _MAX_CLOCK_SKEW_S) or not _has_distinct_detectors(images, reference_names):
         return False
     if len(times_s) == len(images) and spread_s <= tolerance_s:
         return True
     # One word of a path names the detector. A second one that varies names the exposure.
-    paths = [file.path.parent if file.path.name in reference_names else file.path for file in images]
-    return sum(len(set(words)) > 1 for words in itertools.zip_longest(*map(_split_words, paths))) <= 1
+    return _count_varying_words(images, reference_names) <= 1
+
+
+def _get_time_tolerance_s(images: dict[WatchedFile, HeaderIdentity]) -> float:
+    return min(identity.duration_s for identity in images.values()) / 2 or _TIME_RESOLUTION_S
+
+
+def _count_varying_words(files: Iterable[WatchedFile], reference_names: Collection[str]) -> int:
+    paths = [file.path.parent if file.path.name in reference_names else file.path for file in files]
+    return sum(len(set(words)) > 1 for words in itertools.zip_longest(*map(_split_words, paths)))
+
+
+def may_be_two_exposures(images: dict[WatchedFile, HeaderIdentity], reference_names: Collection[str]) -> bool:
+    """Whether neither the times nor the paths of `images` exclude that further files will divide them."""
+    if len(group_undated_paths(images, reference_names)) > 1:
+        return True
+    if not any(identity.has_time_of_day for identity in images.values()):
+        return (
+            not _has_labeled_names(images, reference_names)
+            and _count_varying_words(images, reference_names) > 1
+        )
+    times_s = [identity.time_s for identity in images.values() if identity.time_s is not None]
+    is_skewed = bool(times_s) and max(times_s) - min(times_s) > _get_time_tolerance_s(images)
+    return is_skewed and len({file.path.parent for file in images if file.path.name in reference_names}) > 1
 
 
 def _has_distinct_detectors(images: dict[WatchedFile, HeaderIdentity], paired_names: Collection[str]) -> bool:

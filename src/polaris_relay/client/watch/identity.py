@@ -91,6 +91,8 @@ class PixelIdentity(msgspec.Struct, frozen=True):
     """0 in a record from before release 0.6."""
     further_samples: tuple[PixelSample | None, ...] = ()
     """Those of the images after the first."""
+    further_sizes: tuple[int, ...] = ()
+    """Their stored sizes in bytes."""
 
     @property
     def samples(self) -> list[PixelSample | None]:
@@ -103,6 +105,14 @@ class PixelIdentity(msgspec.Struct, frozen=True):
         samples = self.samples if self.image_count == earlier.image_count else [self.sample]
         pairs = zip(samples, earlier.samples, strict=False)
         return [own.matches(other) if own and other else None for own, other in pairs]
+
+    def has_same_constant_images(self, other: "PixelIdentity") -> bool:
+        """Whether the images after the first look like unchanged weight maps, and not like detectors."""
+        samples = (*self.further_samples, *other.further_samples)
+        are_sizes_comparable = self.is_tile_compressed == other.is_tile_compressed
+        return all(len(set(sample.values)) == 1 for sample in samples if sample) and (
+            self.further_sizes == other.further_sizes or not are_sizes_comparable
+        )
 
     @property
     def has_noise(self) -> bool:
@@ -147,6 +157,7 @@ def read_pixel_identity(path: Path) -> PixelIdentity:
         ),
         image_count=len(images),
         further_samples=tuple(sample for sample, _ in images[1:]),
+        further_sizes=tuple(header.data_bytes for _, header in images[1:]),
     )
 
 

@@ -21,7 +21,7 @@ from polaris_relay.client.watch.scanner import (
     WatchedFile,
     has_fingerprint,
 )
-from polaris_relay.fits.files import is_header_only
+from polaris_relay.fits.files import is_header_only, read_extension_headers, read_fits_header
 from polaris_relay.fits.keywords import KeywordMap
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.runtime.local_files import LocalFile
@@ -47,6 +47,8 @@ class Inspection(msgspec.Struct):
     """Set only for a complete FITS file without data."""
     has_processed_preview: bool = False
     """Whether a copy of this detector's file has had the alerts as an image of its own."""
+    lacks_extensions: bool = False
+    """Whether a complete FITS file has fewer extensions than its NEXTEND, which may also be wrong."""
 
     def describe_file(self, file: WatchedFile, name: str = "") -> PendingFile:
         path = os.fsencode(file.path)
@@ -210,7 +212,12 @@ class FileInspector:
             return Inspection(None, None, digest, header.detector_names)
         pixels = read_pixel_identity(file.path)
         record = FitsRecord(file.fingerprint, os.fsencode(file.path), header, pixels, has_digest=True)
-        return Inspection(header, record, digest)
+        return Inspection(header, record, digest, lacks_extensions=_lacks_extensions(file.path))
+
+
+def _lacks_extensions(path: Path) -> bool:
+    announced_count = header.get_number("NEXTEND") if (header := read_fits_header(path)) else None
+    return announced_count is not None and announced_count > sum(1 for _ in read_extension_headers(path))
 
 
 def report_vanished_file(path: Path) -> None:

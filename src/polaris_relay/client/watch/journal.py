@@ -126,6 +126,17 @@ class FitsRecord(msgspec.Struct, frozen=True):
         has_times = self.header.has_time_of_day and other.header.has_time_of_day
         return has_times and self.has_same_name_and_date(other)
 
+    def has_appended_images(self, earlier: "FitsRecord") -> bool:
+        """Whether this file is `earlier` with further extensions."""
+        pairs = zip(self.pixels.samples, earlier.pixels.samples, strict=False)
+        matches = [own.matches(other) for own, other in pairs if own and other]
+        return (
+            (self.path, self.header) == (earlier.path, earlier.header)
+            and self.pixels.image_count > earlier.pixels.image_count
+            and False not in matches
+            and (True in matches or self.header.has_time_of_day)
+        )
+
     def has_same_exposure(self, other: "FitsRecord", is_latest_of_path: bool = True) -> bool:
         """Whether this file is `other` under another name, or after a header edit or a compression.
 
@@ -150,7 +161,10 @@ class FitsRecord(msgspec.Struct, frozen=True):
             return has_same_path or has_same_header or pixels.has_same_content(other.pixels)
         if is_match is not None:
             # If only the first image is compared, it may be that of a dead detector.
-            is_decisive = has_same_time or pixels.image_count <= len(matches)
+            is_decisive = has_same_time or (
+                pixels.image_count <= len(matches)
+                and (matches.count(True) > 1 or pixels.has_same_constant_images(other.pixels))
+            )
             return is_match and is_decisive and (has_same_path or self.has_same_name_and_date(other))
         if has_same_format:
             return has_same_path and has_same_header and self.has_same_name_and_time(other)
@@ -352,15 +366,23 @@ class WatchJournal(IngestJournal):
             (item, other) for item, other in candidates if record.has_same_exposure(other, other is latest)
         ]
 
-    def list_earlier_release_records(self, time_s: float) -> list[FitsRecord]:
-        """Return the files of about `time_s` that an earlier release saved, and that have no submission."""
+    def list_simultaneous_records(self, time_s: float, *, requires_alias: bool = False) -> list[FitsRecord]:
+        """Return the files of about `time_s`, optionally only those that have no submission."""
         query = (
             "SELECT record FROM record_times CROSS JOIN fits_records USING (fingerprint) "
-            "WHERE time_s BETWEEN ? AND ? AND submission_id = ''"
+            "WHERE time_s BETWEEN ? AND ? AND (submission_id = '') >= ?"
         )
+        parameters = time_s - MAX_TIME_ERROR_S, time_s + MAX_TIME_ERROR_S, requires_alias
         with self._open_transaction() as database:
-            rows = database.execute(query, (time_s - MAX_TIME_ERROR_S, time_s + MAX_TIME_ERROR_S)).fetchall()
-        return [record for (encoded,) in rows if not (record := _decode_record(encoded)).has_digest]
+            return [_decode_record(encoded) for (encoded,) in database.execute(query, parameters)]
+
+    def list_earlier_release_records(self, time_s: float) -> list[FitsRecord]:
+        """Return the files of about `time_s` that an earlier release saved, and that have no submission."""
+        return [
+            item
+            for item in self.list_simultaneous_records(time_s, requires_alias=True)
+            if not item.has_digest
+        ]
 
     def list_undated_earlier_release_records(self, directory: Path) -> list[FitsRecord]:
         """Like `list_earlier_release_records`, for the unchanged files below `directory` without a time."""

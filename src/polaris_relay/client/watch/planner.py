@@ -10,7 +10,6 @@ Invariants:
 import collections
 import logging
 import math
-import os
 import re
 import secrets
 import time
@@ -26,14 +25,14 @@ from polaris_relay.client.watch.exposures import (
     belongs_to_other_exposure,
     find_source,
     get_stem,
-    group_undated_paths,
     has_later_number,
     has_other_timestamp,
+    may_be_two_exposures,
     name_exposure,
     split_exposures,
 )
 from polaris_relay.client.watch.file_names import create_image_id, link_files, name_files
-from polaris_relay.client.watch.identity import get_stem_path
+from polaris_relay.client.watch.identity import HeaderIdentity, get_stem_path
 from polaris_relay.client.watch.inspector import (
     MAX_FILES_PER_SCAN,
     RETRY_DELAY_S,
@@ -116,6 +115,13 @@ def _remove_unfinished_copies(exposure: ExposureFiles, parent: SubmittedImage | 
         file: header
         for file, header in exposure.images.items()
         if file.is_final or get_stem_path(file.path) not in stem_paths
+    }
+
+
+def _list_submitted_headers(image: SubmittedImage) -> dict[WatchedFile, HeaderIdentity]:
+    return {
+        WatchedFile(path, record.fingerprint, 0.0, 0.0): record.header
+        for path, record in zip(image.fits_paths, image.records, strict=True)
     }
 
 
@@ -257,12 +263,29 @@ class ImagePlanner:
 
     def _report_saved_sidecars(self, inspections: dict[WatchedFile, Inspection], now: float) -> None:
         """Report the sidecars that lack only their notice, and remove them from `inspections`."""
+
+        def find_saved_image(file: WatchedFile) -> str | None:
+            return self._journal.find_saved_content(
+                inspections[file].describe_file(file), requires_same_time=True
+            )
+
+        saved_ids = {
+            file: image_id
+            for file, item in inspections.items()
+            if file.is_final and not item.header and (image_id := find_saved_image(file))
+        }
+        # A camera may also link one sidecar to each exposure, so only a FITS file shows a move.
+        sources = {file.source for file in saved_ids}
+        moved_images = {
+            (file.source, find_saved_image(file))
+            for file, item in inspections.items()
+            if file.source in sources and item.record and item.record.pixels.has_noise
+        }
         sidecars = {
             file: inspections.pop(file)
-            for file, item in list(inspections.items())
-            if file.is_final
-            and not item.header
-            and self._journal.has_deferred_notice(item.describe_file(file))
+            for file, image_id in saved_ids.items()
+            if (file.source, image_id) in moved_images
+            or self._journal.has_deferred_notice(inspections[file].describe_file(file))
         }
         self._versions.report_copies(sidecars, now, requires_same_time=True)
 
@@ -320,7 +343,9 @@ class ImagePlanner:
                 continue
             if not parent and not exposure.images and self._withhold_sidecars(source, exposure, members, now):
                 continue
-            is_ready = is_due or self._is_ready(exposure, submitted_count if is_new else None, now)
+            is_ready = is_due or self._is_ready(
+                exposure, members, parent, submitted_count if is_new else None, now
+            )
             if not is_ready and (not is_new or self._spool_exposure(source, exposure, members, now)):
                 continue
             _remove_unfinished_copies(exposure, parent)
@@ -540,10 +565,7 @@ class ImagePlanner:
                 expected[0]
                 == self._declare_files(_PROBE_KEY, exposure.files, expected[0].readout_time).exposure
             )
-        earlier = {
-            WatchedFile(Path(os.fsdecode(record.path)), record.fingerprint, 0.0, 0.0): record.header
-            for record in image.records
-        }
+        earlier = _list_submitted_headers(image)
         earlier_names, earlier_paths = {file.path.name for file in earlier}, set(image.fits_paths)
         earlier_detectors = {header.detector_names for header in earlier.values()}
         for file in (file for file in exposure.files if file.path.name in earlier_names):
@@ -580,7 +602,14 @@ class ImagePlanner:
             self._summit_error = error
             raise
 
-    def _is_ready(self, exposure: ExposureFiles, submitted_count: int | None, now: float) -> bool:
+    def _is_ready(
+        self,
+        exposure: ExposureFiles,
+        members: dict[WatchedFile, Inspection],
+        parent: SubmittedImage | None,
+        submitted_count: int | None,
+        now: float,
+    ) -> bool:
         """`submitted_count` files of this exposure are in earlier images. None if no count is expected."""
         final_files = [file for file in exposure.files if file.is_final]
         image_count = sum(file.is_final for file in exposure.images)
@@ -593,13 +622,18 @@ class ImagePlanner:
             if self._options.file_count == 1:  # A dead detector is declared, but delays only a few images.
                 expected_count = min(expected_count, max(self._recent_file_counts, default=expected_count))
             missing_count = max(missing_count, expected_count - present_count)
+        age_s = time.time() - min(file.readout_time for file in final_files)
+        can_be_spooled = submitted_count is not None and age_s < self._exposure_timeout_s
+        may_grow = self._options.settle_s > 0 and any(
+            members[file].lacks_extensions for file in exposure.images
+        )
         if (
             missing_count <= 0
             and len(final_files) == len(exposure.files)
-            and not self._may_be_mixed(exposure)
+            and not (may_grow and can_be_spooled)
+            and not self._may_be_mixed(exposure, parent)
         ):
             return True
-        age_s = time.time() - min(file.readout_time for file in final_files)
         is_quiet = now - max(file.change_monotonic for file in final_files) > QUIET_PERIOD_S
         return is_quiet and (missing_count <= 0 or age_s > self._exposure_timeout_s)
 
@@ -632,13 +666,12 @@ class ImagePlanner:
         complete_count = sum(file.state is FileState.COMPLETE for file in exposure.images)
         return unpaired if len(unpaired) < complete_count else []
 
-    def _may_be_mixed(self, exposure: ExposureFiles) -> bool:
-        """Whether further files may still show that those of `exposure` are of two undated exposures."""
-        first = next(iter(exposure.images), None)
-        return (
-            first is not None
-            and len(group_undated_paths(exposure.images, self._get_reference_files(first))) > 1
-        )
+    def _may_be_mixed(self, exposure: ExposureFiles, parent: SubmittedImage | None) -> bool:
+        """Whether further files may still show that those of `exposure` and `parent` are of two exposures."""
+        if (first := next(iter(exposure.images), None)) is None:
+            return False
+        images = (_list_submitted_headers(parent) if parent else {}) | exposure.images
+        return may_be_two_exposures(images, self._get_reference_files(first))
 
     def _declare_files(
         self,
@@ -693,10 +726,15 @@ class ImagePlanner:
             absent_count = self._count_expected_images(exposure) - len(exposure.images)
             file_count = len(declared_files) + absent_count
             if names < detectors.keys() and absent_count > 0:
+                # A placeholder leaves open whether the file will be processed.
+                previewed = self._versions.list_previewed_detectors(exposure)
                 declared_files += [
-                    DeclaredFile(name, True, detectors[name]) for name in sorted(detectors.keys() - names)
+                    DeclaredFile(name, True, detectors[name])
+                    for name in sorted(detectors.keys() - names)
+                    if detectors[name] not in previewed
                 ]
-            self._recent_file_counts.append(len(exposure.images))
+            if detectors:
+                self._recent_file_counts.append(len(exposure.images))
         submission_id = secrets.token_hex(16)
         declaration = msgspec.structs.replace(
             declaration,

@@ -17,6 +17,7 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.client.watch.exposures import get_stem
+from polaris_relay.client.watch.identity import HeaderIdentity
 from polaris_relay.client.watch.inspector import Inspection, report_vanished_file
 from polaris_relay.client.watch.journal import FitsRecord, PendingFile, WatchJournal
 from polaris_relay.client.watch.scanner import (
@@ -218,7 +219,11 @@ class ExposureSpool:
             stems = {get_stem(file.path.name) for file in inspections if not file.is_final}
             snapshot.loss_times |= {file: now for file in versions if get_stem(file.path.name) in stems}
         if snapshot.due_monotonic is None:
-            if versions and all(versions.values()):
+            if (
+                versions
+                and all(versions.values())
+                and not _may_be_stuck_detector(snapshot, versions, inspections)
+            ):
                 for file in versions:
                     report_vanished_file(file.path)
                 self.remove_files(snapshot.loss_times)
@@ -230,24 +235,43 @@ class ExposureSpool:
                 if not versions[file]
             )
             # At its timeout, the exposure would be submitted with the present sidecars.
-            if has_lost_image or (not versions and now >= snapshot.timeout_monotonic - _VERSION_TIMEOUT_S):
+            has_timed_out = now >= snapshot.timeout_monotonic - _VERSION_TIMEOUT_S
+            if has_lost_image or (has_timed_out and all(versions.values())):
                 snapshot.due_monotonic = now
             elif not versions:
                 return set()
         return set(snapshot.files).union(*versions.values())
 
 
+def _may_be_stuck_detector(
+    snapshot: ExposureSnapshot,
+    versions: dict[WatchedFile, list[WatchedFile]],
+    inspections: dict[WatchedFile, Inspection],
+) -> bool:
+    """Whether a file has repeated its pixels with a new time, while others of `snapshot` are unchanged."""
+    return len(versions) < len(snapshot.images) and any(
+        not any(_has_time(inspections[file].header, snapshot.files[lost].header) for file in files)
+        for lost, files in versions.items()
+    )
+
+
+def _has_time(header: HeaderIdentity | None, other: HeaderIdentity | None) -> bool:
+    return bool(header and other and (header.has_same_time(other) or header.has_similar_time(other)))
+
+
 def _may_be_version(record: FitsRecord, earlier: FitsRecord) -> bool:
     """Only the pixels and the detector cards survive both a move and an edit of the time."""
-    return record.has_same_exposure(earlier) or (
-        record.pixels.digest == earlier.pixels.digest and record.header.has_same_detector(earlier.header)
+    return (
+        record.has_same_exposure(earlier)
+        or record.has_appended_images(earlier)
+        or (record.pixels.digest == earlier.pixels.digest and record.header.has_same_detector(earlier.header))
     )
 
 
 def _find_versions(
     snapshot: ExposureSnapshot, inspections: dict[WatchedFile, Inspection]
 ) -> dict[WatchedFile, list[WatchedFile]]:
-    """Return the moved, edited or compressed versions of each FITS file that `snapshot` has lost."""
+    """Return the moved, edited, extended or compressed versions of each lost FITS file of `snapshot`."""
     prefixes = {
         (file.path, item.digest): file.fingerprint[:FINGERPRINT_PREFIX_BYTES]
         for file, item in snapshot.files.items()
@@ -276,10 +300,7 @@ def _find_versions(
         lost: [
             file
             for file, record in matches.items()
-            if any(
-                record.header.has_same_time(header) or record.header.has_similar_time(header)
-                for header in (earlier.header, *edited_headers)
-            )
+            if any(_has_time(record.header, header) for header in (earlier.header, *edited_headers))
         ]
         for lost, (earlier, matches) in candidates.items()
     }

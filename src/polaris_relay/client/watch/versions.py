@@ -41,6 +41,8 @@ class VersionSelector:
         """`exposure_timeout_s` is the time for which a file waits for the others of its exposure."""
         self._journal, self._inspector, self._exposure_timeout_s = journal, inspector, exposure_timeout_s
         self._get_reference_files, self._report_saved_files = get_reference_files, report_saved_files
+        self._previewed_files: dict[WatchedFile, HeaderIdentity] = {}
+        """The files of the last scan whose previews have been submitted."""
 
     def select_files(
         self,
@@ -52,6 +54,7 @@ class VersionSelector:
         """Yield each file that can be planned now, and whether it is a later version of a submitted file."""
         pending_ids = {image.submission_id for image in pending}
         unpublished_ids = pending_ids.difference(published_ids)
+        self._previewed_files = {}
         selected: dict[bytes, list[FitsRecord]] = {}
         new_files: dict[Path, ExposureFiles] = {}
         repeated: list[tuple[WatchedFile, FitsRecord]] = []
@@ -109,6 +112,8 @@ class VersionSelector:
             )
             has_preview = self._has_preview(file, record, [other for _, other in versions])
             inspections[file].has_processed_preview = has_preview
+            if has_preview:
+                self._previewed_files[file] = record.header
             may_join = may_be_dead_detector or has_preview
             if may_join and (
                 file.path in missing_paths
@@ -136,6 +141,17 @@ class VersionSelector:
                 select_record(record)
                 yield file, True
         self.report_copies(copies, now, requires_same_time=False)
+
+    def list_previewed_detectors(self, exposure: ExposureFiles) -> set[str | None]:
+        """Return the detector cards of each submitted preview that may be of `exposure`."""
+        directory, time_s = next(iter(exposure.images)).path.parent, exposure.first_header.time_s
+        headers = [header for file, header in self._previewed_files.items() if file.path.parent == directory]
+        headers += [
+            record.header
+            for record in (self._journal.list_simultaneous_records(time_s) if time_s is not None else ())
+            if Path(os.fsdecode(record.path)).parent in directory.parents
+        ]
+        return {name for header in headers for name in header.detector_names}
 
     def may_precede_exposure(self, file: WatchedFile) -> bool:
         """Whether other files of the exposure of `file` may be unwritten or unread."""
