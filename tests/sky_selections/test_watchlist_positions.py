@@ -337,3 +337,46 @@ def test_comment_with_a_current_equinox_is_refused(tmp_path, comment):
 def test_comment_with_a_name_or_an_epoch_states_no_frame(tmp_path, comment):
     (path := tmp_path / "list.csv").write_text(f"# {comment}\nra,dec\n150,2")
     assert json.loads(read_watchlist(path, radius_arcsec=1).document)[1:3] == [150, 2]
+
+
+def read_first_row(path, header, row, **options):
+    path.write_text(f"{header}\n{row}\n")
+    return json.loads(read_watchlist(path, **options).document)[1:]
+
+
+@pytest.mark.xfail(strict=True, reason="K269")
+@pytest.mark.parametrize(
+    ("name", "unit"),
+    [
+        *((name, "hourangle") for name in ("Right Ascension (h)", "Right Ascension [hr]", "alpha_J2000_h")),
+        *((name, "hourangle") for name in ("target_ra_h", "objRAh", "RA (hour angle)", "RA [hh.hhh]")),
+        *((name, "hourangle") for name in ("X (h)", "RA (h) host", "RA_hours_host")),
+        *((name, "deg") for name in ("target_ra_d", "targetRAd", "host_RAd")),
+        ("RA (radians) host", "rad"),
+    ],
+)
+def test_unit_in_the_name_of_the_right_ascension_is_applied(tmp_path, caplog, name, unit):
+    options = {"radius_arcsec": 1, "columns": {"ra": name}}
+    ra, _, _ = read_first_row(tmp_path / "list.csv", f"{name},dec", "1.5,0.5", **options)
+    assert ra == pytest.approx(units.Unit(unit).to("deg", 1.5))
+    assert not caplog.records
+
+
+@pytest.mark.xfail(strict=True, reason="K269")
+@pytest.mark.parametrize("name", ["RA_2MAS", "ra_conrad", "ra_host_h"])
+def test_name_that_may_end_in_a_unit_is_refused(tmp_path, name):
+    with pytest.raises(InvalidInputError, match="unit"):
+        read_first_row(tmp_path / "list.csv", f"{name},dec", "1.5,0.5", radius_arcsec=1, columns={"ra": name})
+
+
+def test_band_in_the_name_of_a_position_is_no_unit(tmp_path):
+    options = {"radius_arcsec": 1, "columns": {"ra": "ra_psf_h", "dec": "dec_psf_h"}}
+    assert read_first_row(tmp_path / "list.csv", "ra_psf_h,dec_psf_h", "150,2", **options)[:2] == [150, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="K269")
+@pytest.mark.parametrize(("unit", "arcsec"), [("milliarcsec", 0.5), ("microarcseconds", 5e-4)])
+def test_prefix_of_a_radius_unit_is_applied(tmp_path, unit, arcsec):
+    header, columns = f"ra,dec,error_{unit}", {"radius": f"error_{unit}"}
+    _, _, radius = read_first_row(tmp_path / "list.csv", header, "150,2,500", columns=columns)
+    assert radius == pytest.approx(arcsec / 3600)
