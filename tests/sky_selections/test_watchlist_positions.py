@@ -344,7 +344,6 @@ def read_first_row(path, header, row, **options):
     return json.loads(read_watchlist(path, **options).document)[1:]
 
 
-@pytest.mark.xfail(strict=True, reason="K269")
 @pytest.mark.parametrize(
     ("name", "unit"),
     [
@@ -362,7 +361,6 @@ def test_unit_in_the_name_of_the_right_ascension_is_applied(tmp_path, caplog, na
     assert not caplog.records
 
 
-@pytest.mark.xfail(strict=True, reason="K269")
 @pytest.mark.parametrize("name", ["RA_2MAS", "ra_conrad", "ra_host_h"])
 def test_name_that_may_end_in_a_unit_is_refused(tmp_path, name):
     with pytest.raises(InvalidInputError, match="unit"):
@@ -374,7 +372,6 @@ def test_band_in_the_name_of_a_position_is_no_unit(tmp_path):
     assert read_first_row(tmp_path / "list.csv", "ra_psf_h,dec_psf_h", "150,2", **options)[:2] == [150, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="K269")
 @pytest.mark.parametrize(("unit", "arcsec"), [("milliarcsec", 0.5), ("microarcseconds", 5e-4)])
 def test_prefix_of_a_radius_unit_is_applied(tmp_path, unit, arcsec):
     header, columns = f"ra,dec,error_{unit}", {"radius": f"error_{unit}"}

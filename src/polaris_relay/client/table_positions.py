@@ -22,12 +22,13 @@ logger = logging.getLogger(__name__)
 _UNITS = {
     "h+m+s*": "hms",
     "d+m+s*": "dms",
-    "h|hh|hrs?|hours?": "hourangle",
-    "d|dd|degs?|degrees?": "deg",
+    "h+|hrs?|hours?|hourangle": "hourangle",
+    "d+|degs?|degrees?": "deg",
     "rad|radians?": "rad",
     "arcmin|arcminutes?": "arcmin",
     "arcsec|arcseconds?": "arcsec",
-    "mas": "mas",
+    "mas|milliarcsec(?:onds?)?": "mas",
+    "microarcsec(?:onds?)?": "uas",
 }
 """By pattern for the lowercase letters of its spelling, a unit or one of _SEXAGESIMAL_UNITS."""
 _SEXAGESIMAL_UNITS = {"hms": "hourangle", "dms": "deg"}
@@ -36,6 +37,11 @@ _FALSE_RADIUS_UNIT = re.compile(r"(?i)(?!.*radius).*(rad|[a-z]mas)")
 """A name whose end is a part of a word, or abbreviates "radius"."""
 FRAME_PATTERN = "j?2000(?:0)?|icrs|mean"
 EQUINOX_PATTERN = r"[bj]?1[89]\d\d0?"
+RA_PATTERN, DEC_PATTERN = "ra|rightascension", "dec?|decl|declination"
+OWNER_PATTERN = "coord|mean|s|target|obj"
+_QUANTITY = f"(?:{OWNER_PATTERN})?(?:{RA_PATTERN}|{DEC_PATTERN}|alpha|delta)"
+_LONG_UNIT = f"(?=.{{3}})(?:{UNIT_PATTERN})"
+"""A shorter one, such as "h", can also be a band."""
 _PART_PREFIX = f"(ra|dec?)?({FRAME_PATTERN}|{EQUINOX_PATTERN})?"
 _PART_SUFFIX = rf"({FRAME_PATTERN}|{EQUINOX_PATTERN}|\d)?"
 _MINUTES = re.compile(f"{_PART_PREFIX}(m|mm|(arc)?min(ute)?s?){_PART_SUFFIX}")
@@ -93,20 +99,44 @@ def read_texts(table: Table, name: str) -> list[str]:
     return ["" if is_null else text.strip() for text, is_null in zip(texts, is_masked, strict=True)]
 
 
+def _remove_frames(name: str) -> str:
+    return re.sub(f"{FRAME_PATTERN}|{EQUINOX_PATTERN}", "", normalize_name(name))
+
+
+def _list_words(name: str) -> list[str]:
+    return list(filter(None, map(_remove_frames, re.split(r"[\W_]+|(?<=[a-z])(?=[A-Z])", name))))
+
+
+def _find_unit_in_name(name: str, is_radius: bool) -> str | None:
+    """Return the unit's spelling. It follows the quantity, is in brackets, or has three letters or more."""
+    if is_radius and _FALSE_RADIUS_UNIT.fullmatch(name):
+        return None
+    words, stem = _list_words(remove_repetition(name)), _remove_frames(remove_repetition(name))
+    if len(words) > 1 and re.search(r"(?<![A-Z])(rad|Rad|RAD)[\W_]*$", name):
+        words[-1] = "radians" if words[-1] == "rad" else words[-1]  # This is no "RAd".
+    for start in range(len(words)):
+        if match := re.fullmatch(f"{_QUANTITY}({UNIT_PATTERN})|({_LONG_UNIT})", "".join(words[start:])):
+            return match[1] or match[2]
+    if match := re.fullmatch(f".*?({_LONG_UNIT})", stem):
+        if match[1] in ("rad", "mas") and re.match("ra(?!dius)|de", stem):
+            raise InvalidInputError(
+                f"the end of column {name!r} could be the unit {match[1]}: rename it to a name such as ra_deg"
+            )
+        return match[1]
+    candidates = [_remove_frames(text) for text in re.findall(r"[(\[](.*?)[)\]]", name)]
+    candidates += [word for word in words[1:] if re.fullmatch(_LONG_UNIT, word)]
+    return None if is_radius else next(filter(re.compile(UNIT_PATTERN).fullmatch, candidates), None)
+
+
 def get_unit(table: Table, name: str, *, is_radius: bool = False) -> str | None:
-    """Return the name of the unit from the column's metadata or from the end of its name."""
+    """Return the name of the unit from the column's metadata or from its name."""
     column = table[name]
     if column.unit is not None and column.unit.is_equivalent(units.deg):
         return str(column.unit)
     if stated := str(column.unit or (column.info.meta or {}).get(UNIT_KEY, "")).strip("-"):
         text = normalize_name(stated)
-    elif is_radius and _FALSE_RADIUS_UNIT.fullmatch(name):
+    elif not (text := _find_unit_in_name(name, is_radius) or ""):
         return None
-    else:
-        stem = re.sub(f"{FRAME_PATTERN}|{EQUINOX_PATTERN}", "", normalize_name(remove_repetition(name)))
-        if not (match := re.fullmatch(f"(?:ra|dec?|.*?(?=.{{3}}))({UNIT_PATTERN})", stem)):
-            return None
-        text = match[1]
     for pattern, unit in _UNITS.items():
         if re.fullmatch(pattern, text):
             return unit
@@ -326,7 +356,8 @@ def _check_degrees(ra_name: str, ra: Floats, dec: Floats) -> None:
     names = "ra_deg, ra_hour or ra_rad" if fits_radians else "ra_deg or ra_hour"
     advice = f"give the position columns units, or names such as {names}"
     covers_sky = np.ptp(ra) > np.pi if fits_radians else np.ptp(ra) > 12 and np.ptp(dec) > 30
-    if covers_sky and len(ra) >= _MIN_ROWS_FOR_UNIT_CHECK:
+    may_name_hours = not {"h", "hh", "hr"}.isdisjoint(_list_words(ra_name))
+    if may_name_hours or (covers_sky and len(ra) >= _MIN_ROWS_FOR_UNIT_CHECK):
         raise InvalidInputError(f"{description}: {advice}")
     position = SkyCoord(ra[0], dec[0], unit="deg").to_string("hmsdms", precision=0)
     logger.warning(

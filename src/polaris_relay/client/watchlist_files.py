@@ -14,8 +14,11 @@ from numpy.typing import NDArray
 
 from polaris_relay.client.table_files import read_tables
 from polaris_relay.client.table_positions import (
+    DEC_PATTERN,
     EQUINOX_PATTERN,
     FRAME_PATTERN,
+    OWNER_PATTERN,
+    RA_PATTERN,
     UNIT_PATTERN,
     Floats,
     get_unit,
@@ -36,14 +39,14 @@ def _list_angle_patterns(name: str, alias: str) -> list[str]:
     frame, unit = f"({FRAME_PATTERN})?", f"({UNIT_PATTERN})?"
     return [
         f"({name}){frame}{unit}{frame}",
-        f"(({alias})({FRAME_PATTERN})|(coord|mean|s|target|obj)({name})){frame}{unit}",
+        f"(({alias})({FRAME_PATTERN})|({OWNER_PATTERN})({name})){frame}{unit}",
         f"({name}|{alias}){unit}({EQUINOX_PATTERN}){unit}",
     ]
 
 
 _NAME_PATTERNS = {
-    "ra": _list_angle_patterns("ra|rightascension", "alpha"),
-    "dec": _list_angle_patterns("dec?|decl|declination", "delta"),
+    "ra": _list_angle_patterns(RA_PATTERN, "alpha"),
+    "dec": _list_angle_patterns(DEC_PATTERN, "delta"),
     "radius": [f"(match|search)radius({UNIT_PATTERN})?", f"radius({UNIT_PATTERN})?"],
     "name": [
         "name",
