@@ -1,5 +1,6 @@
 """After coarse lossy compression, padding is masked, sky is searched, and an ambiguous region is named."""
 
+import io
 from unittest import mock
 
 import numpy as np
@@ -148,4 +149,72 @@ def test_padding_with_an_unknown_compression_error_gives_no_alert(tmp_path, is_d
     hdu.writeto(paths[1], overwrite=True)
     if is_decompressed:
         fits.writeto(paths[1], fits.getdata(paths[1]), overwrite=True)
+    assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
+
+
+def compress_pixels(pixels, is_decompressed=False, **options):
+    hdu = fits.CompImageHDU(pixels, quantize_level=4, quantize_method=DITHER, dither_seed=5, **options)
+    if not is_decompressed:
+        return hdu
+    hdu.writeto(stream := io.BytesIO())
+    return fits.PrimaryHDU(fits.getdata(io.BytesIO(stream.getvalue())))
+
+
+INEXACT_REGIONS = {
+    "strip": X < 70,
+    "gap": (X > 170) & (X < 178),
+    "corners": PADDED_REGIONS["rotated corners"],
+}
+HCOMPRESS = {"compression_type": "HCOMPRESS_1", "hcomp_scale": 10}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: the compression error is unknown")
+@pytest.mark.parametrize("region", INEXACT_REGIONS)
+@pytest.mark.parametrize(
+    ("fill_value", "data_type", "options"),
+    [
+        (200.3, "f4", {"is_decompressed": True}),
+        (0, "f4", {"is_decompressed": True, "tile_shape": (100, 100)}),
+        (0, "f4", HCOMPRESS),
+        (0, "i4", HCOMPRESS | {"hcomp_scale": 40}),
+    ],
+)
+def test_padding_with_an_unknown_compression_error_is_masked(
+    tmp_path, region, fill_value, data_type, options
+):
+    is_padding = INEXACT_REGIONS[region]
+    pixels = np.where(is_padding, fill_value, create_frames(STARS, 15)[1]).astype(data_type)
+    is_masked = np.isnan(read_masked_pixels(tmp_path, compress_pixels(pixels, **options)))
+    assert is_masked[is_padding].mean() > 0.995 and is_masked[~is_padding].mean() < 0.003
+
+
+UNPADDED_SKIES = {
+    "quiet amplifier": create_frames(STARS, QUIET_AMPLIFIER_NOISE)[1],
+    "starless quiet amplifier": create_frames([], np.where(X < 100, 2, 30))[1],
+    "amplifier without noise": create_frames(STARS, np.where(X < 100, 0.01, 30))[1],
+    "amplifier at zero": create_frames(STARS, 15)[1] - 200 * (X < 100),
+    "few counts": observe_sources(STARS / (1, 1, 100), 1, 0.1),
+    "saturated star": np.minimum(create_frames(STARS, 15)[1] + 1e5 * (np.hypot(X - 99, X.T - 99) < 40), 6e4),
+}
+
+
+@pytest.mark.parametrize("sky", UNPADDED_SKIES)
+def test_decompressed_sky_is_not_padding(tmp_path, sky):
+    hdu = compress_pixels(UNPADDED_SKIES[sky].astype("f4"), is_decompressed=True)
+    assert np.isfinite(read_masked_pixels(tmp_path, hdu)).all()
+
+
+@pytest.mark.parametrize("levels", [200 * (X > 110), np.clip(10 * (X - 50), 0, 200)], ids=["step", "slope"])
+def test_sky_near_the_value_of_adjacent_padding_is_not_its_fringe(tmp_path, levels):
+    pixels = (create_frames(STARS, 15)[1] - 200 + levels) * (X >= 50)
+    assert np.array_equal(np.isnan(read_masked_pixels(tmp_path, fits.PrimaryHDU(pixels))), X < 50)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: HCOMPRESS mixes padding with sky")
+@pytest.mark.parametrize(("fill_value", "sky_change"), [(0, -200), (-99.7, 0)])
+def test_padding_that_hcompress_mixes_with_sky_or_dither_gives_no_alert(tmp_path, fill_value, sky_change):
+    frames = np.array(create_frames(STARS, 15)) + sky_change
+    frames[1][(X < 70) | INEXACT_REGIONS["gap"]] = fill_value
+    paths = write_pair(tmp_path, *frames)
+    compress_pixels(frames[1], **HCOMPRESS).writeto(paths[1], overwrite=True)
     assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
