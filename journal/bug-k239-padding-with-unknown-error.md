@@ -1,4 +1,4 @@
-# K239: Padding with an unknown compression error stays unmasked (open)
+# K239: Padding with an unknown compression error stayed unmasked
 
 **Found by.** An independent tester.
 
@@ -6,9 +6,25 @@
 2.5`. Neither batch had a warning.
 
 **Cause.** Padding is found as pixels within their quantization error of one value. A decompressed file keeps the dither but not `ZSCALE`,
-so its error is taken as zero. The error of an HCOMPRESS scale above 0 is not counted.
+so its error was taken as zero. HCOMPRESS with a scale changes the padding near its edge by more than the quantization step.
 
-**Attempts.** None. The first needs the step to be estimated from the pixels, without masking a quiet amplifier (K178).
+**Fix.** Dither is uniform and uncorrelated, and a quiet amplifier (K178) is Gaussian. The quietest segments of 32 pixels are tested for that,
+give the value and each row's error, and the existing search for quantized padding does the rest. A narrow band near the padding's value, between
+a mask and a sharp step to sky that is over 4 sigma away, is masked too.
 
-**Test.** `tests/pipeline/test_quantized_padding.py::test_padding_with_an_unknown_compression_error_gives_no_alert`, which is expected to
-fail.
+**Result.** Both pairs give their 4 transients and no other alert. The masks of the real sample files and of every unpadded image of the earlier
+testers are unchanged, as are those of 23 difficult skies in 4 encodings.
+
+**Failed attempts.** The first version masked 89% of a decompressed sky of 0.1 counts; it now shares the test of K233. One error for all rows
+left M13 unmasked, whose steps follow the stars. Adding the HCOMPRESS scale to each pixel's error was not built: at 2.5 sigma, sky lies in the range
+of one value too.
+
+**Cost.** 0.5 ms of CPU time for an image of 256 x 256 pixels and 16 ms for one of 16 megapixels. With padding the latter takes 0.25 s in all,
+and 1.3 s if it was decompressed. Such padding gets a warning, unless it is zero and far from the sky.
+
+**Test.** `tests/pipeline/test_quantized_padding.py`: `test_padding_with_an_unknown_compression_error_gives_no_alert` and `..._is_masked`;
+`test_decompressed_sky_is_not_padding` and `test_sky_near_the_value_of_adjacent_padding_is_not_its_fringe` are the controls.
+
+**Open.** HCOMPRESS with a scale mixes padding at the sky's level with the sky, in about two columns at its edge and in most of a narrow gap. It also
+spreads the dither of padding that is not zero beyond any run; the batch then usually names the image
+(`test_padding_that_hcompress_mixes_with_sky_or_dither_gives_no_alert`, which is expected to fail).

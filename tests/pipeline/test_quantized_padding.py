@@ -138,7 +138,6 @@ def test_chance_runs_of_coarse_sky_cause_no_search_of_the_whole_image(tmp_path):
     assert max(call.args[0].size for call in spy.call_args_list) < pixels.size / 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: the compression error is unknown")
 @pytest.mark.parametrize("is_decompressed", [True, False])
 def test_padding_with_an_unknown_compression_error_gives_no_alert(tmp_path, is_decompressed):
     frames = np.array(create_frames(STARS, 15)) + (-200 if is_decompressed else 800)
@@ -168,7 +167,6 @@ INEXACT_REGIONS = {
 HCOMPRESS = {"compression_type": "HCOMPRESS_1", "hcomp_scale": 10}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: the compression error is unknown")
 @pytest.mark.parametrize("region", INEXACT_REGIONS)
 @pytest.mark.parametrize(
     ("fill_value", "data_type", "options"),

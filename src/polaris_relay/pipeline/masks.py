@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.fits.header import Header
+from polaris_relay.pipeline.inexact_padding import find_dithered_values, mask_padding_fringe
 from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
 from polaris_relay.pipeline.quantized_padding import (
@@ -179,6 +180,35 @@ def _get_border(pixels: Pixels) -> Pixels:
     return np.concatenate([pixels[0], pixels[-1], pixels[:, 0], pixels[:, -1]])
 
 
+def _lines_border(border: Pixels, errors: Pixels, low: float, high: float, shape: tuple[int, ...]) -> bool:
+    """A bright plateau is a saturated star, unless it lines a part of the border as padding does."""
+    return bool(np.count_nonzero((border >= low - errors) & (border <= high + errors)) >= min(shape) / 2)
+
+
+def _mask_decompressed_padding(pixels: Pixels) -> list[str]:
+    """Mask padding that has the dither of an earlier compression."""
+    warnings, fill_values = [], []
+    for value, row_errors, starts in find_dithered_values(pixels):
+        errors, triples = np.broadcast_to(row_errors[:, None], pixels.shape), _sample_triples(pixels)
+        if (sample := _sample_noise(triples)) is None:
+            break
+        is_bright = value + row_errors.min() > np.percentile(sample, _BRIGHT_PERCENTILE)
+        if is_bright and not _lines_border(
+            _get_border(pixels), _get_border(errors), value, value, pixels.shape
+        ):
+            continue
+        if _is_low_count_sky(triples, _sample_triples(errors), value):
+            continue
+        # `errors` is only a bound, so a region without outliers may still have noise, as without dithering.
+        quantized = QuantizedImage(pixels, errors, is_dithered=False)
+        quantized.mask_padding(value, value, starts)
+        warnings += quantized.list_warnings()
+        fill_values.append(value)
+    # In a row with hardly any sky, the quantization step follows the padding's edge and not the noise.
+    mask_padding_fringe(pixels, fill_values, max_error_sigma=math.inf)
+    return list(dict.fromkeys(warnings))
+
+
 def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool) -> list[str]:
     """Mask each connected region of one value that contains a run, in an image that otherwise has noise.
 
@@ -190,6 +220,7 @@ def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool) -> list[str
     bright_level = np.percentile(sample, _BRIGHT_PERCENTILE)
     triple_errors = _sample_triples(np.broadcast_to(errors, pixels.shape))
     border, border_errors = _get_border(pixels), _get_border(np.broadcast_to(errors, pixels.shape))
+    fill_values = []
     quantized = QuantizedImage(pixels, errors, is_dithered) if errors.any() else None
     for _ in range(_MAX_FILL_VALUE_COUNT):
         if runs.size == 0:
@@ -199,16 +230,16 @@ def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool) -> list[str
         is_same_value = (runs[:, 2] <= high + margin) & (runs[:, 3] >= low - margin)
         lengths = runs[is_same_value, 1]
         starts, runs = runs[is_same_value, 0].astype(np.int64), runs[~is_same_value]
-        # A bright plateau is a saturated star, unless it lines a part of the border as padding does.
-        border_count = np.count_nonzero((border >= low - border_errors) & (border <= high + border_errors))
-        if low > bright_level and border_count < min(pixels.shape) / 2:
+        if low > bright_level and not _lines_border(border, border_errors, low, high, pixels.shape):
             continue
         if _is_low_count_sky(triples, triple_errors, (low + high) / 2):
             continue
+        fill_values.append(float(low + high) / 2)
         if quantized:
             quantized.mask_padding(float(low), float(high), starts[np.argsort(-lengths, kind="stable")])
         else:
             _fill_regions(pixels, starts, low)
+    mask_padding_fringe(pixels, fill_values)
     return quantized.list_warnings() if quantized else []
 
 
@@ -219,4 +250,11 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
     """
     _mask_overscan(image.pixels, image.header)
     errors = np.zeros_like(image.pixels[:1]) if quantization_errors is None else quantization_errors
-    return _mask_padding(image.pixels, errors, "SUBTRACTIVE" in (image.header.get_text("ZQUANTIZ") or ""))
+    is_dithered = "SUBTRACTIVE" in (image.header.get_text("ZQUANTIZ") or "")
+    warnings = _mask_padding(image.pixels, errors, is_dithered)
+    if image.header.get_text("ZCMPTYPE") == "HCOMPRESS_1" and image.header.get_number("ZVAL1"):
+        # A narrow gap may have no run left.
+        mask_padding_fringe(image.pixels, [0.0], needs_adjacent_mask=False)
+    elif quantization_errors is None:
+        warnings += _mask_decompressed_padding(image.pixels)
+    return warnings

@@ -34,6 +34,10 @@ def erode_mask(mask: Mask, radius: int) -> Mask:
     return _reduce_windows(np.pad(mask, radius), (2 * radius + 1,) * 2, np.logical_and)
 
 
+def dilate_mask(mask: Mask, radius: int) -> Mask:
+    return _reduce_windows(np.pad(mask, radius), (2 * radius + 1,) * 2, np.logical_or)
+
+
 def flag_enclosed_pixels(mask: Mask) -> Mask:
     """Return the pixels whose eight neighbors are set."""
     padded = np.pad(mask, 1)
