@@ -225,3 +225,16 @@ def test_repaired_detectors_are_not_counted_as_lost(status, field_name, complete
     (problem,) = evaluate_health(CONFIG, observation).problems
     assert "most recently image: 1 " in problem.message
     assert example in problem.message
+
+
+@pytest.mark.xfail(strict=True, reason="K276: status reads another replica than the active one")
+@pytest.mark.parametrize("lacks_an_image", [False, True])
+def test_failing_upload_that_only_the_active_replica_knows_is_reported(lacks_an_image):
+    observation, active = observe_cluster(), MAIN_LEDGERS[1]
+    for name in MAIN_LEDGERS:
+        observation.ledger_statuses[name].active_ledger = active
+    observation.ledger_statuses[active].object_store_error = "XMinioStorageFull"
+    observation.ledger_statuses[active].image_count -= lacks_an_image
+    health = evaluate_health(CONFIG, observation)
+    assert [problem.kind for problem in health.problems] == ["object_store_failing"]
+    assert lacks_an_image or health.sites["main"].status.object_store_error
