@@ -227,7 +227,6 @@ def test_repaired_detectors_are_not_counted_as_lost(status, field_name, complete
     assert example in problem.message
 
 
-@pytest.mark.xfail(strict=True, reason="K276: status reads another replica than the active one")
 @pytest.mark.parametrize("lacks_an_image", [False, True])
 def test_failing_upload_that_only_the_active_replica_knows_is_reported(lacks_an_image):
     observation, active = observe_cluster(), MAIN_LEDGERS[1]

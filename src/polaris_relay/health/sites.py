@@ -77,9 +77,10 @@ def list_members(nodes: list[NodeStatus], status: SiteStatus | None) -> list[Nod
 def select_ledgers(statuses: dict[str, SiteStatus]) -> dict[str, str]:
     """Return the name of the best-informed ledger of each site. A replica with a new disk knows less."""
 
-    def get_rank(name: str) -> tuple[int, int, int, bool]:
+    def get_rank(name: str) -> tuple[int, int, int, bool, bool]:
         status = statuses[name]
-        return -len(status.unreachable_sites), status.image_count, status.held_count, status.is_recovered
+        counts = -len(status.unreachable_sites), status.image_count, status.held_count
+        return *counts, status.is_recovered, status.active_ledger == name
 
     ledgers: dict[str, str] = {}
     for name in sorted(statuses, key=get_rank, reverse=True):
