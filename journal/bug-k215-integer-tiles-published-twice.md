@@ -8,10 +8,12 @@
 
 **Fix.** Any tiles other than Rice-coded rows are compared like floating-point ones. The client now also samples gzip-coded rows.
 
-**Open.** A file without a time of day whose tiles are HCOMPRESS, PLIO or not rows. The client has no decoder for them, and
-without a sample or a time the file equals a new exposure under a reused path.
+For a file without a time of day, astropy decodes the sample of any other tiles. It did not crash on any of 2,600 corrupt HCOMPRESS and PLIO files.
 
-**Cost.** None.
+**Open.** Such a file if the client's package is installed without astropy, if HCOMPRESS has a scale above 0, or if PLIO-coded pixels have a BZERO. That scale gives
+no quantization step to compare by, and programs disagree on that offset. Without a sample or a time, the file equals a new exposure under a reused path.
 
-**Test.** `tests/client/test_watch_encodings.py::test_integer_tiles_that_are_encoded_again_are_only_archived`, with an expected
-failure for each open trigger.
+**Cost.** The watcher imports astropy for the first such file, and decodes the sampled tiles of each.
+
+**Tests.** In `tests/client/test_watch_encodings.py`, `test_integer_tiles_that_are_encoded_again_are_only_archived` and `test_undated_*`, with expected
+failures for the open triggers.

@@ -11,12 +11,13 @@ image, the watcher looks its keys up, and restores the journal entries of a matc
 manifest was rejected: an older ledger would drop that field, and ledgers compare provenances for equality. Downloading
 the stored files would need read access for the camera's certificate.
 
-Three further triggers were fixed later:
+Four further triggers were fixed later:
 
 - **Undated files that are tile-compressed.** A key from the path and a coarse pixel sample was rejected: under a reused path it would match
   other exposures of the field, and drop their alerts. The path now only selects candidates. The keys that an undated image does not use
   hold a signature, the sum of its files' samples modulo a small range, which is compared within the quantization.
 - **Renamed files of an earlier release.** A summit ledger indexes five file digests of every image without keys, also of those that it has stored.
+- **Files of an earlier release that gzip or bzip2 has compressed.** The watcher also looks up the digest of their content.
 - **A summit that is emptied and cut off.** Files that predate the journal wait until the summit has read a processing site's manifests. They
   could be neither saved nor published before. Newer files do not wait.
 
@@ -24,18 +25,18 @@ A lookup also returns the rival images of each ID.
 
 **Open.**
 
-- Files of an earlier release that are edited or compressed. Its manifests have only digests of whole files and of samples that include the header, and no
+- Files of an earlier release that are edited or tile-compressed. Its manifests have only digests of whole files and of samples that include the header, and no
   header time. Such a file therefore equals a new exposure under a reused path in everything that the camera's certificate may read, and
   taking it for a version would drop that exposure's alerts. A fix needs a site to decode every stored image again.
-- Undated files that are tile-compressed and also moved, or whose tiles are not Rice- or gzip-coded rows. The first leaves no exact key to select candidates
-  by, and the client has no decoder for the second. A watcher with its journal does not recognize the first either.
+- Undated files that are tile-compressed and also moved, or that have no sample (K215). The first leaves no exact key to select candidates
+  by, and a key from a coarse sample would match other exposures of the field. A watcher with its journal does not recognize them either.
 
 **Cost.** One request and nine catalog rows for each watched image, and five rows for any other. A new watcher's backlog waits while a restarted summit
 is cut off, and after an upgrade until the summit has indexed 8 manifests in each tick.
 
 **Tests.**
 
-- `tests/client/test_watch_delivery.py::test_watcher_without_its_journal_*`. Those that end in `of_release_0_5` and `without_a_signature` are expected to fail.
+- `tests/client/test_watch_delivery.py::test_watcher_without_its_journal_*`. Those that end in `of_release_0_5` and `undated_tiles_again` have the expected failures.
 - `tests/client/test_watch_signatures.py`
 - `tests/deployment/test_watcher_journal_loss.py`
 - `tests/end_to_end/test_ingest_commands.py::test_watcher_without_its_journal_recognizes_renamed_and_edited_files`

@@ -10,6 +10,8 @@ file is processed as an image of its own.
 
 **Open.** The assumption remains for an image with neither. Its manifest has no digest of the pixels (K26), so new pixels look the same as an
 edited header. The image's other files match byte for byte, which makes an edit the likely cause, and processing it would repeat its alerts.
+The watcher can have no other evidence: the earlier bytes have left its directory, every digest that the image records covers the header, and the camera's
+certificate may not read the stored file. No rule is therefore right for both.
 
 **Cost.** None.
 

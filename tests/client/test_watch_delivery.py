@@ -27,6 +27,7 @@ from polaris_relay.model.api import CopyState, Milestone, ObjectStatus, ObjectSu
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
 from polaris_relay.model.manifest import FileEntry, ImageManifest, Provenance
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.watchers import list_digest_keys, parse_camera_id
 from polaris_relay.runtime.local_files import compute_file_key
 from tests import polling
 from tests.client.fits_files import PIXELS, write_fits
@@ -64,7 +65,12 @@ class MemorySummit:
         return {}
 
     async def find_image_ids(self, lookup_keys):
-        return [key for key, camera_id in self.camera_ids.items() if any(map(camera_id.count, lookup_keys))]
+        image_ids = []
+        for image_id, camera_id in self.camera_ids.items():
+            digests = [file.digest for file in self.stored.get(image_id, {}).values()]
+            if set(lookup_keys).intersection(parse_camera_id(camera_id)[1] or list_digest_keys(digests, 5)):
+                image_ids.append(image_id)
+        return image_ids
 
     async def receive_request(self):
         self.request_count += 1
@@ -504,10 +510,20 @@ async def test_watcher_without_its_journal_processes_new_undated_tiles_under_the
     assert any("c.fits.fz" in names for names in camera.list_processed_files().values())
 
 
-@pytest.mark.xfail(
+LACKS_PIXEL_DIGEST = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K26: release 0.5 recorded no digest of the pixels"
 )
-@pytest.mark.parametrize("change_file", [edit_header, replace_by_gzip, replace_by_tiles])
+
+
+@pytest.mark.parametrize(
+    "change_file",
+    [
+        rename_file,
+        replace_by_gzip,
+        pytest.param(edit_header, marks=LACKS_PIXEL_DIGEST),
+        pytest.param(replace_by_tiles, marks=LACKS_PIXEL_DIGEST),
+    ],
+)
 async def test_watcher_without_its_journal_does_not_process_changed_files_of_release_0_5(camera, change_file):
     def change_file_of_release_0_5(path):
         camera.summit.camera_ids["E"] = "submission-without-lookup-keys"
@@ -524,12 +540,18 @@ def replace_by_square_tiles(path):
     return compressed_path
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K26: a signature needs row tiles and the path")
 @pytest.mark.parametrize(
-    "change_file", [replace_by_square_tiles, lambda path: rename_file(replace_by_tiles(path))]
+    "change_file",
+    [
+        replace_by_square_tiles,
+        pytest.param(
+            lambda path: rename_file(replace_by_tiles(path)),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K26: a signature needs the path"
+            ),
+        ),
+    ],
 )
-async def test_watcher_without_its_journal_does_not_process_undated_tiles_without_a_signature(
-    camera, change_file
-):
+async def test_watcher_without_its_journal_does_not_process_undated_tiles_again(camera, change_file):
     await change_files_without_journal(camera, {}, change_file)
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}

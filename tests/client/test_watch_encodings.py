@@ -1,6 +1,7 @@
 """Files with several extensions or with other tile codecs, which the watcher could drop or repeat."""
 
 import os
+import sys
 
 import numpy as np
 import pytest
@@ -57,11 +58,8 @@ def test_quantized_mosaic_with_an_edited_time_is_only_archived(watch, frame_coun
         (("GZIP_1", "RICE_1"), None),
         (("GZIP_2", "GZIP_1"), None),
         (("RICE_1", "HCOMPRESS_1"), 0),
-        pytest.param(
-            ("RICE_1", "HCOMPRESS_1"),
-            None,
-            marks=pytest.mark.xfail(strict=True, reason="K215: no time and no sample"),
-        ),
+        (("RICE_1", "HCOMPRESS_1"), None),
+        (("PLIO_1", "RICE_1"), None),
     ],
 )
 def test_integer_tiles_that_are_encoded_again_are_only_archived(watch, codecs, minute):
@@ -144,7 +142,6 @@ def test_mosaic_is_new_if_its_first_image_is_stuck_and_its_second_has_no_usable_
     assert not watch.archive_only_ids
 
 
-@pytest.mark.xfail(strict=True, reason="K215")
 @pytest.mark.parametrize("codec", ["RICE_1", "GZIP_2"])
 @pytest.mark.parametrize("tile_shape", [(7, 11), (60, 60)])
 def test_undated_rows_that_are_encoded_again_as_other_tiles_are_only_archived(watch, tile_shape, codec):
@@ -187,3 +184,43 @@ def test_file_that_is_overwritten_while_it_waits_for_an_extension_is_submitted(w
     watch.plan_after(10)
     assert [image.files[0].digest for image in watch.pending] == digests
     assert not watch.archive_only_ids
+
+
+@pytest.mark.parametrize("dtype", ["uint8", "uint16", "int32", "float32"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"tile_shape": (16, 16)},
+        {"compression_type": "HCOMPRESS_1"},
+        {"compression_type": "HCOMPRESS_1", "hcomp_scale": 4},
+    ],
+)
+def test_undated_file_that_is_compressed_in_place_with_any_tiles_is_only_archived(watch, dtype, options):
+    pixels = watch.generator.normal(100, 10, (32, 300)).astype(dtype)
+    watch.start()
+    watch.write("a.fits", None, pixels)
+    assert watch.plan_changes() == {"a": ["a.fits"]}
+    write_tiles(watch.directory / "a.fits.fz", [pixels], None, **options)
+    assert watch.plan_changes().keys() == watch.archive_only_ids == {"a+2"}
+
+
+def test_undated_file_with_a_corrupt_tile_is_submitted(watch):
+    watch.start()
+    write_tiles(path := watch.directory / "a.fits.fz", [PIXELS], None, compression_type="HCOMPRESS_1")
+    path.write_bytes(path.read_bytes().replace(b"\xdd\x99", bytes(2)))  # The signature of each tile.
+    assert watch.plan_changes() == {"a": ["a.fits.fz"]}
+
+
+@pytest.mark.parametrize("hcomp_scale", [0, 4])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K215: no time and no sample")
+def test_undated_tiles_are_only_archived_without_astropy_or_with_a_lossy_scale(
+    watch, monkeypatch, hcomp_scale
+):
+    watch.start()
+    for options in ({}, {"compression_type": "HCOMPRESS_1", "hcomp_scale": hcomp_scale}):
+        write_tiles(watch.directory / "a.fits.fz", [PIXELS], None, **options)
+        with monkeypatch.context() as patch:
+            if not hcomp_scale:
+                patch.setitem(sys.modules, "astropy.io", None)
+            assert watch.plan_changes()
+    assert watch.archive_only_ids == {"a+2"}

@@ -78,7 +78,7 @@ def iterate_pixel_samples(path: Path) -> Iterator[tuple[PixelSample | None, Head
             yield sample, header
 
 
-def _locate_sample(axes: list[int]) -> tuple[int, range]:
+def locate_sample(axes: list[int]) -> tuple[int, range]:
     """Return the row index and the column indexes."""
     first_column = min(_MAX_FIRST_COLUMN, max(0, axes[0] - _SAMPLE_COUNT) // 2)
     return math.prod(axes[1:]) // 2, range(first_column, min(first_column + _SAMPLE_COUNT, axes[0]))
@@ -88,25 +88,31 @@ def _read_values(file: BufferedIOBase, value_format: str) -> tuple[int, ...]:
     return struct.unpack(f">{value_format}", file.read(struct.calcsize(f">{value_format}")))
 
 
-def _read_scaling(header: Header) -> tuple[float, float]:
+def read_scaling(header: Header) -> tuple[float, float]:
     return header.get_number("BSCALE") or 1.0, header.get_number("BZERO") or 0.0
 
 
 def _read_plain_sample(header: Header, file: BufferedIOBase) -> PixelSample:
     axes, pixel_bits = header.get_axes("NAXIS"), int(header.get_number("BITPIX") or 0)
-    row, columns = _locate_sample(axes)
+    row, columns = locate_sample(axes)
     file.seek((row * axes[0] + columns.start) * abs(pixel_bits) // 8, os.SEEK_CUR)
-    scale, zero = _read_scaling(header)
+    scale, zero = read_scaling(header)
     values = _read_values(file, f"{len(columns)}{_PIXEL_FORMATS[pixel_bits]}")
     return PixelSample(tuple(value * scale + zero for value in values))
 
 
-def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | None:
-    axes, (row_bytes, tile_count) = header.get_axes("ZNAXIS"), header.get_axes("NAXIS")
+def has_decodable_tiles(header: Header) -> bool:
+    """Whether each tile is one row, with Rice or gzip coding."""
+    axes, (_, tile_count) = header.get_axes("ZNAXIS"), header.get_axes("NAXIS")
     has_row_tiles = header.get_count("ZTILE1", axes[0]) == axes[0] and tile_count == math.prod(axes[1:])
-    if not has_row_tiles or (codec := header.get_text("ZCMPTYPE")) not in (*RICE_CODECS, *_GZIP_CODECS):
+    return has_row_tiles and header.get_text("ZCMPTYPE") in (*RICE_CODECS, *_GZIP_CODECS)
+
+
+def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | None:
+    if not has_decodable_tiles(header):
         return None
-    (row, columns), table_offset = _locate_sample(axes), file.tell()
+    axes, (row_bytes, tile_count) = header.get_axes("ZNAXIS"), header.get_axes("NAXIS")
+    (row, columns), table_offset = locate_sample(axes), file.tell()
     file.seek(table_offset + row * row_bytes)
     cells = {}
     for number in range(1, header.get_count("TFIELDS") + 1):
@@ -118,7 +124,7 @@ def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | Non
     file.seek(table_offset + header.get_count("THEAP", row_bytes * tile_count) + tile_offset)
     parameters = {header.get_text(f"ZNAME{number}"): f"ZVAL{number}" for number in range(1, 5)}
     is_quantized = "ZSCALE" in cells and cells["ZSCALE"][0] != 0
-    if codec in _GZIP_CODECS:
+    if (codec := header.get_text("ZCMPTYPE")) in _GZIP_CODECS:
         is_float = (header.get_number("ZBITPIX") or 0) < 0 and not is_quantized
         tile = file.read(min(tile_bytes, _MAX_GZIP_TILE_BYTES))
         values = _decode_gzip_pixels(tile, axes[0], columns, is_shuffled=codec == "GZIP_2", is_float=is_float)
@@ -129,7 +135,7 @@ def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | Non
             header.get_count(parameters.get("BLOCKSIZE", ""), 32) or 32,
             header.get_count(parameters.get("BYTEPIX", ""), 4),
         )[columns.start :]
-    scale, zero = (cells["ZSCALE"][0], cells["ZZERO"][0]) if is_quantized else _read_scaling(header)
+    scale, zero = (cells["ZSCALE"][0], cells["ZZERO"][0]) if is_quantized else read_scaling(header)
     pixels = (value * scale + zero if value > _MAX_RESERVED_VALUE else math.nan for value in values)
     return PixelSample(tuple(pixels), scale if is_quantized else 0.0)
 

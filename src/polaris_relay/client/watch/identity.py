@@ -8,6 +8,8 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
+from polaris_relay.client.watch.decoded_samples import decode_missing_samples
+from polaris_relay.fits.compression import is_compressed, open_decompressor
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, hash_image_data, read_fits_header
 from polaris_relay.fits.header import CardError, Header
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap, list_detector_names, list_keywords
@@ -18,11 +20,14 @@ from polaris_relay.fits.pixel_samples import (
     read_pixel_sample,
 )
 from polaris_relay.fits.time_cards import read_duration_s, read_header_time_s
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import MAX_FILE_BYTES
 
 _TIME_KEYWORD_PATTERN = re.compile(
     r"(DATE|MJD|JD|TIME|UTC?)[-_]?(OBS|BEG|AVG|MID)|OBS[-_]?(MJD|JD)|MJD|JD|UTC?|EXPSTART"
 )
 """The cards of `time_cards`. Journals are indexed by that text, so the set cannot change."""
+_READ_BYTES = 1024**2
 MAX_TIME_ERROR_S = 0.5
 """Between two cards for one instant, such as a date and an MJD with five decimals."""
 
@@ -145,20 +150,34 @@ def _identify_header(header: Header, keywords: KeywordMap) -> HeaderIdentity:
     return HeaderIdentity(time_cards, detector_names, read_header_time_s(header, keywords), duration_s)
 
 
-def read_pixel_identity(path: Path) -> PixelIdentity:
+def read_pixel_identity(path: Path, *, needs_samples: bool = False) -> PixelIdentity:
+    """With `needs_samples`, a slower decoder samples the tiles that are not Rice- or gzip-coded rows."""
     digest, other_digest, is_tile_compressed = hash_image_data(path)
     content_key = blake3(digest + other_digest + str(path.stat().st_size).encode()).digest(16)
     images = list(iterate_pixel_samples(path))
+    samples = decode_missing_samples(path, images) if needs_samples else [sample for sample, _ in images]
     return PixelIdentity(
-        *(digest, is_tile_compressed, content_key, *read_pixel_sample(path)),
+        *(digest, is_tile_compressed, content_key, next(iter(samples), None), read_pixel_sample(path)[1]),
         has_unstable_encoding=any(
             header.get_text("ZIMAGE") == "T" and not (sample and header.get_text("ZCMPTYPE") in RICE_CODECS)
             for sample, header in images
         ),
         image_count=len(images),
-        further_samples=tuple(sample for sample, _ in images[1:]),
+        further_samples=tuple(samples[1:]),
         further_sizes=tuple(header.data_bytes for _, header in images[1:]),
     )
+
+
+def hash_decompressed_file(path: Path) -> bytes:
+    """Return the digest that `path` had before gzip or bzip2 compressed it. Empty for any other file."""
+    with path.open("rb") as file, contextlib.suppress(InvalidInputError):
+        if is_compressed(file.peek()):
+            with open_decompressor(file) as content:
+                hasher = blake3()
+                while (block := content.read(_READ_BYTES)) and content.tell() <= MAX_FILE_BYTES:
+                    hasher.update(block)
+                return hasher.digest()
+    return b""
 
 
 def get_stem_path(path: Path) -> bytes:

@@ -12,7 +12,12 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.client.watch.exposures import find_source
-from polaris_relay.client.watch.identity import HeaderIdentity, read_header_identity, read_pixel_identity
+from polaris_relay.client.watch.identity import (
+    HeaderIdentity,
+    hash_decompressed_file,
+    read_header_identity,
+    read_pixel_identity,
+)
 from polaris_relay.client.watch.journal import FitsRecord, PendingFile, PendingImage, WatchJournal
 from polaris_relay.client.watch.scanner import (
     FINGERPRINT_PREFIX_BYTES,
@@ -49,6 +54,13 @@ class Inspection(msgspec.Struct):
     """Whether a copy of this detector's file has had the alerts as an image of its own."""
     lacks_extensions: bool = False
     """Whether a complete FITS file has fewer extensions than its NEXTEND, which may also be wrong."""
+    decompressed_digest: bytes = b""
+    """Set only for a gzip or bzip2 FITS file that predates the journal."""
+
+    @property
+    def digests(self) -> set[bytes]:
+        """The digests under which an image may have this file."""
+        return {self.digest, self.decompressed_digest} - {b""}
 
     def describe_file(self, file: WatchedFile, name: str = "") -> PendingFile:
         path = os.fsencode(file.path)
@@ -210,9 +222,12 @@ class FileInspector:
             return Inspection(header, None, digest)
         if is_header_only(file.path):
             return Inspection(None, None, digest, header.detector_names)
-        pixels = read_pixel_identity(file.path)
+        pixels = read_pixel_identity(file.path, needs_samples=not header.has_time_of_day)
         record = FitsRecord(file.fingerprint, os.fsencode(file.path), header, pixels, has_digest=True)
-        return Inspection(header, record, digest, lacks_extensions=_lacks_extensions(file.path))
+        inspection = Inspection(header, record, digest, lacks_extensions=_lacks_extensions(file.path))
+        if file.readout_time < self._journal.start_time:
+            inspection.decompressed_digest = hash_decompressed_file(file.path)
+        return inspection
 
 
 def _lacks_extensions(path: Path) -> bool:

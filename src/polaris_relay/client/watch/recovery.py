@@ -132,7 +132,7 @@ def _may_change_pixels(record: FitsRecord, had_tiles: bool) -> bool:
 
 def list_file_digest_keys(files: dict[WatchedFile, Inspection]) -> list[str]:
     """Return the keys by which the summit finds `files` in an image that declared no lookup keys."""
-    records = {item.digest: item.record for item in files.values() if item.record}
+    records = {digest: item.record for item in files.values() if item.record for digest in item.digests}
     digests = [digest for digest, record in records.items() if record.pixels.has_noise]
     return list_digest_keys(digests or records, _QUERIED_DIGEST_KEY_COUNT)
 
@@ -140,9 +140,9 @@ def list_file_digest_keys(files: dict[WatchedFile, Inspection]) -> list[str]:
 def has_identical_files(status: ObjectStatus, files: dict[WatchedFile, Inspection]) -> bool:
     """Whether the image `status` has the bytes of all FITS `files`, or of one with a time and with noise."""
     digests = {entry.file.digest for manifest in status.manifests for entry in manifest.entries}
-    records = {item.digest: item.record for item in files.values() if item.record}
-    return digests >= records.keys() or any(
-        _rank_sample_indexes(records[key]) for key in digests & records.keys()
+    matches = [(item.record, not digests.isdisjoint(item.digests)) for item in files.values() if item.record]
+    return all(is_match for _, is_match in matches) or any(
+        is_match and _rank_sample_indexes(record) for record, is_match in matches
     )
 
 
@@ -190,7 +190,7 @@ def _pair_files(
         has_same_cards = bool(names) and record and list(filter(None, record.header.detector_names)) == names
         is_fits = bool(entry.detector) or FITS_SUFFIX_PATTERN.search(entry.file.name)
         has_same_stem = record and is_fits and stems[file.path.name] == stems[entry.file.name]
-        return files[file].digest == entry.file.digest, bool(has_same_cards), bool(has_same_stem)
+        return entry.file.digest in files[file].digests, bool(has_same_cards), bool(has_same_stem)
 
     stems = {name: get_stem(name) for name in [*remaining, *(file.path.name for file in files)]}
     scores = [(compare_files(file, entry), file, entry) for file in files for entry in entries]
