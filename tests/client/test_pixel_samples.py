@@ -41,3 +41,14 @@ def test_gzip_tiles_have_the_sample_of_their_pixels(tmp_path, codec, dtype, quan
     )
     expected, _ = read_pixel_sample(write_fits(tmp_path / "a.fits", pixels))
     assert read_pixel_sample(tmp_path / "a.fz")[0].matches(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="K280")
+@pytest.mark.parametrize("dither_seed", [1, 9996, 10000])
+@pytest.mark.parametrize("quantize_method", [1, 2])
+def test_sample_of_dithered_tiles_has_the_decoded_values(tmp_path, quantize_method, dither_seed):
+    pixels = np.random.default_rng(1).normal(100, 10, (9, 400)).astype(np.float32)
+    fits.CompImageHDU(pixels, quantize_method=quantize_method, dither_seed=dither_seed).writeto(
+        path := tmp_path / "a.fz"
+    )
+    np.testing.assert_allclose(read_pixel_sample(path)[0].values, fits.getdata(path)[4, 96:128], rtol=1e-6)

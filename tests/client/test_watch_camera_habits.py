@@ -418,3 +418,29 @@ def test_sidecar_that_is_rewritten_for_the_next_exposure_within_the_settle_time_
     path.write_text("second")
     assert watch.plan_changes() == {"E": ["E.fits", "E.json"]}
     assert watch.pending[0].files[1].size == len("first")
+
+
+@pytest.mark.xfail(strict=True, reason="K277")
+def test_images_wait_for_every_detector_again_after_a_late_file(watch):
+    watch.start(NAMES)
+    for index in range(4):
+        for name in NAMES[:2]:
+            watch.write(f"E{index}/{name}", 10 * index)
+        images = watch.plan_changes() | watch.plan_after(2 if index else 45)
+        assert bool(images) == (index < 2)
+        if index:
+            watch.write(f"E{index}/c.fits", 10 * index)
+            assert watch.plan_changes() == {f"E{index}": NAMES[2:] if images else NAMES}
+
+
+@pytest.mark.xfail(strict=True, reason="K279")
+@pytest.mark.parametrize("directory_format", ["E{}", "night/E{}"])
+def test_constant_sidecar_with_a_preserved_time_waits_for_a_long_exposure(watch, directory_format):
+    (template_path := watch.directory.with_name("camera.json")).write_text("{}")
+    watch.start(file_count=2)
+    for index in range(2):
+        (directory := watch.directory / directory_format.format(index)).mkdir(parents=True)
+        shutil.copy2(template_path, directory)
+        assert watch.plan_changes() == watch.plan_after(300) == {}
+        watch.write(directory / "a.fits", 30 * index)
+        assert list(watch.plan_changes().values()) == [["a.fits", "camera.json"]]

@@ -555,3 +555,44 @@ def replace_by_square_tiles(path):
 async def test_watcher_without_its_journal_does_not_process_undated_tiles_again(camera, change_file):
     await change_files_without_journal(camera, {}, change_file)
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
+
+
+@pytest.mark.xfail(strict=True, reason="K281")
+@pytest.mark.parametrize(("band", "is_started_late"), [("g", False), ("r", False), ("r", True)])
+async def test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version(
+    camera, band, is_started_late
+):
+    def write_exposure(directory, band):
+        pixels = camera.generator.normal(1000, 10, (20, 300)).astype(np.float32)
+        pixels[10, 100:102] = 0, 5000  # The extremes of the sample are those of the field.
+        write_fits(camera.root / "staging/image.fits.fz", pixels, FILTER=band, **TIME_CARDS)
+        return (camera.root / "staging").rename(directory) / "image.fits.fz"
+
+    other_directory, other_journal_path = camera.root / "other", camera.root / "other.sqlite"
+    other_directory.mkdir()
+    if not is_started_late:
+        WatchJournal(other_journal_path).close()
+    path = write_exposure(camera.directory / "first", "g")
+    await wait_until(lambda: camera.has_notice(path))
+    path = write_exposure(other_directory / "second", band)
+    camera.directory, camera.summit.journal.path = other_directory, other_journal_path
+    camera.start_watcher()
+    await wait_until(lambda: camera.has_notice(path))
+    assert camera.list_processed_files() == {"first": ["image.fits.fz"], "second": ["image.fits.fz"]}
+
+
+@pytest.mark.xfail(strict=True, reason="K278")
+async def test_watched_link_is_followed_to_its_next_target(camera):
+    await camera.stop_watchers()
+    first_directory, camera.directory = camera.directory, camera.root / "tonight"
+    camera.directory.symlink_to(first_directory)
+    camera.start_watcher()
+    await camera.wait_for_scans()
+    (camera.root / "night2").mkdir()
+    camera.directory.unlink()
+    camera.directory.symlink_to("night2")
+    paths = [camera.write_exposure("E2").resolve()]
+    await wait_until(lambda: "E2" in camera.held_ids)
+    paths.append(write_fits(camera.root / "E1.fits").rename(first_directory / "E1.fits"))
+    await wait_until(lambda: all(map(camera.has_notice, paths)))
+    assert camera.list_processed_files() == {"E1": ["E1.fits"], "E2": ["a.fits"]}

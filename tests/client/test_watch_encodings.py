@@ -224,3 +224,35 @@ def test_undated_tiles_are_only_archived_without_astropy_or_with_a_lossy_scale(
                 patch.setitem(sys.modules, "astropy.io", None)
             assert watch.plan_changes()
     assert watch.archive_only_ids == {"a+2"}
+
+
+@pytest.mark.xfail(strict=True, reason="K280")
+@pytest.mark.parametrize("is_dated", [False, True])
+@pytest.mark.parametrize("quantize_method", [-1, 1])
+def test_exposures_whose_static_structure_sets_the_quantization_step_are_processed(
+    watch, is_dated, quantize_method
+):
+    level = 40_000 * watch.generator.normal(1, 0.04, (20, 300))
+    watch.start()
+    for minute in range(10):
+        frame = watch.generator.normal(level, 200).astype(np.float32)
+        options = {"quantize_level": 4, "quantize_method": quantize_method, "dither_seed": 1}
+        write_tiles(path := watch.directory / "a.fits.fz", [frame], minute if is_dated else None, **options)
+        os.utime(path, (minute, minute))
+        assert watch.plan_changes()
+    assert not watch.archive_only_ids
+
+
+@pytest.mark.parametrize("quantize_method", [-1, 1, 2])
+def test_undated_file_that_is_quantized_twice_is_only_archived(watch, quantize_method):
+    frame = watch.generator.normal(1000, 10, (20, 300)).astype(np.float32)
+    watch.start()
+    watch.write("a.fits", None, frame)
+    assert watch.plan_changes() == {"a": ["a.fits"]}
+    for seed in (17, 9999):
+        options = {"quantize_method": quantize_method, "dither_seed": seed}
+        write_tiles(path := watch.directory / "a.fits.fz", [frame], None, **options)
+        os.utime(path, (seed, seed))
+        assert watch.plan_changes()
+        frame = fits.getdata(path)
+    assert watch.archive_only_ids == {"a+2", "a+3"}

@@ -217,3 +217,32 @@ async def test_reprocessing_of_an_unpaired_raft_publishes_one_supplement_without
         outcome = await reprocess_image(survey.operator, image_id, timeout_s=60)
         assert (outcome.image_id, outcome.batch.alert_count) == (f"{image_id}+supp1", 0)
         assert outcome.detectors == [path.name for path in unpaired_paths] and outcome.list_failures()
+
+
+@pytest.mark.xfail(strict=True, reason="K243")
+async def test_late_file_that_is_only_archived_gets_no_alerts_under_a_name_of_the_reference(start_survey):
+    survey = await start_survey(seal_timeout_s=3.0)
+    key, camera, (*paths, archived_path, late_path) = (
+        ObjectKey(ObjectKind.IMAGE, "E"),
+        survey.camera,
+        survey.paths,
+    )
+    declaration = replace(create_declaration(key, paths), file_count=len(survey.paths))
+    await camera.upload_files(await camera.declare_object(declaration), paths, timeout_s=TIMEOUT_S)
+    await survey.wait_for_batch("E")
+    for path in (archived_path, late_path):
+        addition = create_declaration(key, [path], readout_time=declaration.exposure.readout_time)
+        files = [replace(addition.files[0], is_image=path == late_path)]
+        addition = await camera.declare_object(replace(addition, files=files, adds_files=True))
+        await camera.upload_files(addition, [path], timeout_s=TIMEOUT_S)
+        if path == archived_path:
+            await poll_until(lambda: is_sealed(survey, "E", archived_path.name))
+    await survey.wait_for_batch("E+supp1")
+    (manifest,) = (await survey.get_status("main", "E+supp1")).manifests
+    assert [entry.file.name for entry in manifest.batch_entries] == [late_path.name]
+    assert (await survey.read_json("reprocess", "E"))["detectors"] == []
+
+
+async def is_sealed(survey, image_id, name):
+    manifests = (await survey.get_status("summit", image_id)).manifests
+    return any(entry.file.name == name for manifest in manifests for entry in manifest.entries)
