@@ -43,7 +43,6 @@ def test_gzip_tiles_have_the_sample_of_their_pixels(tmp_path, codec, dtype, quan
     assert read_pixel_sample(tmp_path / "a.fz")[0].matches(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="K280")
 @pytest.mark.parametrize("dither_seed", [1, 9996, 10000])
 @pytest.mark.parametrize("quantize_method", [1, 2])
 def test_sample_of_dithered_tiles_has_the_decoded_values(tmp_path, quantize_method, dither_seed):

@@ -420,7 +420,6 @@ def test_sidecar_that_is_rewritten_for_the_next_exposure_within_the_settle_time_
     assert watch.pending[0].files[1].size == len("first")
 
 
-@pytest.mark.xfail(strict=True, reason="K277")
 def test_images_wait_for_every_detector_again_after_a_late_file(watch):
     watch.start(NAMES)
     for index in range(4):
@@ -433,7 +432,6 @@ def test_images_wait_for_every_detector_again_after_a_late_file(watch):
             assert watch.plan_changes() == {f"E{index}": NAMES[2:] if images else NAMES}
 
 
-@pytest.mark.xfail(strict=True, reason="K279")
 @pytest.mark.parametrize("directory_format", ["E{}", "night/E{}"])
 def test_constant_sidecar_with_a_preserved_time_waits_for_a_long_exposure(watch, directory_format):
     (template_path := watch.directory.with_name("camera.json")).write_text("{}")

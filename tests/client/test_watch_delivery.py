@@ -557,7 +557,6 @@ async def test_watcher_without_its_journal_does_not_process_undated_tiles_again(
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
 
 
-@pytest.mark.xfail(strict=True, reason="K281")
 @pytest.mark.parametrize(("band", "is_started_late"), [("g", False), ("r", False), ("r", True)])
 async def test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version(
     camera, band, is_started_late
@@ -581,7 +580,6 @@ async def test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earl
     assert camera.list_processed_files() == {"first": ["image.fits.fz"], "second": ["image.fits.fz"]}
 
 
-@pytest.mark.xfail(strict=True, reason="K278")
 async def test_watched_link_is_followed_to_its_next_target(camera):
     await camera.stop_watchers()
     first_directory, camera.directory = camera.directory, camera.root / "tonight"

@@ -226,7 +226,6 @@ def test_undated_tiles_are_only_archived_without_astropy_or_with_a_lossy_scale(
     assert watch.archive_only_ids == {"a+2"}
 
 
-@pytest.mark.xfail(strict=True, reason="K280")
 @pytest.mark.parametrize("is_dated", [False, True])
 @pytest.mark.parametrize("quantize_method", [-1, 1])
 def test_exposures_whose_static_structure_sets_the_quantization_step_are_processed(

@@ -219,7 +219,6 @@ async def test_reprocessing_of_an_unpaired_raft_publishes_one_supplement_without
         assert outcome.detectors == [path.name for path in unpaired_paths] and outcome.list_failures()
 
 
-@pytest.mark.xfail(strict=True, reason="K243")
 async def test_late_file_that_is_only_archived_gets_no_alerts_under_a_name_of_the_reference(start_survey):
     survey = await start_survey(seal_timeout_s=3.0)
     key, camera, (*paths, archived_path, late_path) = (

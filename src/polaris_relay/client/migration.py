@@ -9,18 +9,21 @@ from polaris_relay.client.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import ObjectStatus
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import LateFilesManifest
+from polaris_relay.model.manifest import ImageManifest, LateFilesManifest
+from polaris_relay.model.supplements import may_lack_detector_name
 
 
 async def read_late_detectors(
     client: AsyncOperatorClient, key: ObjectKey, status: ObjectStatus
 ) -> dict[str, str]:
     """Return the detector, by file name, of each late file that release 0.3.0 stored without one."""
+    first = next((item for item in status.manifests if isinstance(item, ImageManifest)), None)
     names = {
         entry.file.name
         for manifest in status.manifests
         if isinstance(manifest, LateFilesManifest) and not any(entry.detector for entry in manifest.entries)
         for entry in manifest.entries
+        if first is None or may_lack_detector_name(first, entry.file.name)
     }
     if not names:
         return {}

@@ -24,7 +24,8 @@ _MIN_DIFFERING_NEIGHBORS = 8
 _MAX_FIRST_COLUMN = 96
 """The sample starts after the usual prescan columns, and early enough to decode only a part of one tile."""
 _MAX_ERROR_STEPS = 1.5
-"""Rounding and the unknown dither each add half a quantization step. The rest covers a further encoding."""
+"""Each encoding adds half a quantization step."""
+_DITHER_MODULUS, _DITHER_COUNT = 2**31 - 1, 10_000
 _MAX_RESERVED_VALUE = -2_147_483_646
 """Quantized values up to this one stand for NaN or for an exact zero."""
 _PIXEL_FORMATS = {8: "B", 16: "h", 32: "i", 64: "q", -32: "f", -64: "d"}
@@ -56,6 +57,15 @@ class PixelSample(msgspec.Struct, frozen=True, array_like=True):
         if tolerance and differing_count < _MIN_DIFFERING_NEIGHBORS:
             return None
         return True if pairs and max(pairs)[0] - min(pairs)[0] > 2 * tolerance else None
+
+    def differs_only_by_rounding(self, other: "PixelSample") -> bool:
+        """Whether one quantization explains the differences.
+
+        The errors of two exposures are independent and exceed that, even if their noise is below the step.
+        """
+        tolerance = 0.501 * max(self.quantization_step, other.quantization_step)
+        pairs = (pair for pair in zip(self.values, other.values, strict=False) if math.isfinite(sum(pair)))
+        return all(abs(own - value) <= tolerance + 1e-6 * abs(own) for own, value in pairs)
 
 
 def read_pixel_sample(path: Path) -> tuple[PixelSample | None, bool]:
@@ -136,8 +146,25 @@ def _read_tile_sample(header: Header, file: BufferedIOBase) -> PixelSample | Non
             header.get_count(parameters.get("BYTEPIX", ""), 4),
         )[columns.start :]
     scale, zero = (cells["ZSCALE"][0], cells["ZZERO"][0]) if is_quantized else read_scaling(header)
-    pixels = (value * scale + zero if value > _MAX_RESERVED_VALUE else math.nan for value in values)
+    offsets = _list_dither_offsets(header, row, columns) if is_quantized else [0.0] * len(columns)
+    pixels = (
+        (value + offset) * scale + zero if value > _MAX_RESERVED_VALUE else math.nan
+        for value, offset in zip(values, offsets, strict=True)
+    )
     return PixelSample(tuple(pixels), scale if is_quantized else 0.0)
+
+
+def _list_dither_offsets(header: Header, tile_index: int, columns: range) -> list[float]:
+    """Return what a decoder adds to the quantized values. See FITS standard 4.0, appendix I."""
+    if not (header.get_text("ZQUANTIZ") or "").startswith("SUBTRACTIVE_DITHER"):
+        return [0.0] * len(columns)
+
+    def get_random_number(index: int) -> float:
+        return pow(16807, index + 1, _DITHER_MODULUS) / _DITHER_MODULUS
+
+    seed = int(header.get_number("ZDITHER0") or 1)
+    first_index = int(500 * get_random_number((tile_index + seed - 1) % _DITHER_COUNT))
+    return [0.5 - get_random_number(first_index + column) for column in columns]
 
 
 def _decode_gzip_pixels(

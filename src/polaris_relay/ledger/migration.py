@@ -12,6 +12,7 @@ from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import ImageManifest, ReferenceManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.model.supplements import may_lack_detector_name
 from polaris_relay.protocol.custody_messages import EvictionNotice
 from polaris_relay.protocol.ingest_messages import UploadQuery, UploadReport
 from polaris_relay.storage.catalog import Catalog
@@ -39,7 +40,9 @@ def infer_detectors(committed: ImageManifest, reference: ReferenceManifest) -> d
     """
     names = {entry.file.name: entry.detector for entry in reference.entries if entry.detector}
     science = [entry for entry in committed.entries if entry.detector]
-    return names if all(names.get(entry.file.name) == entry.detector for entry in science) else {}
+    if not all(names.get(entry.file.name) == entry.detector for entry in science):
+        return {}
+    return {name: detector for name, detector in names.items() if may_lack_detector_name(committed, name)}
 
 
 class Migration:

@@ -8,7 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Label
+from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, ImageManifest, Label
 
 RETRIED_STATUSES = (DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE)
 """A stored detector or extension with such a status has no alerts, and can be processed again."""
@@ -64,3 +64,11 @@ class ReprocessReply(msgspec.Struct, frozen=True):
     """The image that was created, that is pending, or that is complete."""
     detectors: list[str] = []
     """The detectors that the created image processes."""
+
+
+def may_lack_detector_name(first: ImageManifest, file_name: str) -> bool:
+    """Whether a late file without a detector may be a science file, as release 0.3.0 stored those.
+
+    A file that a later release has added to the image `first` has no detector only if it is a sidecar.
+    """
+    return first.provenance is None or file_name in (*first.missing_files, *first.abandoned_files)

@@ -111,6 +111,10 @@ class PixelIdentity(msgspec.Struct, frozen=True):
         pairs = zip(samples, earlier.samples, strict=False)
         return [own.matches(other) if own and other else None for own, other in pairs]
 
+    def differs_only_by_rounding(self, other: "PixelIdentity") -> bool:
+        pairs = zip(self.samples, other.samples, strict=False)
+        return all(own.differs_only_by_rounding(sample) for own, sample in pairs if own and sample)
+
     def has_same_constant_images(self, other: "PixelIdentity") -> bool:
         """Whether the images after the first look like unchanged weight maps, and not like detectors."""
         samples = (*self.further_samples, *other.further_samples)

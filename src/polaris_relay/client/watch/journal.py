@@ -165,6 +165,12 @@ class FitsRecord(msgspec.Struct, frozen=True):
                 pixels.image_count <= len(matches)
                 and (matches.count(True) > 1 or pixels.has_same_constant_images(other.pixels))
             )
+            if not (has_same_time and header.has_time_of_day):
+                # Static structure can set a quantization step that hides the noise of another exposure.
+                is_replaced = has_same_format and has_same_path and not is_latest_of_path
+                is_decisive = (
+                    is_decisive and not is_replaced and pixels.differs_only_by_rounding(other.pixels)
+                )
             return is_match and is_decisive and (has_same_path or self.has_same_name_and_date(other))
         if has_same_format:
             return has_same_path and has_same_header and self.has_same_name_and_time(other)

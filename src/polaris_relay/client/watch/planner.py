@@ -7,7 +7,6 @@ Invariants:
 - One call does a bounded amount of work, for the newest files first.
 """
 
-import collections
 import logging
 import math
 import re
@@ -18,7 +17,7 @@ from pathlib import Path
 from typing import TypeVar
 
 import msgspec
-from cachetools import TTLCache
+from cachetools import FIFOCache, TTLCache
 
 from polaris_relay.client.watch.exposures import (
     ExposureFiles,
@@ -182,7 +181,8 @@ class ImagePlanner:
         self._reference_files = TTLCache[WatchedFile, dict[str, str]](1024, _REFERENCE_CACHE_S)
         self._summit_error: RetryableError | None = None
         """Set once a request of the current scan has failed, so that the others do not wait for timeouts."""
-        self._recent_file_counts = collections.deque[int](maxlen=_RECENT_EXPOSURE_COUNT)
+        self._recent_file_counts = FIFOCache[str, int](_RECENT_EXPOSURE_COUNT)
+        """By image ID, the number of FITS files, with the late ones."""
         self._sidecar_times: dict[str, float] = {}
         """By source, when its first sidecar appeared. A log that is rewritten does not restart the wait."""
         self._refused_files = {} if refused_files is None else refused_files
@@ -435,6 +435,13 @@ class ImagePlanner:
         for status in statuses:
             submission_id, declared_keys = parse_camera_id(get_provenance(status).camera_id)
             is_match = keys.matches(declared_keys) if declared_keys else has_identical_files(status, files)
+            if not is_match and keys.matches_samples(declared_keys):
+                # Only an image from before this journal can be that of a lost one, and not another camera's.
+                earlier = status.summary.exposure
+                own = self._declare_files(_PROBE_KEY, list(files), earlier.readout_time).exposure
+                is_match = earlier.readout_time < self._journal.start_time and not own.has_other_labels(
+                    earlier
+                )
             if is_match and not any(
                 map(self._journal.has_submission, (submission_id, get_submission_id(status)))
             ):
@@ -491,16 +498,19 @@ class ImagePlanner:
             or any(belongs_to_other_exposure(file.path, paths) for paths in (submitted_paths, waiting_paths))
             for file in exposure.sidecars
         )
-        if moved:
-            is_early = self._versions.may_precede_exposure
-            due = {file: item for file, item in moved.items() if not (takes_id and is_early(file))}
+        timeout_s = self._config.settings.seal_timeout_s
+        if moved:  # A camera may also copy one file, with its time, into each exposure.
+            due = {
+                file: item
+                for file, item in moved.items()
+                if not (takes_id or is_numbered) or now - file.change_monotonic >= timeout_s
+            }
             self._versions.report_copies(due, now, requires_same_time=True)
             return True
         first_time = self._sidecar_times.setdefault(source, min(file.readout_time for file in exposure.files))
         is_whole = 1 < self._options.file_count <= len(exposure.files)
         if is_numbered:  # The sidecars of successive exposures can wait without a gap.
             first_time, is_whole = min(file.readout_time for file in exposure.files), False
-        timeout_s = self._config.settings.seal_timeout_s
         return (takes_id or is_numbered) and not is_whole and time.time() - first_time < timeout_s
 
     def _find_parent(
@@ -620,7 +630,9 @@ class ImagePlanner:
             present_count = submitted_count + image_count
             expected_count = self._count_expected_images(exposure)
             if self._options.file_count == 1:  # A dead detector is declared, but delays only a few images.
-                expected_count = min(expected_count, max(self._recent_file_counts, default=expected_count))
+                expected_count = min(
+                    expected_count, max(self._recent_file_counts.values(), default=expected_count)
+                )
             missing_count = max(missing_count, expected_count - present_count)
         age_s = time.time() - min(file.readout_time for file in final_files)
         can_be_spooled = submitted_count is not None and age_s < self._exposure_timeout_s
@@ -734,7 +746,9 @@ class ImagePlanner:
                     if detectors[name] not in previewed
                 ]
             if detectors:
-                self._recent_file_counts.append(len(exposure.images))
+                self._recent_file_counts[image_id] = len(exposure.images)
+        elif adds_files and image_id in self._recent_file_counts:
+            self._recent_file_counts[image_id] += len(exposure.images)
         submission_id = secrets.token_hex(16)
         declaration = msgspec.structs.replace(
             declaration,

@@ -93,27 +93,31 @@ class LookupKeys:
         )
 
     def list_queried_keys(self) -> list[str]:
-        return self._list_decisive_keys() + self._file_keys[:_QUERIED_FILE_KEY_COUNT]
+        return (
+            self._exposure_keys + self._list_queried_sample_keys() + self._file_keys[:_QUERIED_FILE_KEY_COUNT]
+        )
 
     def matches(self, declared_keys: list[str]) -> bool:
-        """Whether the image with `declared_keys` is this exposure."""
+        """Whether the digests in `declared_keys` show that their image is this exposure."""
         shared_count = len(set(self._file_keys).intersection(declared_keys))
         comparable_count = min(len(self._file_keys), len(declared_keys) - len(self._exposure_keys) - 2)
         has_majority = 2 * shared_count > max(comparable_count, 0)
-        if (
-            path_key := next((key for key in self.list_path_keys() if key in declared_keys), None)
-        ) is not None:
+        return has_majority or not set(self._exposure_keys).isdisjoint(declared_keys)
+
+    def matches_samples(self, declared_keys: list[str]) -> bool:
+        """Whether the samples in `declared_keys` fit this exposure. Another one of its field may fit too."""
+        path_key = next((key for key in self.list_path_keys() if key in declared_keys), None)
+        if path_key is not None:
             signature = bytes.fromhex("".join(declared_keys[declared_keys.index(path_key) + 1 :]))
-            if matches_signature(self._undated_samples, signature):
-                return True
-        return has_majority or not set(self._list_decisive_keys()).isdisjoint(declared_keys)
+            return matches_signature(self._undated_samples, signature)
+        return not set(self._list_queried_sample_keys()).isdisjoint(declared_keys)
 
     def has_same_files(self, declared_keys: list[str]) -> bool:
         """Whether the image with `declared_keys` has the pixels of every file, whatever their names."""
         return self._exposure_keys[0] in declared_keys
 
-    def _list_decisive_keys(self) -> list[str]:
-        keys = self._exposure_keys.copy()
+    def _list_queried_sample_keys(self) -> list[str]:
+        keys = []
         for record in self._sampled_records:
             for has_tiles in (False, True):
                 if _may_change_pixels(record, has_tiles):

@@ -158,7 +158,7 @@ class ExposureSpool:
         return True
 
     def _copy_file(self, file: WatchedFile, name: str) -> None:
-        if name in self._names:
+        if name in self._names and (self._directory / name).exists():
             return
         create_directory(self._directory)
         if (free_bytes := shutil.disk_usage(self._directory).free) < file.size + _MIN_FREE_BYTES:

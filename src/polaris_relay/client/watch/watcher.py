@@ -164,7 +164,7 @@ class DirectoryWatcher:
     ) -> None:
         """`describe_files` is `create_declaration`, possibly with some keyword arguments bound."""
         self._client = client
-        self._directory = directory.resolve()
+        self._given_directory, self._directory = directory, directory.resolve()
         self._options = options
         self._describe_files = describe_files
         self._journal = WatchJournal(client.journal.path)
@@ -210,10 +210,26 @@ class DirectoryWatcher:
             return verified
 
         config, journal = self._client.config, self._journal
-        planner = ImagePlanner(
-            *(config, self._directory, self._options, journal, self._describe_files, list_reference_files),
-            *(self._refused_files, self._moved_files, report_saved_files, find_images),
-        )
+        planners: dict[Path, ImagePlanner] = {}
+        """By directory, the current one last. A link's previous target may have unsubmitted files."""
+
+        def update_planners() -> None:
+            directory = Path(os.path.realpath(self._given_directory))
+            if planners and (directory == self._directory or not os.path.isdir(directory)):
+                return
+            if planners:
+                logger.warning("%s now points to %s; watching that too", self._given_directory, directory)
+            self._directory = directory
+            if directory not in planners:
+                planners[directory] = ImagePlanner(
+                    *(config, directory, self._options, journal, self._describe_files, list_reference_files),
+                    *(self._refused_files, self._moved_files, report_saved_files, find_images),
+                )
+            planners[directory] = planners.pop(directory)
+            for earlier_directory in list(planners)[:-2]:
+                del planners[earlier_directory]
+
+        update_planners()
 
         def start_deliveries(images: list[PendingImage], *, is_declared: bool) -> None:
             for image in sorted(images, key=get_upload_order):
@@ -225,7 +241,10 @@ class DirectoryWatcher:
             pending: list[PendingImage], held_ids: set[str], published_ids: set[str]
         ) -> tuple[list[PendingImage], float]:
             start_time = time.thread_time()
-            images = planner.plan_images(pending, held_ids, time.monotonic(), published_ids)
+            update_planners()
+            images: list[PendingImage] = []
+            for planner in reversed(planners.values()):
+                images += planner.plan_images([*pending, *images], held_ids, time.monotonic(), published_ids)
             return images, time.thread_time() - start_time
 
         with journal.acquire_lock():

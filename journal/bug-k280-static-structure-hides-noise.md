@@ -1,0 +1,17 @@
+# K280: Quantized exposures of one field got no alerts under a reused path
+
+**Found by.** An independent tester.
+
+**Symptom.** With `fpack -q 4` and a crowded field or an uneven pixel response, most new exposures were archived as later versions.
+
+**Cause.** The compressor estimates its step from neighboring pixels, so static structure sets it. The tolerance of three steps then exceeded the noise.
+
+**Fix.** The sample now includes the dither, so it has the decoded values. Without an equal time of day, a file is a version only if every pixel is within half a step, which is the error of
+one encoding. Two independent encodings pass that for 32 pixels with a probability of 1e-4 even without noise, and of about 1e-6 with noise of a quarter of a step.
+Tiles are compared only with the last tiles under their path, so that probability does not grow over a night.
+
+**Cost.** Alerts are repeated if a file is quantized twice before the watcher has submitted the first result, and it is undated or its time is edited. Dropped alerts are worse.
+A match remains possible if the noise is under about a tenth of the step, and the two encodings have the same dither or one file is not quantized.
+
+**Tests.** In `tests/client/test_watch_encodings.py`, `test_exposures_whose_static_structure_sets_the_quantization_step_are_processed` and
+`test_undated_file_that_is_quantized_twice_is_only_archived`. `tests/client/test_pixel_samples.py` compares the dither with astropy's.
