@@ -51,7 +51,9 @@ class ScriptedGateway:
         self.batch_count = 3
         self.is_current = True
         self.fault: str | None = None
-        """What happens in place of batch 1: cut, silence, corruption, framing or revocation."""
+        """What happens in place of batch 1: cut, silence, corruption, framing, revocation or expiry."""
+        self.expiry_message = ""
+        self.is_expired = False
         self.stream_count = 0
         self.probe_count = 0
         self.transports = set()
@@ -74,6 +76,8 @@ class ScriptedGateway:
 
     async def stream_batches(self, request):
         self.stream_count += 1
+        if self.is_expired:
+            return web.json_response({"error": self.expiry_message}, status=401)
         self.transports.add(request.transport)
         start = 0 if request.query["start"] == "earliest" else self.batch_count
         position = int(request.headers.get(stream.CURSOR_HEADER, start))
@@ -94,6 +98,8 @@ class ScriptedGateway:
         data = encode_delivery(index, self.batch_count, fault == "corruption")
         if fault == "revocation":
             data = encode_event(stream.StreamFailure(401, "the token is revoked"), CODEC)
+        if fault == "expiry":
+            data = encode_event(stream.StreamFailure(401, self.expiry_message), CODEC)
         await response.write(data[:-20] if fault in ("cut", "silence") else data)
         if fault == "framing":
             request.transport.write(b"HTTP/1.1 503 Service Unavailable\r\n\r\n")
@@ -220,6 +226,24 @@ async def test_refusal_of_a_token_that_its_file_no_longer_has_is_retried(
                 image_ids.append(batch.image_id)
                 token_path.write_text("new" if is_replaced else "old")
     assert image_ids == ["image-0", "image-1", "image-2"][: 3 if is_replaced else 1]
+
+
+@pytest.mark.parametrize("is_stream_open", [True, False])
+@pytest.mark.parametrize(
+    "remaining_s", [pytest.param(3600, marks=pytest.mark.xfail(strict=True, reason="K283")), -1]
+)
+async def test_expiry_is_final_only_if_the_subscribers_clock_agrees(
+    access, gateways, remaining_s, is_stream_open
+):
+    for gateway in gateways:
+        gateway.expiry_message = f"token 0123abcd expired at {format_time(time.time() + remaining_s)}"
+        gateway.fault, gateway.is_expired = "expiry", not is_stream_open
+    collection = asyncio.create_task(collect_image_ids(access))
+    await wait_until(lambda: collection.done() or sum(gateway.stream_count for gateway in gateways) > 2)
+    for gateway in gateways:
+        gateway.fault, gateway.is_expired = None, False
+    with contextlib.nullcontext() if remaining_s > 0 else pytest.raises(AuthenticationError, match="expired"):
+        assert await collection == ["image-0", "image-1", "image-2"]
 
 
 async def test_unknown_authority_is_raised(gateways):

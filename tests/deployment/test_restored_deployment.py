@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from typer.testing import CliRunner
 
-from polaris_relay.cli import certificates, hosts, token
+from polaris_relay.cli import certificates, hosts, init, token
 from polaris_relay.config.file import load_config, write_config
 from tests.deployment.loopback import run_polaris
 from tests.deployment.test_hosts_command import HOST_OPTIONS
@@ -98,3 +98,20 @@ def test_interrupted_command_can_be_completed(config_path, monkeypatch, module, 
     for name, node in load_config(config_path).nodes.items():
         stem = config_path.parent / "hosts" / node.host / "credentials" / name
         ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(f"{stem}.pem", f"{stem}.key")
+
+
+@pytest.mark.xfail(strict=True, reason="K284")
+def test_first_init_that_is_interrupted_between_the_authoritys_files_can_be_completed(tmp_path, monkeypatch):
+    replace_path, authority_paths = Path.replace, []
+
+    def replace_or_interrupt(path, target):
+        if Path(target).name in ("ca.pem", "ca.key"):
+            authority_paths.append(target)
+            if len(authority_paths) == 2:
+                raise SystemExit(137)
+        return replace_path(path, target)
+
+    monkeypatch.setattr(Path, "replace", replace_or_interrupt)
+    assert CliRunner().invoke(init.app, ["--directory", str(tmp_path), *INIT_OPTIONS]).exit_code == 137
+    run_polaris("init", "--directory", tmp_path)
+    assert (tmp_path / "hosts/m.test/credentials/ca.pem").exists()
