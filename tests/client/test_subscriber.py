@@ -229,9 +229,7 @@ async def test_refusal_of_a_token_that_its_file_no_longer_has_is_retried(
 
 
 @pytest.mark.parametrize("is_stream_open", [True, False])
-@pytest.mark.parametrize(
-    "remaining_s", [pytest.param(3600, marks=pytest.mark.xfail(strict=True, reason="K283")), -1]
-)
+@pytest.mark.parametrize("remaining_s", [3600, -1])
 async def test_expiry_is_final_only_if_the_subscribers_clock_agrees(
     access, gateways, remaining_s, is_stream_open
 ):

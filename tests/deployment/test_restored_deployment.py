@@ -100,7 +100,6 @@ def test_interrupted_command_can_be_completed(config_path, monkeypatch, module, 
         ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(f"{stem}.pem", f"{stem}.key")
 
 
-@pytest.mark.xfail(strict=True, reason="K284")
 def test_first_init_that_is_interrupted_between_the_authoritys_files_can_be_completed(tmp_path, monkeypatch):
     replace_path, authority_paths = Path.replace, []
 

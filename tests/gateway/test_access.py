@@ -8,6 +8,7 @@ import pytest
 from typer.testing import CliRunner
 
 from polaris_relay.cli.token import app
+from polaris_relay.client.gateways import EXPIRY_PATTERN
 from polaris_relay.deployment.certificates import revoke_reader
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.tokens import issue_token, read_revocations
@@ -45,6 +46,7 @@ async def test_expired_token_is_refused(gateway):
         "/v1/status", token=issue_token(gateway.harness.config, "old", lifetime_s=-1)
     )
     assert status == 401 and "expired" in body["error"]
+    assert EXPIRY_PATTERN.search(body["error"])
 
 
 async def test_packet_stream_needs_a_broker_token(gateway):

@@ -22,7 +22,7 @@ from typing import NamedTuple
 import aiohttp
 
 from polaris_relay.client.gateway_clock import GatewayClock
-from polaris_relay.client.gateways import GatewayPool, StreamRequest
+from polaris_relay.client.gateways import GatewayPool, StreamRequest, convert_early_expiry
 from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.standby import Socket, Standby
@@ -228,7 +228,7 @@ class EventStream:
             error_type = get_error_type(event.status)
             if error_type is AuthenticationError and self._gateways.has_replaced_token():
                 error_type = RetryableError  # The next request raises if the new token is refused too.
-            raise error_type(f"{self.gateway_url}: {event.error}")
+            raise convert_early_expiry(error_type(f"{self.gateway_url}: {event.error}"))
         if isinstance(event, Heartbeat):
             self.is_current = event.is_current
             self._ranking.record_heartbeat(event)

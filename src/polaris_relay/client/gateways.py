@@ -6,6 +6,7 @@ import functools
 import logging
 import math
 import random
+import re
 import time
 import urllib.request
 from collections import defaultdict
@@ -43,7 +44,9 @@ from polaris_relay.model.errors import (
     RetryableError,
 )
 from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_error, get_error_type
+from polaris_relay.model.times import decode_time
 
+EXPIRY_PATTERN = re.compile(r"token \w+ expired at (\d{4}-\d\d-\d\dT[\d:.]+Z)$")
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
 _RECONNECTION_STAGGER_RANGE_S = (1.0, 3.0)
@@ -92,6 +95,14 @@ def parse_header_value(text: str, parameter: str) -> str:
     if not (value and value.isascii() and value.isprintable()):
         raise InvalidInputError(f"invalid {parameter}: expected one non-empty line of ASCII text")
     return value
+
+
+def convert_early_expiry(error: PolarisError) -> PolarisError:
+    """Return a RetryableError if a gateway calls a token expired that is valid by this host's clock."""
+    with contextlib.suppress(ValueError):
+        if (match := EXPIRY_PATTERN.search(str(error))) and time.time() < decode_time(match[1]):
+            return RetryableError(f"{error}, which is in the future by this host's clock")
+    return error
 
 
 class StreamRequest(NamedTuple):
@@ -365,7 +376,8 @@ class GatewayPool:
         if response.status == 200:
             return response
         async with response:
-            raise create_http_error(url, response.status, await response.content.read(MAX_ERROR_BODY_BYTES))
+            error = create_http_error(url, response.status, await response.content.read(MAX_ERROR_BODY_BYTES))
+        raise convert_early_expiry(error)
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:

@@ -50,7 +50,9 @@ def create_credentials(config: ClusterConfig) -> None:
     """Create the authority, token-signing key, certificates and token that `config` lacks. Idempotent."""
     Path(config.settings.credentials_directory).mkdir(mode=0o700, parents=True, exist_ok=True)
     if not get_ca_path(config).exists():
-        _write_authority(config, create_authority(), [], get_key_path(config, CA_NAME))
+        authority = create_authority()
+        _write_private_key(get_key_path(config, CA_NAME), authority.private_key)
+        _write_certificates(get_ca_path(config), [authority.certificate])
     if not get_credential_path(config, TOKEN_PUBLIC_KEY_FILE).exists():
         write_private_file(
             get_credential_path(config, TOKEN_PUBLIC_KEY_FILE),
@@ -193,8 +195,10 @@ def add_authority(config: ClusterConfig) -> None:
     """Create the next signing authority. Earlier authorities stay trusted until `retire_authorities`."""
     read_authority(config)
     validate_generations(config)
-    key_path = get_credential_path(config, _NEXT_AUTHORITY_KEY_FILE)
-    _write_authority(config, create_authority(), read_certificates(config, CA_NAME), key_path)
+    authority = create_authority()
+    # ca.pem is written first, so ca.key matches one of its certificates at every instant of a rotation.
+    _write_certificates(get_ca_path(config), [authority.certificate, *read_certificates(config, CA_NAME)])
+    _write_private_key(get_credential_path(config, _NEXT_AUTHORITY_KEY_FILE), authority.private_key)
 
 
 def retire_authorities(config: ClusterConfig) -> None:
@@ -260,14 +264,6 @@ def read_authority(config: ClusterConfig) -> CertifiedKey:
         if is_match and isinstance(private_key, ec.EllipticCurvePrivateKey):
             return CertifiedKey(certificate, private_key)
     raise ConfigError(f"{path} matches no certificate in {get_ca_path(config)}")
-
-
-def _write_authority(
-    config: ClusterConfig, authority: CertifiedKey, trusted: list[x509.Certificate], key_path: Path
-) -> None:
-    # ca.pem is written first, so ca.key matches one of its certificates at every instant of a rotation.
-    _write_certificates(get_ca_path(config), [authority.certificate, *trusted])
-    _write_private_key(key_path, authority.private_key)
 
 
 def create_token_key(config: ClusterConfig, file_name: str) -> bytes:
