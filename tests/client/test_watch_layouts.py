@@ -294,3 +294,21 @@ def test_saved_sidecar_of_a_renamed_directory_does_not_join_a_new_exposure(watch
     paths = [watch.write(f"renamed/E1_{name}", 30, CCDNAME=name[0].upper()) for name in NAMES]
     plans = watch.plan_changes() | watch.plan_after(700)
     assert list(plans.values()) == [[path.name for path in paths]]
+
+
+@pytest.mark.parametrize(
+    ("pause_s", "readout_s"),
+    [pytest.param(pause_s, 0, marks=pytest.mark.xfail(strict=True, reason="K285")) for pause_s in (1, 8)]
+    + [(30, 90)],
+)
+def test_readout_time_is_the_start_of_a_continuous_write(watch, pause_s, readout_s):
+    content = (path := watch.write("a.fits")).read_bytes()
+    path.unlink()
+    watch.start()
+    start_time = scanner.time.time()
+    for size in (3000, 5000, 7000):
+        path.write_bytes(content[:size])
+        assert watch.plan_after(0) == watch.plan_after(pause_s) == {}
+    path.write_bytes(content)
+    assert watch.plan_changes() == {"a": ["a.fits"]}
+    assert watch.declarations[0].exposure.readout_time == pytest.approx(start_time + readout_s, abs=0.01)
