@@ -296,11 +296,7 @@ def test_saved_sidecar_of_a_renamed_directory_does_not_join_a_new_exposure(watch
     assert list(plans.values()) == [[path.name for path in paths]]
 
 
-@pytest.mark.parametrize(
-    ("pause_s", "readout_s"),
-    [pytest.param(pause_s, 0, marks=pytest.mark.xfail(strict=True, reason="K285")) for pause_s in (1, 8)]
-    + [(30, 90)],
-)
+@pytest.mark.parametrize(("pause_s", "readout_s"), [(1, 0), (8, 0), (30, 90)])
 def test_readout_time_is_the_start_of_a_continuous_write(watch, pause_s, readout_s):
     content = (path := watch.write("a.fits")).read_bytes()
     path.unlink()

@@ -714,7 +714,7 @@ class ImagePlanner:
         files = [
             file for file in exposure.files if file.is_final or (file in exposure.images and not is_version)
         ]
-        readout_time = min(file.readout_time for file in files)
+        readout_time = min(file.write_start_time or file.readout_time for file in files)
         declaration = self._declare_files(
             ObjectKey(ObjectKind.IMAGE, image_id), files, readout_time, taken_names, missing_names
         )

@@ -19,7 +19,7 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.client.watch.writers import find_writable_files
-from polaris_relay.fits.files import is_header_only, is_truncated
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, is_header_only, is_truncated
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +39,8 @@ _MAX_RESCANNED_FILES_PER_SCAN = 10_000
 """Without this limit, a slow scan would make more directories due for the next one."""
 _TIMESTAMP_RESOLUTION_S = 10.0
 """A directory that was modified more recently can change again without getting another timestamp."""
+_MAX_WRITE_PAUSE_S = 10.0
+"""After a longer one, an incomplete file may have been created when the shutter opened."""
 _TEMPORARY_NAME_PATTERN = re.compile(r"^\.|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE)
 
 
@@ -65,6 +67,8 @@ class WatchedFile(msgspec.Struct, eq=False):
     """Whether `state` has been determined since the file settled."""
     source: str = ""
     """Caches the result of `find_source`."""
+    write_start_time: float | None = None
+    """For a FITS file that has grown continuously, the `readout_time` of its first part."""
 
     @property
     def is_final(self) -> bool:
@@ -184,6 +188,9 @@ class DirectoryScanner:
                     change_time = max(change_time, metadata.st_ctime)
         listing.saved_fingerprints = earlier.saved_fingerprints.intersection(files)
         listing.saved_fingerprints |= self._find_saved(files.keys() - listing.saved_fingerprints)
+        incomplete_files = {
+            str(file.path): file for file in earlier.unsaved_files.values() if not file.is_final
+        }
         for fingerprint, (file_path, metadata) in files.items():
             if fingerprint not in listing.saved_fingerprints:
                 known = earlier.unsaved_files.get(fingerprint) or self._restored_files.get(fingerprint)
@@ -191,6 +198,7 @@ class DirectoryScanner:
                     *(Path(file_path), fingerprint, self._estimate_readout(metadata, earlier), now),
                     size=metadata.st_size,
                     modification_time_ns=metadata.st_mtime_ns,
+                    write_start_time=_get_write_start_time(incomplete_files.get(file_path), metadata, now),
                 )
         if abs(listing.scan_time - change_time) > _TIMESTAMP_RESOLUTION_S + self._settle_s:
             # A small directory beside large ones gets an equal share of the rate, and so a short interval.
@@ -227,6 +235,14 @@ class DirectoryScanner:
             file.is_checked = True
             if file.path not in writable_paths:
                 file.state = _check_closed_file(file, now - file.change_monotonic)
+
+
+def _get_write_start_time(earlier: WatchedFile | None, metadata: os.stat_result, now: float) -> float | None:
+    """`earlier` is the incomplete file that the last scan found under the path of `metadata`."""
+    if earlier is None or not FITS_SUFFIX_PATTERN.search(earlier.path.name):
+        return None
+    is_continued = earlier.size <= metadata.st_size and now - earlier.change_monotonic <= _MAX_WRITE_PAUSE_S
+    return (earlier.write_start_time or earlier.readout_time) if is_continued else None
 
 
 def _check_closed_file(file: WatchedFile, unchanged_s: float) -> FileState:

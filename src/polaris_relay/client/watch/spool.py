@@ -63,6 +63,7 @@ class _SpooledFile(msgspec.Struct):
     file: PendingFile
     readout_time: float
     inspection: Inspection
+    write_start_time: float | None = None
 
     def restore_file(self, now: float) -> WatchedFile:
         file = self.file
@@ -70,6 +71,7 @@ class _SpooledFile(msgspec.Struct):
             *(file.local_path, file.fingerprint, self.readout_time, now, FileState.COMPLETE),
             *(file.size, file.modification_time_ns),
             is_checked=True,
+            write_start_time=self.write_start_time,
         )
 
 
@@ -80,7 +82,7 @@ class _JournaledSnapshot(msgspec.Struct):
 
 def _encode_snapshot(snapshot: ExposureSnapshot) -> bytes:
     files = [
-        _SpooledFile(item.describe_file(file), file.readout_time, item)
+        _SpooledFile(item.describe_file(file), file.readout_time, item, file.write_start_time)
         for file, item in snapshot.files.items()
     ]
     return msgspec.msgpack.encode(_JournaledSnapshot(os.fsencode(snapshot.source), files))
