@@ -420,14 +420,15 @@ def test_sidecar_that_is_rewritten_for_the_next_exposure_within_the_settle_time_
     assert watch.pending[0].files[1].size == len("first")
 
 
-def test_images_wait_for_every_detector_again_after_a_late_file(watch):
+@pytest.mark.parametrize("short_count", [1, 3])
+def test_images_wait_for_every_detector_again_after_a_late_file(watch, short_count):
     watch.start(NAMES)
-    for index in range(4):
+    for index in range(short_count + 3):
         for name in NAMES[:2]:
             watch.write(f"E{index}/{name}", 10 * index)
-        images = watch.plan_changes() | watch.plan_after(2 if index else 45)
-        assert bool(images) == (index < 2)
-        if index:
+        images = watch.plan_changes() | watch.plan_after(45 if index < short_count else 2)
+        assert bool(images) == (index < short_count or index == short_count == 3)
+        if index >= short_count:
             watch.write(f"E{index}/c.fits", 10 * index)
             assert watch.plan_changes() == {f"E{index}": NAMES[2:] if images else NAMES}
 

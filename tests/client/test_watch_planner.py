@@ -149,12 +149,14 @@ def test_image_with_few_files_also_goes_before_its_deadline(watch):
     assert watch.plan_after(5) == {"one": ["a.fits"]}
 
 
-def test_dead_detector_delays_only_the_first_image(watch):
-    watch.write("one/a.fits", 0)
+def test_dead_detector_delays_only_the_first_three_images(watch):
     watch.start(reference_names=["a.fits", "b.fits"])
-    assert watch.plan_after(45) == {"one": ["a.fits"]}
-    watch.write("two/a.fits", 1)
-    assert watch.plan_changes() == {"two": ["a.fits"]}
+    for index in range(3):
+        watch.write(f"E{index}/a.fits", index)
+        assert watch.plan_changes() == {}
+        assert watch.plan_after(45) == {f"E{index}": ["a.fits"]}
+    watch.write("E3/a.fits", 3)
+    assert watch.plan_changes() == {"E3": ["a.fits"]}
 
 
 def test_half_written_fits_file_is_not_taken_and_does_not_make_the_others_late(watch):

@@ -629,10 +629,9 @@ class ImagePlanner:
         if submitted_count is not None:
             present_count = submitted_count + image_count
             expected_count = self._count_expected_images(exposure)
-            if self._options.file_count == 1:  # A dead detector is declared, but delays only a few images.
-                expected_count = min(
-                    expected_count, max(self._recent_file_counts.values(), default=expected_count)
-                )
+            # A dead detector is declared, but delays only a few images.
+            if self._options.file_count == 1 and len(self._recent_file_counts) == _RECENT_EXPOSURE_COUNT:
+                expected_count = min(expected_count, max(self._recent_file_counts.values()))
             missing_count = max(missing_count, expected_count - present_count)
         age_s = time.time() - min(file.readout_time for file in final_files)
         can_be_spooled = submitted_count is not None and age_s < self._exposure_timeout_s
