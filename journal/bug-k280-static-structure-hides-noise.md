@@ -3,6 +3,7 @@
 **Found by.** An independent tester.
 
 **Symptom.** With `fpack -q 4` and a crowded field or an uneven pixel response, most new exposures were archived as later versions.
+If they waited for a detector, the spool discarded each in favor of the next, and it was never archived.
 
 **Cause.** The compressor estimates its step from neighboring pixels, so static structure sets it. The tolerance of three steps then exceeded the noise.
 
@@ -13,5 +14,6 @@ Tiles are compared only with the last tiles under their path, so that probabilit
 **Cost.** Alerts are repeated if a file is quantized twice before the watcher has submitted the first result, and it is undated or its time is edited. Dropped alerts are worse.
 A match remains possible if the noise is under about a tenth of the step, and the two encodings have the same dither or one file is not quantized.
 
-**Tests.** In `tests/client/test_watch_encodings.py`, `test_exposures_whose_static_structure_sets_the_quantization_step_are_processed` and
+**Tests.** In `tests/client/test_watch_encodings.py`, `test_exposures_whose_static_structure_sets_the_quantization_step_are_processed`,
+`test_next_exposure_with_the_same_static_structure_does_not_replace_a_spooled_one` and
 `test_undated_file_that_is_quantized_twice_is_only_archived`. `tests/client/test_pixel_samples.py` compares the dither with astropy's.

@@ -255,3 +255,21 @@ def test_undated_file_that_is_quantized_twice_is_only_archived(watch, quantize_m
         assert watch.plan_changes()
         frame = fits.getdata(path)
     assert watch.archive_only_ids == {"a+2", "a+3"}
+
+
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_next_exposure_with_the_same_static_structure_does_not_replace_a_spooled_one(watch, is_dated):
+    watch.pending, digests, level = [], [], 40_000 * watch.generator.normal(1, 0.04, (20, 300))
+    watch.start(file_count=2)
+    for minute in range(4):
+        frame = watch.generator.normal(level, 200).astype(np.float32)
+        write_tiles(
+            path := watch.directory / "a.fits.fz", [frame], minute if is_dated else None, quantize_level=4
+        )
+        os.utime(path, (minute, minute))
+        digests.append(blake3(path.read_bytes()).digest())
+        for duration_s in (0, 2, 0, 13):
+            watch.plan_after(duration_s)
+    watch.plan_after(45)
+    assert [image.files[0].digest for image in watch.pending] == digests
+    assert not watch.archive_only_ids

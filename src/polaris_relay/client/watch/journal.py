@@ -128,13 +128,11 @@ class FitsRecord(msgspec.Struct, frozen=True):
 
     def has_appended_images(self, earlier: "FitsRecord") -> bool:
         """Whether this file is `earlier` with further extensions."""
-        pairs = zip(self.pixels.samples, earlier.pixels.samples, strict=False)
-        matches = [own.matches(other) for own, other in pairs if own and other]
         return (
             (self.path, self.header) == (earlier.path, earlier.header)
             and self.pixels.image_count > earlier.pixels.image_count
-            and False not in matches
-            and (True in matches or self.header.has_time_of_day)
+            and self.pixels.differs_only_by_rounding(earlier.pixels)
+            and ((self.pixels.has_noise and earlier.pixels.has_noise) or self.header.has_time_of_day)
         )
 
     def has_same_exposure(self, other: "FitsRecord", is_latest_of_path: bool = True) -> bool:
