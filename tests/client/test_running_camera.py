@@ -40,6 +40,29 @@ async def test_files_skip_a_relay_that_the_configuration_lacks(config, serve_nod
     assert summit.contents == read_contents(paths)
 
 
+async def test_running_ingest_completes_once_its_bundle_lists_the_only_planned_relay(
+    config, serve_node, serve_relay, tmp_path, monkeypatch
+):
+    def rank_relays(name):
+        planned_names.append(name)
+        return [RELAYS[1]]
+
+    monkeypatch.setattr("polaris_relay.config.file.validate_config", lambda config: None)
+    summit, paths, planned_names = ScriptedSummit(), write_files(tmp_path, "file"), []
+    summit.rank_relays, config_path = rank_relays, tmp_path / "polaris.toml"
+    await serve_node("summit-ledger", summit.routes)
+    await serve_relay(RELAYS[1], summit.store_file, summit.get_incarnation)
+    old_nodes = {name: node for name, node in config.nodes.items() if name != RELAYS[1]}
+    write_config(replace(config, nodes=old_nodes), config_path)
+    async with AsyncIngestClient(load_config(config_path), tmp_path / "journal") as client:
+        ingest = asyncio.create_task(client.ingest_image(paths, "image-1"))
+        await wait_until(lambda: ingest.done() or len(planned_names) > len(paths))
+        assert not summit.contents
+        write_config(config, config_path)
+        await ingest
+    assert summit.contents == read_contents(paths)
+
+
 @pytest.mark.parametrize("old_name", ["summit-ledger", "summit-ledger-1"], ids=["moved", "added"])
 async def test_client_and_heartbeat_follow_a_new_configuration(
     config, serve_node, serve_relay, tmp_path, monkeypatch, old_name

@@ -164,3 +164,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="PolarisLedgerMajorityLost", site="summit"}', value: 1}
           - {labels: '{alertname="PolarisSiteDown", site="main"}', value: 1}
+  # main is cut off with the manifest of an image that base has published. After 20 minutes the summit is silent.
+  - interval: 1m
+    input_series:
+      - {series: 'polaris_problems{site="main", site_role="primary", kind="publication_stalled"}', values: "1+0x40"}
+      - {series: 'polaris_problems{site="main", site_role="primary", kind="site_partitioned"}', values: "1+0x40"}
+      - {series: 'polaris_problems{site="summit", site_role="source", kind="site_partitioned"}', values: "1+0x20 stale"}
+      - {series: 'polaris_problems{site="summit", site_role="source", kind="publication_stalled"}', values: "0+0x10 1+0x9 stale"}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PolarisPublicationStalled"}', eval_time: 9m, exp_samples: []}
+      - expr: count(ALERTS{alertname="PolarisPublicationStalled", alertstate="firing"})
+        eval_time: 19m
+        exp_samples: [{labels: "{}", value: 1}]
+      - expr: count(ALERTS{alertname="PolarisPublicationStalled", alertstate="firing"})
+        eval_time: 39m
+        exp_samples: [{labels: "{}", value: 1}]

@@ -43,6 +43,11 @@ _IMAGE_KINDS = (
     ProblemKind.DETECTORS_LOST,
 )
 """Every site reports these problems of the same images, so each fires once for the cluster."""
+_OUTDATED_STALLS = (
+    '(polaris_problems{kind="site_partitioned", site_role!="source"} > 0 '
+    'and on () polaris_problems{kind="publication_stalled", site_role="source"})'
+)
+"""The summit votes on every batch. While it answers, a site in a partition may only lack the newest ones."""
 
 _HEADER = f"""\
 # Written by `polaris init`. Paths are relative to this file.
@@ -90,7 +95,8 @@ def _format_problem_rule(kind: ProblemKind) -> str:
     expression, label = _SCRAPE_RULES.get(kind, default_rule)
     subject = f"{{{{ $labels.{label} }}}}"
     if kind in _IMAGE_KINDS:
-        expression, subject = f'max(polaris_problems{{kind="{kind}"}}) > 0', "Cluster"
+        exclusion = f" unless on (site) {_OUTDATED_STALLS}" if kind is ProblemKind.PUBLICATION_STALLED else ""
+        expression, subject = f'max(polaris_problems{{kind="{kind}"}}{exclusion}) > 0', "Cluster"
     summary = f"{subject}: {kind.replace('_', ' ')}. `polaris status` gives the details."
     return (
         f"      - alert: {get_alert_name(kind)}\n"
