@@ -1,4 +1,4 @@
-# K280: Quantized exposures of one field got no alerts under a reused path
+# K280: Quantized exposures of one field got no alerts under a reused path (partly open)
 
 **Found by.** An independent tester.
 
@@ -11,9 +11,10 @@ If they waited for a detector, the spool discarded each in favor of the next, an
 one encoding. Two independent encodings pass that for 32 pixels with a probability of 1e-4 even without noise, and of about 1e-6 with noise of a quarter of a step.
 Tiles are compared only with the last tiles under their path, so that probability does not grow over a night.
 
-**Cost.** Alerts are repeated if a file is quantized twice before the watcher has submitted the first result, and it is undated or its time is edited. Dropped alerts are worse.
+**Open.** Alerts are repeated if a file is quantized twice before the watcher has submitted the first result, and it is undated or its time is edited. Its errors are then those of another exposure, and dropped alerts are worse.
 A match remains possible if the noise is under about a tenth of the step, and the two encodings have the same dither or one file is not quantized.
 
 **Tests.** In `tests/client/test_watch_encodings.py`, `test_exposures_whose_static_structure_sets_the_quantization_step_are_processed`,
 `test_next_exposure_with_the_same_static_structure_does_not_replace_a_spooled_one` and
 `test_undated_file_that_is_quantized_twice_is_only_archived`. `tests/client/test_pixel_samples.py` compares the dither with astropy's.
+`test_undated_tiles_that_are_quantized_twice_between_two_scans_are_only_archived` is expected to fail.

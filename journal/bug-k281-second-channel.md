@@ -1,4 +1,4 @@
-# K281: A watcher took another camera's simultaneous exposure for its own
+# K281: A watcher took another camera's simultaneous exposure for its own (partly open)
 
 **Found by.** An independent tester.
 
@@ -8,7 +8,9 @@
 
 **Fix.** Such a key identifies an image only if that image predates the watcher's journal, as one of a lost journal must, and has no other band or field.
 
-**Cost.** A watcher whose journal was restored from an older copy does not recognize the later images once they are tile-compressed. A watcher with a new journal can
-still confuse its backlog with that of a camera with the same times, names, band and field.
+**Cost.** A watcher whose journal was restored from an older copy does not recognize the later images once they are tile-compressed.
 
-**Test.** `tests/client/test_watch_delivery.py::test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version`.
+**Open.** A watcher with a new journal can still confuse its backlog with the images of a camera that has the same times, names, band and field. A mosaic's camera ID has no room for a signature of
+the pixel values, and without this key every tile-compressed file would repeat its alerts after the loss of a journal.
+
+**Test.** `tests/client/test_watch_delivery.py::test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version`, with an expected failure.

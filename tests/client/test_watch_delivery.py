@@ -557,7 +557,19 @@ async def test_watcher_without_its_journal_does_not_process_undated_tiles_again(
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
 
 
-@pytest.mark.parametrize(("band", "is_started_late"), [("g", False), ("r", False), ("r", True)])
+@pytest.mark.parametrize(
+    ("band", "is_started_late"),
+    [
+        ("g", False),
+        ("r", False),
+        ("r", True),
+        pytest.param(
+            "g",
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: the keys are equal"),
+        ),
+    ],
+)
 async def test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version(
     camera, band, is_started_late
 ):

@@ -273,3 +273,19 @@ def test_next_exposure_with_the_same_static_structure_does_not_replace_a_spooled
     watch.plan_after(45)
     assert [image.files[0].digest for image in watch.pending] == digests
     assert not watch.archive_only_ids
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K280: another exposure can have the same errors"
+)
+def test_undated_tiles_that_are_quantized_twice_between_two_scans_are_only_archived(watch):
+    frame = watch.generator.normal(1000, 10, (20, 300)).astype(np.float32)
+    watch.start()
+    for seeds in ([1], [100, 200]):
+        for seed in seeds:
+            write_tiles(
+                path := watch.directory / "a.fits.fz", [frame], None, quantize_method=1, dither_seed=seed
+            )
+            frame = fits.getdata(path)
+        assert watch.plan_changes()
+    assert watch.archive_only_ids == {"a+2"}
