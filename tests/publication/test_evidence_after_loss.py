@@ -1,0 +1,138 @@
+"""A site that has lost batches makes no gateway current, and a restarted one does. All times are virtual."""
+
+import pytest
+
+from polaris_relay.model.partner import Partner
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
+from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, RecordingCluster
+from tests.publication.test_replication import list_false_claims
+
+GATEWAYS = {"base": BASE_GATEWAY, "main": MAIN_GATEWAY}
+K250 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K250")
+
+
+def stop_sites(cluster, *sites):
+    for site in sites:
+        for process in cluster.list_site_processes(site):
+            process.crash_process()
+    cluster.scheduler.advance_clock(3.0)
+
+
+def start_sites(cluster, *sites):
+    for site in sites:
+        for process in cluster.list_site_processes(site):
+            process.start_process()
+
+
+def publish_with_partner(cluster, site):
+    """Commit an image that only the summit and `site` know, and return the other processing site."""
+    (other_site,) = GATEWAYS.keys() - {site}
+    stop_sites(cluster, other_site, "archive")
+    cluster.submit_image_once(Partner.STANDBY if site == "base" else Partner.PRIMARY)
+    cluster.wait_until(lambda: cluster.gateways[GATEWAYS[site]].batches.sequences, "the batch")
+    cluster.scheduler.advance_clock(1.0)
+    return other_site
+
+
+def assert_never_current(cluster, gateway_name):
+    for _ in range(100):
+        cluster.scheduler.advance_clock(0.05)
+        assert not cluster.gateways[gateway_name].machine.is_current
+
+
+@K250
+@pytest.mark.parametrize(
+    ("partner_site", "lost_site", "loss", "ledger_count"),
+    [
+        ("base", "base", "empty", 3),
+        ("base", "base", "rollback", 1),
+        ("base", "base", "new_hosts", 1),
+        ("base", "summit", "empty", 1),
+        ("main", "main", "empty", 1),
+        ("main", "summit", "rollback", 1),
+        ("main", "summit", "new_hosts", 3),
+    ],
+)
+def test_gateway_is_not_current_while_only_an_absent_site_knows_a_batch(
+    partner_site, lost_site, loss, ledger_count
+):
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    names = cluster.config.list_ledgers(lost_site)
+    snapshots = {name: cluster.ledgers[name].copy_disk() for name in names}
+    other_site = publish_with_partner(cluster, partner_site)
+    stop_sites(cluster, "summit", partner_site)
+    if loss == "new_hosts":
+        cluster.replace_dead_hosts(*names)
+    else:
+        for name in names:
+            cluster.lose_disk(name, snapshots[name] if loss == "rollback" else None)
+    start_sites(cluster, other_site)
+    assert_never_current(cluster, GATEWAYS[other_site])
+    for name in names:  # The loss outlasts a restart.
+        cluster.restart_ledger(name)
+    assert_never_current(cluster, GATEWAYS[other_site])
+    start_sites(cluster, "summit", partner_site)
+    assert not list_false_claims(cluster, GATEWAYS[other_site], 4.0)
+
+
+@K250
+def test_ledger_that_missed_a_commit_does_not_hide_the_loss_of_its_siblings():
+    cluster = RecordingCluster(ledger_count=3)
+    cluster.ledgers[BASE].crash_process()
+    publish_with_partner(cluster, "base")
+    stop_sites(cluster, "summit", "base")
+    start_sites(cluster, "main")
+    cluster.ledgers[BASE].start_process()
+    assert_never_current(cluster, MAIN_GATEWAY)
+    for name in cluster.config.list_ledgers("base")[1:]:
+        cluster.lose_disk(name)
+    assert_never_current(cluster, MAIN_GATEWAY)
+
+
+@K250
+def test_record_that_could_not_be_updated_is_not_trusted(monkeypatch):
+    cluster = RecordingCluster()
+    records = cluster.ledgers[BASE].membership_records
+    store_record = records.store_record
+    monkeypatch.setattr(
+        records, "store_record", lambda node, name, record: not record and store_record(node, name, record)
+    )
+    publish_with_partner(cluster, "base")
+    stop_sites(cluster, "summit", "base")
+    cluster.lose_disk(BASE)
+    start_sites(cluster, "main")
+    assert_never_current(cluster, MAIN_GATEWAY)
+
+
+@pytest.mark.parametrize(("absent_site", "ledger_count"), [("summit", 1), ("base", 1), ("main", 3)])
+def test_gateways_are_current_after_a_power_cut_while_one_site_is_absent(absent_site, ledger_count):
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    cluster.publish_image()
+    stop_sites(cluster, "summit", "base", "main")
+    start_sites(cluster, *sorted({"summit", "base", "main"} - {absent_site}))
+    for site in sorted(GATEWAYS.keys() - {absent_site}):
+        assert not list_false_claims(cluster, GATEWAYS[site], 4.0)
+
+
+@pytest.mark.parametrize("ledger", [SUMMIT, BASE])
+def test_gateway_is_current_in_an_ocean_outage_if_the_other_site_has_what_a_ledger_lost(ledger):
+    cluster = RecordingCluster()
+    publish_with_partner(cluster, "base")
+    cluster.lose_disk(ledger)
+    assert not list_false_claims(cluster, BASE_GATEWAY, 4.0)
+    assert not cluster.ledgers[MAIN].is_running
+
+
+def test_gateway_stays_current_in_an_ocean_outage_with_one_new_summit_host_of_three():
+    cluster = RecordingCluster(ledger_count=3)
+    publish_with_partner(cluster, "base")
+    stop_sites(cluster, "summit")
+    cluster.replace_dead_hosts(SUMMIT)
+    start_sites(cluster, "summit")
+    cluster.scheduler.advance_clock(3.0)
+    for _ in range(3):
+        cluster.submit_object()
+        for _ in range(200):
+            cluster.scheduler.advance_clock(0.01)
+            assert cluster.gateways[BASE_GATEWAY].machine.is_current
+    assert len(cluster.checker.published) == 4
