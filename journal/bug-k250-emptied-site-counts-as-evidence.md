@@ -1,15 +1,26 @@
-# K250: an emptied site makes a gateway current too early
+# K250: an emptied site made a gateway current too early
 
-Found by a review of a recorded history. It is open.
+**Found by** a review of a recorded history.
 
 **Symptom.** `base` published in an ocean outage, and restarted with erased disks 2 s before the links healed. A search at `main` then omitted four
-batches without a warning. The gateway delivered them about 2 s after the heal.
+batches without a warning. The same happened after a loss at `main` or at the summit, whenever the other site of the batch's quorum was absent.
 
-**Cause.** An advertisement between two voting sites is evidence, because they include a site of every quorum (K67). That fails if one of them has
-lost its disks. The error lasts until `main` hears from `summit`, or `base` has refilled.
+**Cause.** An advertisement between two voting sites is evidence, because they include a site of every quorum (K67). That fails if the one site
+that they have of a quorum has lost its disks.
 
-**Attempts.** None is built. An advertisement could count only once its sender has recovered from `summit`. A ledger cannot tell a restart from a
-rollback, so every search would then have a warning after both sites restart while `summit` is absent. Counting a voter's unfetched batches would
-shorten the error, but lets a batch that no node has block searches for ever (K67).
+**Fix.** Each voter records its set of batches outside its data directory, before it passes on a batch on which it has voted. Until it has recovered from the
+third site, it advertises the recorded batches that it lacks, or that it has no record. The advertisement is evidence only if the receiver knows all that either
+site lacks. A site with three ledgers needs the records of two, so a ledger that was down during a commit does not hide the loss of its siblings.
 
-**Test.** `tests/publication/test_replication.py::test_gateway_is_not_current_by_the_advertisement_of_an_emptied_site`, which is expected to fail.
+| Option | Outcome |
+| --- | --- |
+| Count an advertisement only once its sender has recovered from the third site | Rejected: after a power cut in an ocean outage, no gateway would be current until `main` returns. |
+| An identifier of the data directory | Rejected: it does not show a rollback. |
+| Count a voter's unfetched batches | Rejected: a batch that no node has would block searches for ever (K67). |
+
+**Tests.** `tests/publication/test_evidence_after_loss.py`, and `test_gateway_is_not_current_by_the_advertisement_of_an_emptied_site` in `test_replication.py`.
+
+**Cost.** Two syncs for each batch at each ledger that voted on it, before the batch goes to the gateways. If most ledgers of a site have no record, as after
+an upgrade, new hosts or a restart with a full disk, and the third site is absent, searches have a warning until it returns. Streams continue.
+
+**Limit.** A record that is restored with its host equals a current one, like the [vote log](bug-k48-two-batches.md). The command that deletes the log deletes it too.

@@ -8,7 +8,6 @@ from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, RecordingClu
 from tests.publication.test_replication import list_false_claims
 
 GATEWAYS = {"base": BASE_GATEWAY, "main": MAIN_GATEWAY}
-K250 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K250")
 
 
 def stop_sites(cluster, *sites):
@@ -40,7 +39,6 @@ def assert_never_current(cluster, gateway_name):
         assert not cluster.gateways[gateway_name].machine.is_current
 
 
-@K250
 @pytest.mark.parametrize(
     ("partner_site", "lost_site", "loss", "ledger_count"),
     [
@@ -75,7 +73,6 @@ def test_gateway_is_not_current_while_only_an_absent_site_knows_a_batch(
     assert not list_false_claims(cluster, GATEWAYS[other_site], 4.0)
 
 
-@K250
 def test_ledger_that_missed_a_commit_does_not_hide_the_loss_of_its_siblings():
     cluster = RecordingCluster(ledger_count=3)
     cluster.ledgers[BASE].crash_process()
@@ -89,7 +86,6 @@ def test_ledger_that_missed_a_commit_does_not_hide_the_loss_of_its_siblings():
     assert_never_current(cluster, MAIN_GATEWAY)
 
 
-@K250
 def test_record_that_could_not_be_updated_is_not_trusted(monkeypatch):
     cluster = RecordingCluster()
     records = cluster.ledgers[BASE].membership_records

@@ -259,7 +259,6 @@ def test_new_batch_overtakes_the_backlog_although_supplements_have_a_later_epoch
     assert SequenceNumber(1, 0) in requested and SequenceNumber(1, 19) in requested
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K250")
 def test_gateway_is_not_current_by_the_advertisement_of_an_emptied_site():
     cluster = RecordingCluster()
     publish_in_outage(cluster, 1)

@@ -311,10 +311,12 @@ class BatchAdvertisement(Message, frozen=True):
     """False while the sender cannot store batches, and therefore fetches only the newest ones."""
     is_serving: bool = True
     """False from a gateway none of whose stream workers responds."""
+    lost: SequenceSet | None = EMPTY_SEQUENCES
+    """From a voter, the batches that a disk loss may have removed from its set. None if it cannot tell."""
 
     @property
     def is_heartbeat(self) -> bool:
-        return not self.sequences
+        return not self.sequences and not self.lost
 
 
 class BatchRequest(Message, frozen=True):

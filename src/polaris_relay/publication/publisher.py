@@ -28,6 +28,7 @@ from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import ResultProgress
 from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, encode_batch
+from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
 from polaris_relay.publication.replicas import ReplicaMonitor
@@ -102,6 +103,9 @@ class Publisher:
                 find_own_batch=self._find_own_batch,
             )
         self._catch_ups = self._voter.catch_ups if self._voter else {}
+        self._registers = registers
+        self._record = BatchRecord(config, node_name, generations.records, self._catch_ups, batches)
+        self._replicator.record = self._record if self._voter else None
 
     @property
     def unrecovered_sites(self) -> list[str]:
@@ -137,7 +141,7 @@ class Publisher:
         self._replicator.handle_message(envelope, now)
         if self._voter:
             self._voter.handle_message(envelope, now)
-        self._resolve_images()
+        self._resolve_images(now)
 
     def handle_tick(self, now: float) -> None:
         self.replicas.is_recovered = self.is_recovered
@@ -145,9 +149,10 @@ class Publisher:
         self.replicas.handle_tick(now)
         if self._voter:
             self._voter.handle_tick(now)
+            self._record.handle_tick(now)
         self._replicator.handle_tick(now)
         self._policy.send_reports()
-        self._resolve_images()
+        self._resolve_images(now)
         if now >= self._reschedule_time:
             self._reschedule_time = now + _ARRIVAL_REQUEST_INTERVAL_S
             self._reschedule_requests(now)
@@ -354,9 +359,12 @@ class Publisher:
             image.stages.add(stage)
             self._events.append(PublicationEvent(image.manifest.object_id, stage))
 
-    def _resolve_images(self) -> None:
+    def _resolve_images(self, now: float) -> None:
         """Discard the working state of each image whose batch has just been stored."""
-        for batch, _ in self._replicator.take_new_batches():
+        batches = [new.batch for new in self._replicator.take_new_batches()]
+        if any(batch.manifest.object_id in self._registers.registers for batch in batches):
+            self._record.record_batches(now)
+        for batch in batches:
             image_id = batch.manifest.object_id
             self._events.append(PublicationEvent(image_id, "committed"))
             if self._voter:

@@ -5,7 +5,8 @@ Invariants:
 - A ledger takes batches only from ledgers, so a gateway, which faces the internet, cannot inject one.
 - Anti-entropy compares range sets, so its cost follows the difference and not the number of batches.
 - A node is current only while `committed_sequences` has every batch that was committed before a recent time.
-  The evidence is an advertisement between two voting sites. Other nodes get it with its age.
+  The evidence is an advertisement between two voting sites, if neither may have lost a batch that only the
+  third one knows. Other nodes get it with its age.
 
 A ledger exchanges batches with its siblings. Only the active replica also does so with the other sites, so a
 batch crosses a link once.
@@ -43,6 +44,7 @@ from polaris_relay.protocol.publication_messages import (
     CommitNotice,
 )
 from polaris_relay.protocol.scheduling import ReadoutTracker
+from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
     TYPICAL_BATCH_BYTES,
@@ -141,6 +143,8 @@ class BatchReplicator:
         """Whether this node knows of all but the latest commits, and can learn of new ones."""
         self.refused = EMPTY_SEQUENCES
         """Batches that contradict a stored one. Empty unless faults have exceeded the fault model."""
+        self.record: BatchRecord | None = None
+        """Set at a voter."""
         self._config = config
         self._batches = batches
         self._outbox = outbox
@@ -359,11 +363,36 @@ class BatchReplicator:
             sent_time = min(sent_time, advertisement.receiver_time + self._config.settings.link_timeout_s)
         peer.unfetched, peer.evidence_time = EMPTY_SEQUENCES, -math.inf
         if self._is_voter and source in self._voters and not self._is_local(source):
-            peer.evidence_time = sent_time  # Any two voting sites include a site of every quorum.
+            # Any two voting sites include a site of every quorum.
+            losses = advertisement.lost, self._find_lost_batches(source)
+            if all(lost is not None and not (lost and lost - self.known_sequences) for lost in losses):
+                peer.evidence_time = sent_time
         elif self._is_gateway or self._is_source_of_commits(source):
             peer.unfetched = advertisement.unfetched
             if advertisement.is_current:
                 peer.evidence_time = sent_time - advertisement.evidence_age_s
+
+    def _find_lost_batches(self, peer_name: str) -> SequenceSet | None:
+        """Return `BatchAdvertisement.lost` for `peer_name`.
+
+        A sibling gets this ledger's own losses. Another site gets those of a majority of this site, which
+        has a voter of every commit, until this ledger has recovered from the third site.
+        """
+        if self.record is None or peer_name not in self._voters:
+            return EMPTY_SEQUENCES
+        if self._is_local(peer_name):
+            return self.record.find_lost_batches()
+        if self.record.has_recovered_without(self._config.nodes[peer_name].site):
+            return EMPTY_SEQUENCES
+        own_loss = self.record.find_lost_batches()
+        recorded = [] if own_loss is None else [own_loss]
+        for sibling in filter(None, map(self._peers.get, self._local_ledgers)):
+            advertisement = sibling.advertisement
+            if advertisement.lost is not None and sibling.fingerprint == advertisement.fingerprint:
+                recorded.append(sibling.sequences | advertisement.lost)
+        if 2 * len(recorded) <= 1 + len(self._local_ledgers):
+            return None
+        return reduce(or_, recorded) - self._batches.sequences - self.refused
 
     def _list_recipients(self, now: float) -> list[str]:
         if self._is_gateway:
@@ -398,6 +427,7 @@ class BatchReplicator:
             receiver_time=None if peer is None or peer.clock_offset_s is None else now + peer.clock_offset_s,
             is_writable=self._batches.is_writable,
             is_serving=self._is_serving,
+            lost=self._find_lost_batches(peer_name),
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:

@@ -87,6 +87,7 @@ class LedgerProcess(BatchHolderProcess):
         """Call this only while the process is down."""
         self._scheduler.trace_event(self.name, "loses its vote log")
         self.membership_records.logs.clear()
+        self.membership_records.erase_records("votes-")
         self.logged_sites.clear()
         self.possible_votes.clear()
 

@@ -176,6 +176,9 @@ class MemoryMembershipRecords(MembershipRecords):
     def open_log(self, node_name: str, record_name: str) -> MemoryDigestLog:
         return self.logs.setdefault((node_name, record_name), MemoryDigestLog())
 
+    def erase_records(self, prefix: str) -> None:
+        self.records = {key: value for key, value in self.records.items() if not key[1].startswith(prefix)}
+
     def list_facts(self, node_name: str) -> list[str]:
         return [fact for name, fact in self.records if name == node_name]
 
