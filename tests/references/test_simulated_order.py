@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.own_files import OwnFiles
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
@@ -50,6 +51,13 @@ def test_reference_from_an_emptied_summit_with_a_slow_clock_is_the_newest(refere
     assert len(cluster.ledgers[BASE].machine.manifests.list_manifests(reference.key)) == 2
 
 
+def check_stored_digests(plan, submission):
+    """Apply the client's check of an upload plan, which the simulated camera omits."""
+    own_files = OwnFiles(submission.declaration, submission.declaration.exposure)
+    own_files.uploaded_files.update(submission.files.values())
+    own_files.check_digests({upload.stored for upload in plan.uploads if upload.stored})
+
+
 @pytest.mark.parametrize("name_prefix", ["", "other-"])
 @pytest.mark.parametrize("clock_error_s", [0, -86_400])
 def test_other_files_under_a_distributed_reference_id_are_refused_and_never_used(clock_error_s, name_prefix):
@@ -79,9 +87,8 @@ def test_other_files_under_a_distributed_reference_id_are_refused_and_never_used
         assert {entry.file for entry in named.entries} == set(confirmed.files.values())
     cluster.camera.submit_once(confirmed)
     assert confirmed.is_finished
-    # A client compares its files with these entries, and the ledger refuses other names.
     entries = summit.machine.contents.get_contents(rival.key).entries
     assert {name: entry.file for name, entry in entries.items()} == confirmed.files
-    if name_prefix:
-        with pytest.raises(ConflictError):
-            cluster.camera.submit_once(rival)
+    cluster.camera._start_uploads = check_stored_digests
+    with pytest.raises(ConflictError):
+        cluster.camera.submit_once(rival)
