@@ -1,5 +1,7 @@
 """An ID for which release 0.5.0 has committed two batches. All times are virtual."""
 
+import pytest
+
 from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
@@ -18,7 +20,11 @@ def commit_exposure(cluster, submission, partner, ledger):
     assert cluster.ledgers[ledger].batches.sequences
 
 
-def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch):
+@pytest.mark.parametrize(
+    "isolation_s", [0.0, pytest.param(20.0, marks=pytest.mark.xfail(strict=True, reason="K228"))]
+)
+def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch, isolation_s):
+    """For `isolation_s`, `base` has both manifests and hears of no batch of `main`."""
     monkeypatch.setattr(SafetyChecker, "check_publication", lambda *arguments: None)
     cluster, first, second = create_exposures()
     with inject_bug(SeededBug.NO_VOTE_LOG):
@@ -28,6 +34,10 @@ def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch):
         replace_disks(cluster, {process.name: None for process in cluster.list_site_processes("summit")})
         cluster.ledgers[BASE].start_process()
         commit_exposure(cluster, second, Partner.STANDBY, BASE)
+    if isolation_s:
+        cut_links(cluster, [])
+        cluster.scheduler.advance_clock(isolation_s)
+        assert len(cluster.ledgers[BASE].machine.manifests.list_manifests(first.key)) == 2
     cluster.network.filters.clear()
     cut_links(cluster, [])
     cluster.scheduler.advance_clock(60.0)
