@@ -230,6 +230,8 @@ class ReferenceKnowledge:
             if is_alone:
                 pending -= self._find_blocked_replacements(pending)
             sites = [self._context.site] if is_alone else self._context.config.processing_sites
+            if not set(sites) <= {self._context.site, *self._inventories.current_sites}:
+                return  # A silent site may have lost its disks since its last inventory.
             inventories = map(self._inventories.get_inventory, sites)
             receipts = (inventory.receipts - inventory.under_replicated for inventory in inventories)
             self._mark_distributed(reduce(and_, receipts, pending))
