@@ -16,3 +16,6 @@ the two results by detector would give a batch that neither site can recompute.
 
 **Cost.** A file that crashes the pipeline at both sites delays its batch by `failover_threshold_s`. If the other site is slow, as on the backup link, the batch
 waits until the image is 40 s old, or for 60 s if it is late. If that site is unreachable or takes longer, the detectors fail with their reason, and need `polaris reprocess`.
+
+The wait lasts at least 10 s, so an image whose first result comes at an age of 50 to 60 s can be late, and is flagged as such. A shorter wait would
+meet the deadline only with a batch that lacks the alerts. It ends as soon as the other result arrives.

@@ -74,3 +74,13 @@ def test_result_with_crashes_meets_the_deadline_if_the_other_site_has_none(is_re
     cluster.network.add_filter(ProcessResults, destination=MAIN)
     cluster.cut_links(*() if is_reachable else OCEAN_LINKS)
     assert cluster.publish_image([BASE_GATEWAY])[1] < max_latency_s
+
+
+def test_image_near_its_deadline_gets_late_alerts_instead_of_failed_detectors():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    inject_failures(cluster, main=fail_file)
+    cluster.delay_results("main", 55.0)
+    cluster.delay_results("base", 62.0)
+    image_id = cluster.submit_object().key.object_id
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", 65.0)
+    assert cluster.checker.published[image_id].summary.processing_site == "base"
