@@ -30,5 +30,12 @@ commits the rival or blocks every backlog in an ocean outage.
 
 That needs no rival. A site that [replaces an absent partner](bug-k63-absent-partner.md) also gives an ID both partners: an image names `base`, commits with `main` while `base` is down, and
 commits again if the summit's host is rolled back and then reaches only a `base` that has heard from nobody. The summit and `base` are then exactly as after a power cut in an ocean outage. The
-reverse order fails too, and both are expected failures in `tests/publication/test_open_faults.py`. Only giving up the replacement of partners would remove this trigger, and images would
-then wait without limit for a dead site. It stays, because the trigger is still a rolled-back log, and deleting the log after a restore still prevents it.
+reverse order fails too, and both are expected failures in `tests/publication/test_open_faults.py`.
+
+| Rule against that trigger | Outcome |
+| --- | --- |
+| A summit ledger that has not been synchronized with a site since its start refuses to replace that site. | Tried. It closes only the order in which `base` commits first, because in the other the second ballot has the named partner. After any restart of the summit, the backlog, the images of its first 2 s and every late file would wait without limit for a dead site. |
+| It also refuses the named partner for an image from before its start. | It closes both orders, and blocks the backlog after a power cut in an ocean outage. |
+| No site replaces a partner. | It closes both orders, and images wait without limit for a dead site, as in release 0.5.0. |
+
+None is adopted. Each causes waits after ordinary faults and leaves the trigger with a rival, while deleting the log after a restore prevents all three triggers.

@@ -20,10 +20,16 @@ it. Whichever two sites committed it, one of them is in the new quorum, and has 
 
 **Cost.** Such an image waits about 10 s, or 30 s without a partner, because the quorum of all three sites does not depend on the vote logs. If the summit restarts after it has voted on an open ID with both partners, that ID needs both.
 
-**Remaining.** No rule removes these waits, because each state equals one in which the absent site has committed the ID:
+**Remaining.** Each of these states equals one in which the absent site has committed the ID. Each is an expected failure in `tests/publication/test_open_faults.py`.
 
-- The summit has voted on the ID with the absent partner, and has restarted since.
-- The summit's vote logs are new.
-- The image has no partner, and the summit or the reachable site has restarted during the absence. Nothing records whether its ID has votes from release 0.4.
+| Wait | Attempt | Outcome |
+| --- | --- | --- |
+| The summit has voted on the ID with the absent partner, and has restarted since. | The log numbers the votes on each ID and names the register's state after the last. A register in that state needs no synchronization. | It ends the wait. But a host that is restored to the time between its promise and its acceptance is in the same state, and then gives two batches. That interval is the image's whole processing time. Rejected. |
+| The summit's vote logs are new. | None is possible. | A new host holds only its bundle, so it cannot know whether a predecessor committed the ID. The seeded bug `trust-absent-log` gives two batches. |
+| The image has no partner, and the summit has restarted during the absence. | The summit trusts its log, as for an image with a partner. | It ends the wait. But an image that is resubmitted to a restored host then gets two batches. Rejected. |
+| The image has no partner, and the reachable site has new hosts, or has lost a batch from before its first synchronization. | None is possible. | Only the absent site knows what the two committed under release 0.4. |
 
-Each is an expected failure in `tests/publication/test_open_faults.py`. Images also wait while most summit ledgers are down, but no path is up then.
+The last two tests of `tests/publication/test_vote_log.py` fail with the rejected rules. Images also wait while most summit ledgers are down, but no path is up then.
+
+`polaris simulate --seed 20180` at 39d0d44 was the first of these waits. The summit promised `base` a ballot on `image-2+supp1` 0.2 s after the outage began, and lost
+power 0.9 s later. The simulator had looked for votes only under the parent's ID.

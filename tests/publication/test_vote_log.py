@@ -1,6 +1,7 @@
 """The summit's vote log: rivals with different partners, and the waits that it causes. Times are virtual."""
 
 import contextlib
+import copy
 from unittest.mock import Mock
 
 import pytest
@@ -8,6 +9,7 @@ from msgspec.structs import replace
 
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.partner import Partner
+from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.protocol.publication_messages import (
     AcceptRequest,
     BatchTransfer,
@@ -138,3 +140,38 @@ def test_vote_of_release_0_5_after_a_downgrade_invalidates_the_log_once(tmp_path
         assert list(map(restart_and_vote, [False, False, True, False, False])) == [False] * 2 + [True] * 3
         with (tmp_path / REGISTER_FILE_NAME).open("r+b") as stream:
             stream.write(bytes(16))  # Release 0.5.0 does this with each vote.
+
+
+def test_summit_host_that_is_restored_to_its_promise_gives_no_second_batch():
+    """The state equals that after a restart during the ballot, so that wait must stay."""
+    cluster = RecordingCluster()
+    summit, results = cluster.ledgers[SUMMIT], cluster.network.add_filter(ProcessResults)
+    cluster.connect_only(SUMMIT, BASE)
+    image_id = cluster.submit_image_once(Partner.STANDBY).key.object_id
+    cluster.wait_until(lambda: image_id in summit.disk.registers, "the promise")
+    disk, records = summit.copy_disk(), copy.deepcopy(summit.membership_records)
+    cluster.network.filters.remove(results)
+    cluster.wait_for_commit()
+    cluster.ledgers[BASE].crash_process()
+    summit.membership_records = records
+    cluster.lose_disk(SUMMIT, disk)
+    cluster.connect_only(SUMMIT, MAIN)
+    cluster.scheduler.advance_clock(20.0)
+    assert not cluster.ledgers[MAIN].batches.sequences
+
+
+def test_image_that_is_resubmitted_to_a_restored_summit_host_gets_no_second_batch():
+    """The state equals that after a restart in an ocean outage, so that wait must stay."""
+    cluster = RecordingCluster()
+    summit = cluster.ledgers[SUMMIT]
+    disk, records = summit.copy_disk(), copy.deepcopy(summit.membership_records)
+    cluster.isolate_only(BASE)
+    submission = cluster.submit_image_once(Partner.PRIMARY)
+    cluster.wait_for_commit()
+    cluster.ledgers[MAIN].crash_process()
+    summit.membership_records = records
+    cluster.lose_disk(SUMMIT, disk)
+    cluster.connect_only(SUMMIT, BASE)
+    cluster.camera.resubmit_object(submission)
+    cluster.scheduler.advance_clock(45.0)
+    assert not cluster.ledgers[BASE].batches.sequences
