@@ -82,6 +82,12 @@ class LedgerProcess(BatchHolderProcess):
         """The sites with which the ledger has been synchronized since it got its present vote log."""
         self.possible_votes: set[tuple[str, str]] = set()
         """The (partner site, image ID) of each vote, and of each ID that it held at that synchronization."""
+        self.sent_votes: set[tuple[str, str]] = set()
+        """The (partner site, image ID) of each vote since it got its present vote log."""
+        self.contacted_sites: set[str] = set()
+        """The sites with which ContactMonitor has found it in contact since its start."""
+        self.first_contact_submission_counts: dict[str, int] = {}
+        """For each site, the submissions before the first contact since it got its present vote log."""
 
     def erase_vote_log(self) -> None:
         """Call this only while the process is down."""
@@ -90,6 +96,8 @@ class LedgerProcess(BatchHolderProcess):
         self.membership_records.erase_records("votes-")
         self.logged_sites.clear()
         self.possible_votes.clear()
+        self.sent_votes.clear()
+        self.first_contact_submission_counts.clear()
 
     def destroy_host(self) -> None:
         super().destroy_host()
@@ -114,6 +122,7 @@ class LedgerProcess(BatchHolderProcess):
 
     def _create_machine(self, rng: random.Random) -> None:
         config = self.running_config = self.installed_config
+        self.contacted_sites.clear()
         self._open_batches()
         catalog, registers = MemoryCatalog(self.disk), MemoryRegisterStore(self.disk)
         self._stores = (registers, catalog, self.batches)
@@ -144,6 +153,7 @@ class LedgerProcess(BatchHolderProcess):
             for reply in (outgoing.message for outgoing in self._outbox._messages[message_count:]):
                 if isinstance(reply, PrepareReply) or (isinstance(reply, AcceptReply) and reply.is_accepted):
                     self.possible_votes.add((site, request.image_id))
+                    self.sent_votes.add((site, request.image_id))
         self._record_synchronization()
 
     def _handle_tick(self) -> None:

@@ -1,13 +1,17 @@
 """Judges the liveness of the commit by P4 and by the table of waits in docs/commit.md.
 
-It calls no production logic. After the random faults, one site stays unavailable. Every new image must then
-be on time at the other processing site, and so must every earlier image.
+After the random faults, one site stays unavailable. Every new image must then be on time at the other
+processing site, and so must every earlier image. A wait is excused only if the faults explain it, which
+ContactMonitor decides. A ledger's own state can cancel an excuse, and never grants one.
 """
 
 import enum
 import itertools
+import math
 
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.supplements import format_supplement_id
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
 from polaris_relay.testbed.simulation.deadline import DEADLINE_S, check_deadline
@@ -62,23 +66,34 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
             cluster.scheduler.call_later(rng.uniform(0, 3), process.start_process)
     cluster.scheduler.advance_clock(SETTLING_TIME_S)
     sites = _REACHABLE_SITES[outage]
-    earlier = [item for item in cluster.camera.submissions if _must_commit(cluster, item, site, sites)]
+    first_batches = [item for item in cluster.camera.submissions if _must_commit(cluster, item, site, sites)]
+    earlier = [item for item in first_batches if _must_supplement(cluster, item, site, sites)]
     references = [item for item in cluster.camera.submissions if item.key.kind is ObjectKind.REFERENCE]
     submission = cluster.submit_object()
     if not _has_quorum(cluster, submission, site):
         injector.counts["outage_without_vote_logs"] += 1
     elif references and not _has_files(cluster, references[-1], sites):
         injector.counts["outage_without_reference"] += 1  # Some alerts follow in a supplementary image.
-        holders = [holder for holder in cluster.list_batch_holders() if holder.site == site]
-        cluster.wait_until(
-            lambda: all(holder.batches.find_header(submission.key.object_id) for holder in holders),
-            "the batch of an image whose reference lacks a file",
-            DEADLINE_S,
-        )
+        _wait_for_batches(cluster, [submission], site, DEADLINE_S)
     else:
         injector.counts["images_across_outage"] += len(earlier)
+        deadline = cluster.scheduler.now + DEADLINE_S
         check_deadline(cluster, [submission, *earlier], [site])
+        _wait_for_batches(cluster, first_batches, site, deadline - cluster.scheduler.now)
     injector.end_faults()
+
+
+def _wait_for_batches(
+    cluster: SimulatedCluster, images: list[Submission], site: str, timeout_s: float
+) -> None:
+    """Wait for the first batch of each of `images`, whose supplementary images may be excused."""
+    stores = [holder.batches for holder in cluster.list_batch_holders() if holder.site == site]
+    image_ids = [item.key.object_id for item in images]
+    cluster.wait_until(
+        lambda: all(store.find_header(image_id) for store in stores for image_id in image_ids),
+        f"the batches of {image_ids} at {site}",
+        timeout_s,
+    )
 
 
 def _has_files(cluster: SimulatedCluster, submission: Submission, sites: set[str]) -> bool:
@@ -86,35 +101,81 @@ def _has_files(cluster: SimulatedCluster, submission: Submission, sites: set[str
     return all(cluster.checker.find_file_sites(file) & sites for file in files)
 
 
-def _has_quorum(cluster: SimulatedCluster, submission: Submission, site: str) -> bool:
-    """Whether the summit and `site` can tell if the absent site has committed the image.
+def _has_quorum(cluster: SimulatedCluster, submission: Submission, site: str, batch_id: str = "") -> bool:
+    """Whether the summit and `site` can tell if the absent site has committed `batch_id`, or else the image.
 
-    A ledger can if it has been synchronized with that site since its start. With a partner, only the summit's
+    A ledger can if it has had contact with that site since its start. With a partner, only the summit's
     ledgers need to, and each also can if its log is complete for that site and cannot hold a vote with it.
     """
     absent_site = "main" if site == "base" else "base"
-    has_partner = None not in map(get_token_partner, submission.sent_tokens)
+    vote = absent_site, batch_id or submission.key.object_id
+    submission_index = cluster.camera.submissions.index(submission)
+    has_partner = _has_partner(cluster, submission, vote[1])
 
-    def can_vote(ledger: LedgerProcess) -> bool:
+    def must_vote_by_faults(ledger: LedgerProcess) -> bool:
+        submission_count = ledger.first_contact_submission_counts.get(absent_site, math.inf)
+        is_after_rebuild = submission_index >= submission_count
+        return absent_site in ledger.contacted_sites or (
+            has_partner and is_after_rebuild and vote not in ledger.sent_votes
+        )
+
+    def has_synchronized_earlier(ledger: LedgerProcess) -> bool:
         return absent_site not in ledger.machine.publisher.unsynchronized_sites or (
-            has_partner
-            and absent_site in ledger.logged_sites
-            and (absent_site, submission.key.object_id) not in ledger.possible_votes
+            has_partner and absent_site in ledger.logged_sites and vote not in ledger.possible_votes
         )
 
     def has_majority(voting_site: str) -> bool:
         names = set(cluster.config.list_ledgers(voting_site)).difference(cluster.added_ledgers)
-        ledgers = [cluster.ledgers[name] for name in names]
-        return 2 * sum(not ledger.is_destroyed and can_vote(ledger) for ledger in ledgers) > len(ledgers)
+        ledgers = [cluster.ledgers[name] for name in names if not cluster.ledgers[name].is_destroyed]
+        return 2 * sum(must_vote_by_faults(item) or has_synchronized_earlier(item) for item in ledgers) > len(
+            names
+        )
 
     return has_majority("summit") and (has_partner or has_majority(site))
 
 
+def _list_summit_manifests(cluster: SimulatedCluster) -> list[BatchManifest]:
+    disks = (cluster.ledgers[name].disk for name in cluster.config.list_ledgers("summit"))
+    return [item for disk in disks for item in disk.manifests.values() if isinstance(item, BatchManifest)]
+
+
+def _has_partner(cluster: SimulatedCluster, submission: Submission, batch_id: str) -> bool:
+    """A resubmission without a token does not remove the partner from a sealed manifest."""
+    return None not in map(get_token_partner, submission.sent_tokens) or any(
+        manifest.object_id == batch_id and manifest.partner for manifest in _list_summit_manifests(cluster)
+    )
+
+
+def _list_supplement_ids(cluster: SimulatedCluster, submission: Submission) -> list[str]:
+    """Return the IDs of the supplementary images that have a batch, and of the next if it is owed."""
+    checker, image_id = cluster.checker, submission.key.object_id
+    image_ids = (format_supplement_id(image_id, number) for number in itertools.count(1))
+    published_ids = list(itertools.takewhile(checker.published.__contains__, image_ids))
+    is_owed = image_id in checker.published and any(
+        map(checker.is_awaiting_alerts, submission.files.values())
+    )
+    return published_ids + [format_supplement_id(image_id, len(published_ids) + 1)] * is_owed
+
+
 def _must_commit(cluster: SimulatedCluster, submission: Submission, site: str, file_sites: set[str]) -> bool:
-    """An open image may wait for its quorum, a published one for its batch, and either for its files."""
     if submission.key.kind is not ObjectKind.IMAGE or not _has_files(cluster, submission, file_sites):
         return False
-    if header := cluster.checker.published.get(submission.key.object_id):
+    return _must_obtain_batch(cluster, submission, submission.key.object_id, site, file_sites)
+
+
+def _must_supplement(
+    cluster: SimulatedCluster, submission: Submission, site: str, file_sites: set[str]
+) -> bool:
+    """A supplementary image has its own ID, and therefore its own entries in the vote logs."""
+    batch_ids = _list_supplement_ids(cluster, submission)
+    return all(_must_obtain_batch(cluster, submission, item, site, file_sites) for item in batch_ids)
+
+
+def _must_obtain_batch(
+    cluster: SimulatedCluster, submission: Submission, batch_id: str, site: str, file_sites: set[str]
+) -> bool:
+    """An open ID may wait for its quorum, and a published one for its batch."""
+    if header := cluster.checker.published.get(batch_id):
         ledger_sites = file_sites - {"base"} if site == "main" else file_sites
         holders = [cluster.ledgers[name] for name in cluster.checker.find_batch_holders(header)]
         disks = [holder.disk for holder in holders if holder.site in ledger_sites]
@@ -122,4 +183,4 @@ def _must_commit(cluster: SimulatedCluster, submission: Submission, site: str, f
             return False
         if any(disk.knows_decision(header) for disk in disks):
             return True
-    return bool(submission.sent_tokens) and _has_quorum(cluster, submission, site)
+    return bool(submission.sent_tokens) and _has_quorum(cluster, submission, site, batch_id)

@@ -86,6 +86,13 @@ class SimulatedNetwork:
                 return self._get_estimate(name)
         return None
 
+    def is_unobstructed(self, source: str, destination: str) -> bool:
+        """Return whether a route leads from `source` to `destination`, and no filter applies to it."""
+        nodes = self._config.nodes
+        return self._delays_s[nodes[source].site, nodes[destination].site] < math.inf and not any(
+            item.source in (None, source) and item.destination in (None, destination) for item in self.filters
+        )
+
     def compute_view(self, node: str) -> NetworkView:
         peers = frozenset(
             peer for peer in self.responsive_nodes - {node} if self.find_direct_link(node, peer)

@@ -64,6 +64,10 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
     def is_responsive(self) -> bool:
         return self.is_running and not self.is_paused
 
+    @property
+    def start_count(self) -> int:
+        return self._start_count
+
     def get_wall_time(self) -> float:
         return WALL_CLOCK_ORIGIN + self._scheduler.now + self.clock_error_s
 

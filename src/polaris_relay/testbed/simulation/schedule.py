@@ -15,6 +15,7 @@ from polaris_relay.deployment.topology import STANDARD_SITES
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import Scope, SimulatedCluster, SimulationOptions
+from polaris_relay.testbed.simulation.contacts import CONTACT_TIME_S, ContactMonitor
 from polaris_relay.testbed.simulation.deadline import check_deadline
 from polaris_relay.testbed.simulation.extra_faults import HOST_LOSS_FAULTS, ExtraFault, ExtraFaultRunner
 from polaris_relay.testbed.simulation.faults import FaultInjector
@@ -145,6 +146,7 @@ def run_schedule(
     violation = None
     try:
         with inject_bug(bug):
+            ContactMonitor(cluster).poll_periodically()
             cluster.start_cluster()
             _run_fault_period(cluster, injector)
             if scheduler.rng.random() < _LASTING_OUTAGE_SHARE:
@@ -154,6 +156,9 @@ def run_schedule(
             cluster.wait_for_convergence()
             if extra_fault:
                 ExtraFaultRunner(cluster, injector, extra_rng).run_fault(extra_fault)
+            elif injector.counts["outage_without_vote_logs"]:  # The excuse ends when the sites have met.
+                scheduler.advance_clock(CONTACT_TIME_S)
+                check_lasting_outage(cluster, injector)
     except PromiseViolationError as error:
         violation = str(error)
     except Exception as error:
