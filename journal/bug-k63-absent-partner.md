@@ -15,6 +15,8 @@ of any image that is overdue, because a slow backlog would give many IDs both pa
 
 An image without a partner, as from `--resubmit`, may have votes from release 0.4, which no log records. Only ledgers that are synchronized with the absent site vote on
 it. Whichever two sites committed it, one of them is in the new quorum, and has either kept its vote or read it from the other.
+The commits of release 0.4 end with the upgrade, so a ledger of a processing site needs only one synchronization. It records its decisions and open IDs at that time, and
+after a restart votes on any other ID if it still has those decisions (`tests/publication/test_baseline.py`).
 
 **Tests.** The last six in `tests/publication/test_outage_restarts.py`. The simulator no longer excuses an image for naming the absent site.
 

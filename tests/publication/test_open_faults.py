@@ -72,11 +72,22 @@ def test_image_commits_if_its_partner_dies_during_the_ballot_and_the_summit_rest
     cluster.wait_for_commit()
 
 
-@expect_violation("K63: after a restart, an ID without a partner may have forgotten votes from release 0.4")
-@pytest.mark.parametrize("ledger", [SUMMIT, BASE])
+@pytest.mark.parametrize(
+    "ledger",
+    [pytest.param(SUMMIT, marks=expect_violation("K63: a restarted summit equals a restored one")), BASE],
+)
 def test_resubmitted_image_commits_after_a_restart_in_an_ocean_outage(ledger):
     cluster = RecordingCluster()
     cluster.cut_links(*OCEAN_LINKS)
     cluster.restart_ledger(ledger)
+    cluster.camera.resubmit_object(cluster.camera.create_submission())
+    cluster.wait_for_commit()
+
+
+@expect_violation("K63: a new host of base cannot know what its predecessor committed under release 0.4")
+def test_resubmitted_image_commits_with_a_new_host_of_base_in_an_ocean_outage():
+    cluster = RecordingCluster()
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.replace_dead_hosts(BASE)
     cluster.camera.resubmit_object(cluster.camera.create_submission())
     cluster.wait_for_commit()

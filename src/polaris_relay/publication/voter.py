@@ -3,7 +3,8 @@
 Invariants:
 - It votes in a ballot, or starts one, only after it has caught up with the ballot's other sites.
 - At the summit, it votes in a ballot with a partner only if its vote log permits that.
-- It votes with a partner on an image that names none only if it is synchronized with the third site.
+- It votes with a partner on an image that names none only if it is synchronized with the third site, or
+  if its baseline covers the image.
 - It answers a catch-up whether or not it has caught up itself, unless it is still joining that site.
 - A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
   reports it as committed.
@@ -49,6 +50,7 @@ from polaris_relay.protocol.publication_messages import (
     VoteRequest,
 )
 from polaris_relay.publication.acceptor import Acceptor
+from polaris_relay.publication.baseline import VoteBaseline
 from polaris_relay.publication.candidate import CandidateSender
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.context import VoterContext
@@ -127,9 +129,15 @@ class Voter:
         self._summit_site = config.get_site(SiteRole.SOURCE)
         self._chooser = PartnerChooser(config, outbox) if replicas.site == self._summit_site else None
         self.vote_log: VoteLog | None = None
+        self._baseline: VoteBaseline | None = None
         if replicas.site == self._summit_site:
             self.vote_log = VoteLog(
                 config, replicas.node_name, generations.records, self.catch_ups, registers, batches
+            )
+        else:
+            (catch_up,) = (item for site, item in self.catch_ups.items() if site != self._summit_site)
+            self._baseline = VoteBaseline(
+                config, replicas.node_name, generations.records, catch_up, registers, batches
             )
         self.is_withdrawn: Callable[[BatchManifest], bool] = lambda manifest: False
         self._commits: dict[str, _OpenCommit] = {}
@@ -327,6 +335,8 @@ class Voter:
             self._decisions.request_decisions(offers, now)
         if self.vote_log:
             self.vote_log.advance_rebuild()
+        if self._baseline:
+            self._baseline.create_record()
         if self._registers.is_upgrading and self._count_upgraded_sites() >= 2:
             self._registers.finish_upgrade()
 
@@ -430,7 +440,9 @@ class Voter:
 
     def _record_vote(self, request: VoteRequest) -> bool:
         """A ballot of all three sites overlaps every other quorum at two sites, and ignores the vote log."""
-        if request.needs_synchronization:
+        if request.needs_synchronization and not (
+            self._baseline and self._baseline.covers_image(request.image_id)
+        ):
             absent_sites = self.catch_ups.keys() - list_quorum_sites(self._config, request.partner)
             if not all(self.catch_ups[site].is_synchronized for site in absent_sites):
                 return False

@@ -64,6 +64,8 @@ class ContactMonitor:
         if peer.site != ledger.site and self._may_be_joining(peer, ledger.site):
             return False
         network = self._cluster.network
+        if ledger.site != "summit" and network.filters:
+            return False  # It needs the batches, which may come through its active sibling.
         return network.is_unobstructed(ledger.name, peer.name) and network.is_unobstructed(
             peer.name, ledger.name
         )

@@ -106,6 +106,7 @@ def _has_quorum(cluster: SimulatedCluster, submission: Submission, site: str, ba
 
     A ledger can if it has had contact with that site since its start. With a partner, only the summit's
     ledgers need to, and each also can if its log is complete for that site and cannot hold a vote with it.
+    A ledger of `site` also can if it had contact before the submission, and has never lost its disk.
     """
     absent_site = "main" if site == "base" else "base"
     vote = absent_site, batch_id or submission.key.object_id
@@ -115,9 +116,11 @@ def _has_quorum(cluster: SimulatedCluster, submission: Submission, site: str, ba
     def must_vote_by_faults(ledger: LedgerProcess) -> bool:
         submission_count = ledger.first_contact_submission_counts.get(absent_site, math.inf)
         is_after_rebuild = submission_index >= submission_count
-        return absent_site in ledger.contacted_sites or (
-            has_partner and is_after_rebuild and vote not in ledger.sent_votes
-        )
+        if ledger.site == "summit":
+            has_record = has_partner and vote not in ledger.sent_votes
+        else:
+            has_record = ledger.name not in cluster.checker.replaced_ledgers
+        return absent_site in ledger.contacted_sites or (has_record and is_after_rebuild)
 
     def has_synchronized_earlier(ledger: LedgerProcess) -> bool:
         return absent_site not in ledger.machine.publisher.unsynchronized_sites or (
