@@ -27,7 +27,9 @@ class ContactMonitor:
 
     def poll_periodically(self) -> None:
         cluster, durations_s = self._cluster, {}
-        voters = [ledger for ledger in cluster.ledgers.values() if ledger.site in _VOTING_SITES]
+        voters = [
+            item for item in cluster.ledgers.values() if item.site in _VOTING_SITES and item.is_responsive
+        ]
         faults = cluster.network.message_faults
         is_reliable = max(faults.loss, faults.extra_delay) <= _MAX_MESSAGE_FAULT_PROBABILITY
         for ledger in (item for item in voters if is_reliable and len(item.contacted_sites) < 2):
@@ -55,9 +57,7 @@ class ContactMonitor:
 
     def _can_read(self, ledger: LedgerProcess, peer: LedgerProcess) -> bool:
         """Return whether no fault keeps `ledger` from reading and storing the votes of `peer`."""
-        if not (ledger.is_responsive and ledger.disk.is_writable):
-            return False
-        if not peer.is_responsive or peer.disk.fails_sync:
+        if not ledger.disk.is_writable or peer.disk.fails_sync:
             return False
         if ledger.name not in peer.running_config.nodes or peer.name not in ledger.running_config.nodes:
             return False
