@@ -136,7 +136,10 @@ def _read_replaced_host(cluster: ScriptedCluster) -> None:
     old.start_process()
     old.is_replaced = True
     cluster.lose_disk(SUMMIT)
+    accepts = cluster.network.add_filter(AcceptRequest)  # The recovery of S precedes any second commit.
     cluster.run_group(SUMMIT, B1, B3, MAIN)
+    cluster.network.filters.remove(accepts)
+    cluster.advance_past_failover()
     old.crash_process()
     cluster.ledgers[B1].start_process()
 
