@@ -227,3 +227,49 @@ def test_active_ledger_reserves_space_for_an_upload_that_a_sibling_has_planned()
 
 def is_active(cluster, ledger):
     return cluster.ledgers[ledger].machine.publisher.replicas.is_active
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K262")
+@pytest.mark.parametrize("isolated_index", [0, 2], ids=["winner's ledger", "loser's ledger"])
+def test_loser_that_only_an_unreachable_ledger_knows_is_not_told_saved(isolated_index):
+    cluster = create_cluster(3)
+    winner, loser = create_cameras(cluster)
+    isolate_replica(cluster, REPLICAS[isolated_index])
+    declare_again(cluster, loser, REPLICAS[2])
+    cluster.scheduler.advance_clock(0.5)
+    wait_until_saved(cluster, upload_once(cluster, winner))
+    assert is_ambiguous(cluster, winner)
+
+
+def isolate_replica(cluster, ledger):
+    """Drop the messages between `ledger` and its siblings."""
+    for sibling in set(REPLICAS) - {ledger}:
+        cluster.network.add_filter(source=ledger, destination=sibling)
+        cluster.network.add_filter(source=sibling, destination=ledger)
+
+
+def start_two_exposures(cluster, has_fingerprints):
+    """Return the submission with fewer uploads. The other one declares no fingerprints."""
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    image.has_fingerprints = has_fingerprints
+    upload_once(cluster, image, stalled=NAMES[1:])
+    upload_once(cluster, create_host(cluster, create_rival(image), 0, camera_id="other"), stalled=NAMES[2:])
+    return image
+
+
+@pytest.mark.xfail(strict=True, reason="K263")
+def test_resubmitted_files_join_the_exposure_with_their_fingerprints():
+    cluster = create_cluster()
+    image = start_two_exposures(cluster, has_fingerprints=True)
+    for names in (NAMES[2:], NAMES[1:2]):
+        upload_once(cluster, create_subset(image, names, is_first=False))
+    assert list_files(wait_for_manifest(cluster, image)) == sorted(image.files.values())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K263")
+def test_resubmitted_files_that_fit_two_exposures_get_a_conflict():
+    cluster = create_cluster()
+    image = start_two_exposures(cluster, has_fingerprints=False)
+    with pytest.raises(ConflictError, match="submit all of its files"):
+        upload_once(cluster, create_subset(image, NAMES[2:], is_first=False))
+    assert list_files(wait_for_manifest(cluster, upload_once(cluster, image))) == sorted(image.files.values())

@@ -5,22 +5,28 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.listing import merge_summaries
 from polaris_relay.ledger.ingest.sealing import Sealer
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.ledger.status import get_object_status, is_wait_ambiguous
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
-from polaris_relay.model.api import Milestone
+from polaris_relay.model.api import CopyState, Milestone
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.supplements import ReprocessRequest
-from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.protocol.custody_messages import InventoryUpdate, ManifestDelivery, ProcessResults
 from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from polaris_relay.testbed.simulation.network import MessageFilter
-from tests.simulation.test_declarations import create_host, declare_again, seal_rivals_at_two_replicas
+from tests.simulation.test_declarations import (
+    create_host,
+    declare_again,
+    get_listed_summary,
+    seal_rivals_at_two_replicas,
+)
 from tests.simulation.test_own_files import abandon_files
 from tests.simulation.test_rival_sidecar import (
     NAMES,
@@ -41,6 +47,8 @@ from tests.simulation.test_sealing import (
     wait_for_manifest,
     wait_until_saved,
 )
+
+SITE_LEDGERS = {"summit": SUMMIT, "main": MAIN}
 
 
 def wait_for_image(cluster, image_id):
@@ -315,3 +323,66 @@ def test_copy_of_a_rival_gets_alerts_only_for_the_files_that_the_rival_abandoned
     wait_for_image(cluster, f"{rival.key.object_id}+rival1")
     copy = submit_copy(cluster, rival)
     assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[NAMES[3]]]
+
+
+def publish_rival_without_files(cluster, winner, rival, abandoned_names):
+    submit_files(cluster, winner, winner.files, "first")
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    submit_files(cluster, rival, rival.files, "second", stalled=abandoned_names)
+    abandon_files(cluster, rival)
+    cluster.scheduler.advance_clock(5.0)
+    cluster.cut_links()
+    wait_for_image(cluster, f"{rival.key.object_id}+rival1")
+    cluster.scheduler.advance_clock(5.0)
+
+
+def list_subtracted_names(cluster, *image_ids):
+    batches = (wait_for_image(cluster, image_id)[1] for image_id in image_ids)
+    return sorted(file.name for batch in batches for file in list_subtracted_files(batch))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K261")
+def test_late_file_that_reaches_a_rival_just_before_its_copy_is_sealed_gets_alerts_once():
+    cluster, winner, rival = create_exposures()
+    publish_rival_without_files(cluster, winner, rival, NAMES[2:])
+    upload_once(cluster, rival, stalled=NAMES[3:])
+    submit_copy(cluster, rival)
+    assert list_subtracted_names(cluster, "copy", f"{rival.key.object_id}+rival1+supp1") == NAMES[2:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K261")
+def test_late_file_of_a_rival_that_overtakes_the_manifest_of_its_copy_gets_alerts_once():
+    cluster, winner, rival = create_exposures()
+    publish_rival_without_files(cluster, winner, rival, NAMES[3:])
+    deliveries = cluster.network.add_filter(ManifestDelivery, source=SUMMIT)
+    submit_copy(cluster, rival)
+    upload_once(cluster, rival)
+    for destination, envelope in deliveries.withheld:
+        if envelope.message.manifest.object_key == rival.key:
+            cluster.network.deliver_message(destination, envelope)
+    cluster.scheduler.advance_clock(5.0)
+    cluster.network.filters.remove(deliveries)
+    assert list_subtracted_names(cluster, "copy", f"{rival.key.object_id}+rival1+supp1") == NAMES[3:]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K264")
+def test_merged_summaries_have_the_exposure_of_the_batch_while_a_rival_waits():
+    cluster, winner, rival, _ = seal_rival_at_emptied_summit()
+    summaries = {site: get_status(cluster, rival, name).summary for site, name in SITE_LEDGERS.items()}
+    # Of two exposures, the larger one ranks first.
+    for extra_bytes in (0, 1):
+        summaries["summit"].total_bytes += extra_bytes
+        merged = merge_summaries(summaries, list(SITE_LEDGERS), ())
+        assert merged.batch and merged.exposure == winner.declaration.exposure
+        assert merged.copies["summit"] is not CopyState.HELD
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K264")
+def test_summit_that_gets_the_batch_before_its_manifest_reports_the_winners_exposure():
+    cluster, winner, _, _ = seal_rival_at_emptied_summit()
+    cluster.network.add_filter(ManifestDelivery, InventoryUpdate, destination=SUMMIT)
+    cluster.cut_links()
+    cluster.wait_until(lambda: get_status(cluster, winner).summary.batch, "the batch")
+    for summary in (get_status(cluster, winner).summary, get_listed_summary(cluster, winner)):
+        assert summary.exposure == winner.declaration.exposure
