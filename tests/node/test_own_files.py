@@ -48,8 +48,8 @@ class HttpCamera:
         )
         await self.repeat_declaration()
 
-    async def repeat_declaration(self):
-        request = Request.with_json("POST", "/v1/declarations", self.declaration)
+    async def repeat_declaration(self, query=""):
+        request = Request.with_json("POST", "/v1/declarations" + query, self.declaration)
         plan = await self.request_json(request, UploadPlan)
         self.uploads = {upload.name: upload for upload in plan.uploads}
 
@@ -60,9 +60,14 @@ class HttpCamera:
             request = Request("PUT", "/v1/files", headers=headers, body=content)
             await self.pool.send_request(self.uploads[name].relays[0], request)
 
-    async def wait_until_saved(self, **query):
+    async def request_saved_status(self, **query):
         request = Request("GET", f"/v1/objects/{self.key}", {"wait": "saved", **query}, timeout_s=TIMEOUT_S)
-        assert Milestone.SAVED in (await self.request_json(request, ObjectStatus)).milestones
+        return await self.request_json(request, ObjectStatus)
+
+    async def wait_until_saved(self, **query):
+        status = await self.request_saved_status(**query)
+        assert Milestone.SAVED in status.milestones
+        return status
 
     async def request_json(self, request, reply_type):
         return await self.pool.request_json("summit-ledger", request, reply_type)
@@ -97,6 +102,27 @@ async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(
             await winner.repeat_declaration()
             with pytest.raises(RetryableError, match="repeat the declaration"):
                 await loser.wait_until_saved()
+
+
+async def test_ledger_without_its_siblings_serves_only_clients_that_compare_digests(start_cluster, tmp_path):
+    cluster = await start_cluster(ledgers_per_site=3)
+    async with open_camera(cluster, tmp_path):
+        with contextlib.closing(ConnectionPool(cluster.config, "ingest")) as pool:
+            first, second = (HttpCamera(pool, image_id, "camera") for image_id in ("first", "second"))
+            _, *siblings = cluster.config.list_ledgers("summit")
+            await cluster.kill_nodes(siblings[0])
+            await first.declare_image()
+            await first.upload_files(NAMES)
+            await first.wait_until_saved()
+
+            await cluster.kill_nodes(siblings[1])
+            with pytest.raises(RetryableError, match="no other summit ledger"):
+                await second.declare_image()
+            await second.repeat_declaration("?compares_digests=1")
+            await second.upload_files(NAMES)
+            await second.wait_until_saved(compares_digests=1)
+            status = await second.request_saved_status(timeout_s=0)
+            assert (status.milestones, status.summary.saved) == ([], False)
 
 
 async def test_losing_http_host_that_waits_right_after_the_winners_declaration_gets_an_error(

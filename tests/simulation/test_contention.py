@@ -229,16 +229,18 @@ def is_active(cluster, ledger):
     return cluster.ledgers[ledger].machine.publisher.replicas.is_active
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K262")
 @pytest.mark.parametrize("isolated_index", [0, 2], ids=["winner's ledger", "loser's ledger"])
 def test_loser_that_only_an_unreachable_ledger_knows_is_not_told_saved(isolated_index):
     cluster = create_cluster(3)
     winner, loser = create_cameras(cluster)
     isolate_replica(cluster, REPLICAS[isolated_index])
-    declare_again(cluster, loser, REPLICAS[2])
+    plan = declare_again(cluster, loser, REPLICAS[2])
     cluster.scheduler.advance_clock(0.5)
+    winners_ingest, _, losers_ingest = (cluster.ledgers[name].machine.ingest for name in REPLICAS)
+    has_plan = losers_ingest.is_declaration_replicated(loser.key, plan.submission_id)
     wait_until_saved(cluster, upload_once(cluster, winner))
-    assert is_ambiguous(cluster, winner)
+    has_milestone = winners_ingest.is_manifest_replicated(winner.key) and not is_ambiguous(cluster, winner)
+    assert (has_plan, has_milestone) == (isolated_index == 0, isolated_index == 2)
 
 
 def isolate_replica(cluster, ledger):
@@ -257,7 +259,6 @@ def start_two_exposures(cluster, has_fingerprints):
     return image
 
 
-@pytest.mark.xfail(strict=True, reason="K263")
 def test_resubmitted_files_join_the_exposure_with_their_fingerprints():
     cluster = create_cluster()
     image = start_two_exposures(cluster, has_fingerprints=True)
@@ -266,7 +267,6 @@ def test_resubmitted_files_join_the_exposure_with_their_fingerprints():
     assert list_files(wait_for_manifest(cluster, image)) == sorted(image.files.values())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K263")
 def test_resubmitted_files_that_fit_two_exposures_get_a_conflict():
     cluster = create_cluster()
     image = start_two_exposures(cluster, has_fingerprints=False)

@@ -342,7 +342,6 @@ def list_subtracted_names(cluster, *image_ids):
     return sorted(file.name for batch in batches for file in list_subtracted_files(batch))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K261")
 def test_late_file_that_reaches_a_rival_just_before_its_copy_is_sealed_gets_alerts_once():
     cluster, winner, rival = create_exposures()
     publish_rival_without_files(cluster, winner, rival, NAMES[2:])
@@ -351,7 +350,6 @@ def test_late_file_that_reaches_a_rival_just_before_its_copy_is_sealed_gets_aler
     assert list_subtracted_names(cluster, "copy", f"{rival.key.object_id}+rival1+supp1") == NAMES[2:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K261")
 def test_late_file_of_a_rival_that_overtakes_the_manifest_of_its_copy_gets_alerts_once():
     cluster, winner, rival = create_exposures()
     publish_rival_without_files(cluster, winner, rival, NAMES[3:])
@@ -366,7 +364,6 @@ def test_late_file_of_a_rival_that_overtakes_the_manifest_of_its_copy_gets_alert
     assert list_subtracted_names(cluster, "copy", f"{rival.key.object_id}+rival1+supp1") == NAMES[3:]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K264")
 def test_merged_summaries_have_the_exposure_of_the_batch_while_a_rival_waits():
     cluster, winner, rival, _ = seal_rival_at_emptied_summit()
     summaries = {site: get_status(cluster, rival, name).summary for site, name in SITE_LEDGERS.items()}
@@ -378,7 +375,6 @@ def test_merged_summaries_have_the_exposure_of_the_batch_while_a_rival_waits():
         assert merged.copies["summit"] is not CopyState.HELD
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K264")
 def test_summit_that_gets_the_batch_before_its_manifest_reports_the_winners_exposure():
     cluster, winner, _, _ = seal_rival_at_emptied_summit()
     cluster.network.add_filter(ManifestDelivery, InventoryUpdate, destination=SUMMIT)

@@ -46,6 +46,8 @@ def merge_summaries(
         if (own := summaries.get(site)) is None:
             return CopyState.UNKNOWN if site in unreachable_sites else CopyState.MISSING
         state = own.copies.get(site, CopyState.UNKNOWN)
+        if state is CopyState.HELD and own.batch is None and own.exposure != exposure:
+            return CopyState.UNKNOWN  # It may hold a rival, or a resubmission with another readout time.
         # A site that is cut off holds every file that it knows of.
         has_unknown_files = own.total_bytes < latest.total_bytes or latest.missing_file_count
         return CopyState.MISSING if state is CopyState.HELD and has_unknown_files else state
@@ -53,10 +55,13 @@ def merge_summaries(
     # Both proposers can declare a commit, and subscribers can have the batch from the earlier time.
     batches = [summary.batch for summary in summaries.values() if summary.batch]
     latest = max(summaries.values(), key=_rank_summary)
+    published = (item for item in summaries.values() if item.batch)
+    exposure = max(published, key=_rank_summary, default=latest).exposure
     # A summit that has lost an image's first files can have fewer bytes than a site that lacks the additions.
     saved = latest.saved and all(item.saved for item in summaries.values() if item.has_pending_additions)
     return msgspec.structs.replace(
         latest,
+        exposure=exposure,
         saved=saved,
         copies={site: get_copy_state(site) for site in sites},
         retired=any(summary.retired for summary in summaries.values()),

@@ -373,6 +373,8 @@ class LedgerCore:
     def _record_committed_manifest(self, key: ObjectKey) -> None:
         sequence = self.batches.find_sequence(key.object_id)
         if sequence is not None and (batch := self.batches.get_batch(sequence)):
+            if self.ingest is not None or self.manifests.list_sequences(key):
+                self.manifests.add_manifest(batch.manifest)  # Without it, a rival would count as the image.
             self.manifests.record_committed_manifest(batch.manifest)
 
     def _record_commit_latency(self, key: ObjectKey, now: float) -> None:

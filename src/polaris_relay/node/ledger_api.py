@@ -19,6 +19,7 @@ from polaris_relay.model.api import (
     PipelineActivation,
     SiteStatus,
     SummitIdentity,
+    UploadPlan,
     VerifyProblem,
     VerifyReport,
     VerifyRequest,
@@ -43,6 +44,8 @@ MAX_WAIT_S = 60.0
 _AMBIGUOUS_WAIT_DELAY_S = 1.0
 """Limits the request rate of a client that repeats a refused wait at once."""
 _REPLICATION_TIMEOUT_S = 2.0
+_SIBLING_TIMEOUT_S = 1.0
+"""Time that a declaration waits for a sibling's copy. It is below the request timeout of a client."""
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
 MAX_LIST_LIMIT = 10_000
@@ -98,9 +101,24 @@ class LedgerApi:
 
     async def _declare_object(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
-        plan = await self._driver.call_core(
-            lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
-        )
+
+        def declare_object(core: LedgerCore, now: float) -> UploadPlan:
+            return _require_ingest(core).declare_object(declaration, now)
+
+        def is_replicated(core: LedgerCore) -> bool:
+            return _require_ingest(core).is_declaration_replicated(declaration.object_key, plan.submission_id)
+
+        plan = await self._driver.call_core(declare_object, is_write=True)
+        if "compares_digests" in request.query:
+            return create_json_response(plan)
+        if not await self._driver.call_core(lambda core, now: is_replicated(core)):
+            await self._driver.wait_until(is_replicated, _SIBLING_TIMEOUT_S)
+            plan = await self._driver.call_core(declare_object, is_write=True)  # It may have lost meanwhile.
+            if not await self._driver.call_core(lambda core, now: is_replicated(core)):
+                raise RetryableError(
+                    f"no other summit ledger has confirmed the declaration of {declaration.object_key}: "
+                    "repeat it, or declare and wait with compares_digests=1"
+                )
         return create_json_response(plan)
 
     async def _predict_reference(self, request: web.Request) -> web.Response:
@@ -130,18 +148,26 @@ class LedgerApi:
 
     async def _get_object(self, request: web.Request) -> web.Response:
         key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
+        relies_on_id = "wait" in request.query and "compares_digests" not in request.query
+
+        def is_confirmed(core: LedgerCore) -> bool:
+            return not relies_on_id or core.ingest is None or core.ingest.is_manifest_replicated(key)
+
         if (wait := request.query.get("wait")) is not None:
             if wait not in list(Milestone):
                 raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
             await self._driver.wait_until(
-                lambda core: ledger_status.has_reached(core, key, Milestone(wait)),
+                lambda core: ledger_status.has_reached(core, key, Milestone(wait)) and is_confirmed(core),
                 MAX_WAIT_S if timeout_s is None else timeout_s,
             )
 
-        relies_on_id = wait is not None and "compares_digests" not in request.query
-
         def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, bool]:
             status = ledger_status.get_object_status(core, key, now)
+            if status.milestones and not is_confirmed(core):
+                reason = (
+                    "no other summit ledger lists its manifest, which a wait needs without compares_digests=1"
+                )
+                status.milestones, status.summary.saved, status.waiting_reason = [], False, reason
             return status, relies_on_id and bool(status.milestones) and ledger_status.is_wait_ambiguous(
                 core, key
             )

@@ -21,9 +21,9 @@ from polaris_relay.ledger.ingest.activation import ActivationExchange
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
 from polaris_relay.ledger.ingest.identity import (
     can_inherit_files,
-    can_join,
     choose_declaration_digest,
     corrects_labels,
+    find_joined_submission,
     find_own_exposure,
     may_own_files,
 )
@@ -138,6 +138,22 @@ class IngestCore:
     def find_contention(self, key: ObjectKey, contents: ObjectContents) -> Contention:
         open_object = self._open_objects.objects.get(key)
         return max(contents.contention, open_object.find_contention() if open_object else Contention.NONE)
+
+    def is_declaration_replicated(self, key: ObjectKey, submission_id: bytes) -> bool:
+        """Whether a majority of the replicas knows the submission, if it is open and has several hosts."""
+        open_object = self._open_objects.objects.get(key)
+        if not self._context.replicas.siblings or open_object is None:
+            return True
+        submission = open_object.submissions.get(submission_id)
+        return submission is None or submission.is_single_host or submission_id in open_object.replicated_ids
+
+    def is_manifest_replicated(self, key: ObjectKey) -> bool:
+        """Whether a majority of the replicas lists the first manifest of `key`."""
+        if not self._context.replicas.siblings:
+            return True
+        first_sequences = self._contents.get_contents(key).sequences[:1]
+        inventories = self._inventories.sibling_inventories.values()
+        return any(sequence in item.manifests for item in inventories for sequence in first_sequences)
 
     def has_other_exposures(self, key: ObjectKey, contents: ObjectContents) -> bool:
         return bool(contents.rivals or self.find_contention(key, contents))
@@ -444,7 +460,7 @@ class IngestCore:
                 raise ConflictError(f"{key} already has the files of another camera or exposure")
             return earlier
         provenance = get_provenance(declaration, is_subset=is_subset)
-        joined = next((item for item in candidates if can_join(declaration, item, is_subset=is_subset)), None)
+        joined = find_joined_submission(declaration, candidates, contents, is_subset=is_subset)
         has_every_file = declaration.is_single_host and not is_subset
         is_corrected = not contents.is_sealed and corrects_labels(declaration.exposure, earlier.exposure)
         if (

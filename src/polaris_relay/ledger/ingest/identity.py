@@ -6,6 +6,7 @@ milestones of another exposure for its own.
 
 from collections.abc import Collection
 
+from polaris_relay.ledger.ingest.contention import compute_contention
 from polaris_relay.ledger.ingest.contents import ObjectContents, is_retake
 from polaris_relay.ledger.ingest.submission import (
     Submission,
@@ -62,6 +63,23 @@ def can_join(declaration: Declaration, earlier: Submission, *, is_subset: bool) 
     return get_provenance(declaration, is_subset=is_subset).continues(earlier.provenance) and (
         is_subset or earlier.provenance is None or not is_later_exposure(declaration, earlier)
     )
+
+
+def find_joined_submission(
+    declaration: Declaration, candidates: list[Submission], contents: ObjectContents, *, is_subset: bool
+) -> Submission | None:
+    """Return the first of `candidates` that `declaration` may add its files to.
+
+    A resubmission states that its exposure is among them. Only a fingerprint or `camera_id` tells which.
+    """
+    joinable = [item for item in candidates if can_join(declaration, item, is_subset=is_subset)]
+    if len(joinable) > 1 and get_provenance(declaration, is_subset=is_subset).is_resubmission:
+        provenance = get_provenance(declaration, is_subset=False)
+        if identified := [item for item in joinable if provenance.continues(item.provenance)]:
+            return max(identified, key=lambda item: provenance.has_equal_files(item.provenance))
+        if compute_contention(joinable, joinable[0], contents):
+            return None
+    return next(iter(joinable), None)
 
 
 def may_own_files(declaration: Declaration, sealed: Submission, *, is_subset: bool) -> bool:

@@ -47,6 +47,8 @@ class OpenObject:
     """By submission ID, oldest first."""
     files_by_relay: dict[str, set[FileKey]] = field(default_factory=dict)
     """The current report of each answering relay."""
+    replicated_ids: set[bytes] = field(default_factory=set)
+    """The submissions that a sibling has stored as having several hosts."""
     has_report: bool = False
     """Whether a relay has answered a query of this process."""
     query_time: float = -math.inf
@@ -253,9 +255,10 @@ class OpenObjects:
             if received.abandoned_names - submission.abandoned_names:
                 submission.abandoned_names |= received.abandoned_names
                 open_object.record_progress(now)
-            return
-        if update.idle_s < self._context.config.settings.seal_timeout_s:
+        elif update.idle_s < self._context.config.settings.seal_timeout_s:
             self._adopt_submission(received, sent_time - update.idle_s)
+        if not received.is_single_host and (open_object := self.objects.get(received.object_key)):
+            open_object.replicated_ids.add(received.submission_id)
 
     def recover_submissions(self, relay: str, records: list[bytes], now: float) -> None:
         """Open the submissions that `relay` has stored and that this ledger does not know."""

@@ -39,10 +39,13 @@ def convert_to_image(manifest: BatchManifest) -> ImageManifest:
     return replace(image, entries=manifest.parent_entries)
 
 
-def find_resubmitted_digests(rival: ObjectContents, catalog: Catalog, manifests: ManifestIndex) -> set[bytes]:
+def find_resubmitted_digests(
+    rival: ObjectContents, catalog: Catalog, manifests: ManifestIndex, *, is_amended: bool
+) -> set[bytes]:
     """Return the science digests of the images with another ID that may be the same exposure as `rival`.
 
-    A camera that got a conflict may have submitted it again. Only images of its size and labels are read.
+    A camera that got a conflict may have submitted it again. Only images with its labels are read, and only
+    those of its size unless it has absent files or `is_amended`, in which case either may be partial.
     """
     keys, exposure = {manifest.object_key for manifest in rival.manifests}, rival.manifests[0].exposure
     total_bytes = sum(entry.file.size for entry in rival.entries.values())
@@ -51,8 +54,9 @@ def find_resubmitted_digests(rival: ObjectContents, catalog: Catalog, manifests:
         row.sequence
         for row in rows
         if row.object_key not in keys
-        and (row.total_bytes, row.exposure.field, row.exposure.band, row.exposure.is_calibration)
-        == (total_bytes, exposure.field, exposure.band, exposure.is_calibration)
+        and (is_amended or rival.absent_names or row.total_bytes == total_bytes)
+        and (row.exposure.field, row.exposure.band, row.exposure.is_calibration)
+        == (exposure.field, exposure.band, exposure.is_calibration)
     )
     candidates = filter(None, map(manifests.get_manifest, sequences))
     return {entry.file.digest for manifest in candidates for entry in manifest.entries if entry.detector}

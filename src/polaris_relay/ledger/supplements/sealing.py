@@ -20,7 +20,7 @@ from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
-from polaris_relay.ledger.ingest.contents import ContentsIndex
+from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
 from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.inventories import InventoryExchange
@@ -266,7 +266,7 @@ class SupplementSealer:
         if rivals and not self._manifests.list_manifests(key):
             entries = (entry for batch in batches for entry in batch.manifest.batch_entries)
             digests = {entry.file.digest for entry in entries if entry.detector}
-            digests |= find_resubmitted_digests(rivals[0], self._context.catalog, self._manifests)
+            digests |= self._find_resubmitted_digests(rivals[0], is_amended=len(rivals[0].manifests) > 1)
             sequence = self._sequences.create_sequence(needs_batch=True)
             self._manifests.add_manifest(create_rival_manifest(sequence, key, rivals[0], winner, digests))
             logger.warning("sealed %s", key, extra={"image_id": parent.object_id})
@@ -283,7 +283,7 @@ class SupplementSealer:
             return False
         if is_rival_id(parent.object_id):
             rival = self._contents.get_contents(parent.object_key)
-            digests = find_resubmitted_digests(rival, self._context.catalog, self._manifests)
+            digests = self._find_resubmitted_digests(rival, is_amended=True)
             entries = [
                 replace(entry, detector=None, reference=None) if entry.file.digest in digests else entry
                 for entry in entries
@@ -297,6 +297,19 @@ class SupplementSealer:
             pipeline_id = self._pipelines.get_active_pipeline()
         self._seal_supplement(chain, coverage, entries, reference, pipeline_id)
         return True
+
+    def _find_resubmitted_digests(self, rival: ObjectContents, *, is_amended: bool) -> set[bytes]:
+        """Raises RetryableError while this ledger may lack a manifest that the summit sealed before `rival`.
+
+        The summit itself omits the files of `rival` from the batch of a copy that it seals later.
+        """
+        inventory = self._inventories.get_inventory(self._context.config.get_site(SiteRole.SOURCE))
+        stored = (item for item in rival.manifests if item.entries)
+        if inventory.manifests - self._manifests.sequences or any(
+            item.sequence not in inventory.manifests for item in stored
+        ):
+            raise RetryableError("this ledger may lack manifests of the summit")
+        return find_resubmitted_digests(rival, self._context.catalog, self._manifests, is_amended=is_amended)
 
     def _load_chain(self, parent_id: str, stop_id: str | None = None) -> SupplementChain:
         """The chain ends before `stop_id`, even if that image has a batch."""
