@@ -10,6 +10,7 @@ from blake3 import blake3
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.own_files import list_sealed_files
 from polaris_relay.model.api import (
     DIGEST_HEADER,
     TICKET_HEADER,
@@ -53,9 +54,12 @@ class HttpCamera:
         plan = await self.request_json(request, UploadPlan)
         self.uploads = {upload.name: upload for upload in plan.uploads}
 
+    def get_content(self, name):
+        return (name + self.camera_id * name.endswith(".fits")).encode()
+
     async def upload_files(self, names):
         for name in names:
-            content = (name + self.camera_id * name.endswith(".fits")).encode()
+            content = self.get_content(name)
             headers = {TICKET_HEADER: self.uploads[name].ticket, DIGEST_HEADER: blake3(content).hexdigest()}
             request = Request("PUT", "/v1/files", headers=headers, body=content)
             await self.pool.send_request(self.uploads[name].relays[0], request)
@@ -92,16 +96,27 @@ async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(
             winner, loser = await start_race("single-host", NAMES[:1], is_single_host=True)
             await winner.upload_files(NAMES)
             await winner.wait_until_saved()
+            with pytest.raises(ConflictError):
+                await loser.repeat_declaration()
 
             winner, loser = await start_race("waiting-host", NAMES[:1])
             waiting = asyncio.create_task(loser.wait_until_saved())
             await winner.upload_files(NAMES)
             with pytest.raises(RetryableError, match="repeat the declaration"):
                 await waiting
-            await winner.wait_until_saved(compares_digests=1)
+            status = await winner.wait_until_saved(compares_digests=1)
             await winner.repeat_declaration()
-            with pytest.raises(RetryableError, match="repeat the declaration"):
-                await loser.wait_until_saved()
+            stored_files = {upload.stored for upload in winner.uploads.values()}
+            assert stored_files == list_sealed_files(status)
+            assert {file.digest for file in stored_files} == {
+                blake3(winner.get_content(name)).digest() for name in NAMES
+            }
+            # Without `compares_digests`, the two cameras send the same request.
+            for camera in (loser, winner):
+                with pytest.raises(RetryableError, match="repeat the declaration"):
+                    await camera.wait_until_saved()
+            with pytest.raises(ConflictError):
+                await loser.repeat_declaration()
 
 
 async def test_ledger_without_its_siblings_serves_only_clients_that_compare_digests(start_cluster, tmp_path):
@@ -141,25 +156,34 @@ async def test_losing_http_host_that_waits_right_after_the_winners_declaration_g
                 await loser.wait_until_saved()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K270")
 async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        key, files = create_key("image"), [DeclaredFile(path.name) for path in paths]
-        first, second = (
-            Declaration(key, Exposure(time.time() + offset_s), files, camera_id="camera")
-            for offset_s in (-1, 0)
-        )
-        await camera.upload_files(await camera.declare_object(first), paths)
-        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        with pytest.raises(ConflictError, match="another camera or exposure"):
-            await camera.declare_object(second)
-        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "journal") as restarted:
-            await restarted.declare_object(second)
-            with pytest.raises(ConflictError, match="readout_time"):
-                await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        await camera.declare_object(first)
-        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        with pytest.raises(ConflictError, match="is_calibration=False"):
-            await camera.ingest_image(paths, "image", is_calibration=True)
+        files = [DeclaredFile(path.name) for path in paths]
+        for image_id, camera_id in (("journal-id", None), ("explicit-id", "camera")):
+            key = create_key(image_id)
+            first, second = (
+                Declaration(key, Exposure(time.time() + offset_s), files, camera_id=camera_id)
+                for offset_s in (-1, 0)
+            )
+            await camera.upload_files(await camera.declare_object(first), paths)
+            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            with pytest.raises(ConflictError, match="another camera or exposure"):
+                await camera.declare_object(second)
+            with pytest.raises(ConflictError, match="another camera or exposure"):
+                await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            async with AsyncIngestClient(tiny_cluster.config, tmp_path / "journal") as restarted:
+                if camera_id is None:
+                    with pytest.raises(ConflictError, match="another camera or exposure"):
+                        await restarted.declare_object(second)
+                else:
+                    await restarted.declare_object(second)
+                with pytest.raises(ConflictError, match="readout_time" if camera_id else "another camera"):
+                    await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            await camera.declare_object(first)
+            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            with pytest.raises(ConflictError, match="is_calibration=False"):
+                await camera.ingest_image(paths, image_id, is_calibration=True)
 
 
 async def test_readout_host_of_the_losing_camera_is_not_told_saved(tiny_cluster, tmp_path):
