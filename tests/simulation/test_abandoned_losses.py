@@ -1,0 +1,106 @@
+"""A sealed file of which no site has a copy can be abandoned by name. All times are virtual."""
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.config.cluster import Settings
+from polaris_relay.ledger.status import get_site_status
+from polaris_relay.model.api import Abandonment, CopyState
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.supplements import ReprocessRequest, ReprocessState
+from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_declarations import NAMES
+from tests.simulation.test_repair import cut_links
+from tests.simulation.test_sealing import (
+    RELAY,
+    get_status,
+    list_files,
+    list_manifests,
+    upload_once,
+    wait_for_manifest,
+    wait_until_saved,
+)
+
+pytestmark = pytest.mark.xfail(strict=True, reason="K229")
+
+LOST_NAME = NAMES[0]
+
+
+def lose_sealed_file(stalled=()):
+    """Destroy the only copy of LOST_NAME in an outage, and end the outage."""
+    options = SimulationOptions(
+        Scope.SYSTEM, gateways_per_site=0, tick_interval_s=0.1, settings=Settings(deadline_s=12.0)
+    )
+    cluster = ScriptedCluster(options)
+    cluster.scheduler.advance_clock(4.0)
+    cut_links(cluster, ["summit-base", "public-internet"])
+    image = upload_once(cluster, stalled=stalled)
+    wait_for_manifest(cluster, image)
+    cluster.relays[RELAY].corrupt_file(image.files[LOST_NAME])
+    cluster.checker.failing_files.add(image.files[LOST_NAME])
+    cut_links(cluster, [])
+    return cluster, image
+
+
+def abandon_files(cluster, image, names):
+    cluster.ledgers[SUMMIT].machine.ingest.abandon_files(image.key, Abandonment(names), cluster.scheduler.now)
+
+
+def wait_for_loss(cluster, image):
+    core = cluster.ledgers[SUMMIT].machine
+    cluster.wait_until(
+        lambda: core.losses.find_lost() and get_status(cluster, image).summary.batch, "the loss", 120
+    )
+
+
+def test_image_is_saved_without_a_lost_file_only_after_it_is_abandoned_by_name():
+    cluster, image = lose_sealed_file()
+    cluster.wait_until(lambda: get_status(cluster, image).unheld_files, "the quarantine")
+    with pytest.raises(RetryableError, match=LOST_NAME):
+        abandon_files(cluster, image, [LOST_NAME])
+    wait_for_loss(cluster, image)
+    for names in (None, NAMES[1:]):
+        abandon_files(cluster, image, names)
+        cluster.scheduler.advance_clock(3.0)
+        status = get_status(cluster, image)
+        assert (status.milestones, status.abandoned_files, status.lost_files) == ([], [], [LOST_NAME])
+
+    abandon_files(cluster, image, NAMES)
+    wait_until_saved(cluster, image)
+    cluster.lose_disk(SUMMIT)
+    cluster.scheduler.advance_clock(15.0)
+    abandon_files(cluster, image, [LOST_NAME])
+    assert len(list_manifests(cluster, image)) == 2
+    for name, ledger in cluster.ledgers.items():
+        status, site = get_status(cluster, image, name), get_site_status(ledger.machine, 0.0)
+        assert set(list_files(*status.manifests)) == {image.files[name] for name in NAMES[1:]}
+        assert (status.abandoned_files, status.summary.partial) == ([LOST_NAME], True)
+        assert set(status.summary.copies.values()) == {CopyState.HELD}
+        assert (site.lost_files, site.backlog_count, site.held_count) == ({}, 0, 1)
+        assert not any(site.lacking_image_counts.values())
+        assert not ledger.machine.acquirer.acquisitions
+    reply = cluster.ledgers[MAIN].machine.supplements.reprocess_image(image.key.object_id, ReprocessRequest())
+    assert reply.state is ReprocessState.COMPLETE
+
+
+@pytest.mark.parametrize("has_other_bytes", [False, True])
+def test_lost_file_that_arrives_after_its_abandonment_gets_its_alerts_once(has_other_bytes):
+    cluster, image = lose_sealed_file(stalled=NAMES[-1:])
+    wait_for_loss(cluster, image)
+    abandon_files(cluster, image, [LOST_NAME, NAMES[-1]])
+    wait_until_saved(cluster, image)
+    cluster.scheduler.advance_clock(5.0)
+    assert get_status(cluster, image).abandoned_files == [LOST_NAME, NAMES[-1]]
+
+    if has_other_bytes:
+        image.files[LOST_NAME] = replace(image.files[LOST_NAME], digest=bytes(32))
+    upload_once(cluster, image)
+    cluster.scheduler.advance_clock(15.0)
+    status = get_status(cluster, image, MAIN)
+    assert status.summary.saved and not status.summary.partial
+    assert set(list_files(*status.manifests)) == set(image.files.values())
+    batches = cluster.ledgers[MAIN].machine.batches
+    supplements = [batches.get_batch(batches.find_sequence(item)) for item in status.supplement_ids]
+    subtracted_files = sorted(task.science for batch in supplements for task in batch.manifest.list_tasks())
+    assert subtracted_files == [image.files[LOST_NAME], image.files[NAMES[-1]]]
