@@ -156,7 +156,6 @@ async def test_losing_http_host_that_waits_right_after_the_winners_declaration_g
                 await loser.wait_until_saved()
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K270")
 async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         files = [DeclaredFile(path.name) for path in paths]

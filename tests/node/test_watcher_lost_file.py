@@ -5,7 +5,11 @@ import shutil
 
 import pytest
 
+from polaris_relay.client.download import download_object
+from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.upload_guard import UploadGuard
 from polaris_relay.client.watch import planner, watcher
+from polaris_relay.model.api import Milestone
 from polaris_relay.runtime.tasks import TaskSet
 from tests.client.test_watch_delivery import replace_by_gzip
 from tests.node import test_recovery
@@ -18,6 +22,8 @@ start_observatory = test_recovery.start_observatory
 async def damaged_image(start_observatory, tmp_path, monkeypatch):
     """Yields the observatory, the name of the lost file, and the paths that are still without a notice."""
     monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 1.0)
+    # The guard could upload the file to another relay before the camera changes it.
+    monkeypatch.setattr(UploadGuard, "watch_upload", lambda *arguments: None)
     observatory = await start_observatory()
     await observatory.set_links(["summit-base"], "down")
     (directory := tmp_path / "camera" / "image").mkdir(parents=True)
@@ -48,9 +54,13 @@ async def test_every_file_in_the_directory_gets_a_notice(damaged_image):
     await wait_until(lambda: not unreported_paths, test_recovery.TIMEOUT_S)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K229: a sealed file cannot be abandoned")
-async def test_lost_file_can_be_abandoned(damaged_image):
+async def test_lost_file_can_be_abandoned(damaged_image, tmp_path):
     observatory, lost_name, _ = damaged_image
     await observatory.wait_for_batch("summit", "image")
-    status = await observatory.ingest.abandon_files("image", [lost_name])
-    assert status.abandoned_files == [lost_name]
+    async with AsyncIngestClient(observatory.ingest.config, tmp_path / "other-journal") as client:
+        status = await client.abandon_files("image", [lost_name], timeout_s=test_recovery.TIMEOUT_S)
+        assert status.abandoned_files == [lost_name]
+        key = status.summary.object_key
+        await client.wait_for_milestone(key, Milestone.DISTRIBUTED, timeout_s=test_recovery.TIMEOUT_S)
+    files = await download_object(observatory.operator, key, tmp_path / "fetched", site="base")
+    assert {file.name for file in files} == {path.name for path in observatory.paths} - {lost_name}

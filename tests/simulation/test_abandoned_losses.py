@@ -7,7 +7,7 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import Abandonment, CopyState
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.supplements import ReprocessRequest, ReprocessState
+from polaris_relay.model.supplements import ReprocessRequest
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_declarations import NAMES
@@ -22,8 +22,6 @@ from tests.simulation.test_sealing import (
     wait_until_saved,
 )
 
-pytestmark = pytest.mark.xfail(strict=True, reason="K229")
-
 LOST_NAME = NAMES[0]
 
 
@@ -37,6 +35,7 @@ def lose_sealed_file(stalled=()):
     cut_links(cluster, ["summit-base", "public-internet"])
     image = upload_once(cluster, stalled=stalled)
     wait_for_manifest(cluster, image)
+    cluster.scheduler.advance_clock(6.0)
     cluster.relays[RELAY].corrupt_file(image.files[LOST_NAME])
     cluster.checker.failing_files.add(image.files[LOST_NAME])
     cut_links(cluster, [])
@@ -81,7 +80,8 @@ def test_image_is_saved_without_a_lost_file_only_after_it_is_abandoned_by_name()
         assert not any(site.lacking_image_counts.values())
         assert not ledger.machine.acquirer.acquisitions
     reply = cluster.ledgers[MAIN].machine.supplements.reprocess_image(image.key.object_id, ReprocessRequest())
-    assert reply.state is ReprocessState.COMPLETE
+    assert reply.detectors == NAMES[2:]  # These have no reference file.
+    cluster.wait_until(lambda: reply.image_id in cluster.checker.published, "the supplementary image")
 
 
 @pytest.mark.parametrize("has_other_bytes", [False, True])
@@ -102,5 +102,5 @@ def test_lost_file_that_arrives_after_its_abandonment_gets_its_alerts_once(has_o
     assert set(list_files(*status.manifests)) == set(image.files.values())
     batches = cluster.ledgers[MAIN].machine.batches
     supplements = [batches.get_batch(batches.find_sequence(item)) for item in status.supplement_ids]
-    subtracted_files = sorted(task.science for batch in supplements for task in batch.manifest.list_tasks())
-    assert subtracted_files == [image.files[LOST_NAME], image.files[NAMES[-1]]]
+    processed_files = sorted(entry.file for batch in supplements for entry in batch.manifest.batch_entries)
+    assert processed_files == [image.files[LOST_NAME], image.files[NAMES[-1]]]

@@ -1,5 +1,7 @@
 """A request that names only an ID is refused if it may mean another exposure. All times are virtual."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
@@ -178,13 +180,29 @@ def test_late_file_of_a_declaration_with_a_new_readout_time_is_sealed_once():
     assert status.summary.saved and list_files(*status.manifests) == sorted(image.files.values())
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="K245: a manifest has only one readout time")
 def test_declaration_with_a_new_readout_time_gets_the_plan_of_its_own_files():
     cluster = create_cluster()
     image = upload_late_file_with_new_readout_time(cluster)
     assert {upload.stored for upload in declare_again(cluster, image, SUMMIT).uploads} == set(
         image.files.values()
     )
+    retake = create_host(cluster, create_rival(image), 15, camera_id="camera")
+    with pytest.raises(ConflictError):
+        declare_again(cluster, retake, SUMMIT)
+
+
+@pytest.mark.parametrize("has_equal_files", [True, False])
+def test_new_readout_time_completes_a_sealed_image_only_after_equal_uploads(has_equal_files):
+    cluster = create_cluster(seal_timeout_s=5.0)
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    first = upload_once(cluster, create_host(cluster, image, -15, camera_id="camera"), stalled=NAMES[-1:])
+    second = create_host(cluster, image if has_equal_files else create_rival(image), 0, camera_id="camera")
+    upload_once(cluster, second, stalled=NAMES[-1:])
+    wait_for_manifest(cluster, first)
+    cluster.scheduler.advance_clock(6.0)  # The ledger closes both submissions.
+    with contextlib.nullcontext() if has_equal_files else pytest.raises(ConflictError):
+        upload_once(cluster, second)
+    assert get_status(cluster, first).missing_files == ([] if has_equal_files else NAMES[-1:])
 
 
 def test_retake_without_uploads_makes_the_wait_ambiguous():

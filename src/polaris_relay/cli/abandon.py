@@ -19,7 +19,7 @@ def abandon_files(
     config_path: ConfigOption,
     image_id: Annotated[str, typer.Argument(metavar="IMAGE_ID")],
     file_names: Annotated[
-        list[str] | None, typer.Argument(metavar="FILE_NAME", help="Default: every missing file.")
+        list[str] | None, typer.Argument(metavar="FILE_NAME", help="Default: every file that never arrived.")
     ] = None,
     force: Annotated[
         bool,
@@ -37,6 +37,11 @@ def abandon_files(
             raise ConflictError(
                 f"abandoned the named files, but image {image_id} still lacks {len(status.missing_files)} "
                 f"more, such as {status.missing_files[0]!r}"
+            )
+        if status.lost_files:
+            raise ConflictError(
+                f"no site has {len(status.lost_files)} of the sealed files of image {image_id}, such as "
+                f"{status.lost_files[0]!r}: ingest them again, or name each as FILE_NAME to abandon it"
             )
         status = client.wait_for_milestone(status.summary.object_key, wait, timeout_s=timeout_s, force=force)
     print_submission(status, as_json)

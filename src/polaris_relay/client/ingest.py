@@ -259,6 +259,8 @@ class AsyncIngestClient(AsyncClient):
         async def attempt_declaration() -> Declaration:
             token, clocks = await self._fetch_token(declaration.object_key, resubmit)
             journaled = msgspec.structs.replace(declaration, token=token, clocks=clocks)
+            # If the summit refuses it, a later wait must not succeed for another exposure.
+            self._own_files[journaled.object_key] = OwnFiles(journaled, exposure)
             plan = await self._request_plan(journaled)
             await self._record_declaration(journaled, is_retake)
             stored_files = {upload.stored for upload in plan.uploads if upload.stored}
@@ -397,6 +399,7 @@ class AsyncIngestClient(AsyncClient):
         """Give up `file_names`, by default every missing file, so that the image can be saved without them.
 
         Returns the summit's view of the image. A file that arrives all the same is stored and processed.
+        A sealed file of which no site has a copy is given up only if `file_names` lists it.
         An ID with several exposures needs `force`, unless this client has declared or uploaded the image.
         """
         object_key = ObjectKey(ObjectKind.IMAGE, image_id)
@@ -405,9 +408,13 @@ class AsyncIngestClient(AsyncClient):
             None if file_names is None else list(file_names), own.declaration if own else None, force
         )
         request = Request.with_json("POST", f"/v1/objects/{object_key}/abandonment", abandonment)
-        return await _retry_operation(
+        status = await _retry_operation(
             lambda: self._request_json(request, ObjectStatus), object_key, timeout_s
         )
+        if own:
+            names = set(status.abandoned_files).intersection(abandonment.file_names or ())
+            own.uploaded_files = {file for file in own.uploaded_files if file.name not in names}
+        return status
 
     async def get_object_status(
         self, object_key: ObjectKey, *, timeout_s: float | None = None

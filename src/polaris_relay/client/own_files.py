@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from polaris_relay.model.api import Declaration, ObjectStatus
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import Exposure, SubmittedManifest
+from polaris_relay.model.manifest import Exposure, SubmittedManifest, has_equal_readout
 
 
 def list_sealed_files(status: ObjectStatus) -> set[FileKey]:
@@ -32,6 +32,8 @@ class OwnFiles:
     def check_exposure(self, status: ObjectStatus) -> None:
         """Raise ConflictError if all files precede the declaration, and nothing shows that they are its."""
         if self.uploaded_files or not self.earlier_files or list_sealed_files(status) - self.earlier_files:
+            return
+        if has_equal_readout(status.manifests, self.declaration.camera_id, self.exposure):
             return
         first = status.manifests[0]
         provenance = first.provenance if isinstance(first, SubmittedManifest) else None

@@ -304,6 +304,10 @@ class Acquirer:
         self._incomplete &= needed
         needed -= self._holdings.evicted - self._images.required - refills
         needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
+        replaced, fresh = self._context.sets.replaced, self._images.fresh_manifests
+        # A refetch would undo the eviction of the replacement, but a late batch may wait for a failed search.
+        if replaced and not self._images.without_local_batch - SequenceSet.from_numbers(fresh):
+            needed -= replaced & self._losses.find_discarded()
         return needed and needed - self.find_postponed()
 
     def _find_fresh(self) -> SequenceSet:

@@ -156,6 +156,7 @@ class LedgerCore:
                 contents,
                 Pinner(context, inventories, offers, references, pipelines),
                 self.acquirer,
+                losses,
                 self.sequences,
                 self.publisher.is_token_issuer,
             )

@@ -45,7 +45,12 @@ class DurableSets:
     incomplete = _DurableSet("contents/incomplete")
     """The first manifest of each image that has missing files."""
     defeated = _DurableSet("contents/defeated")
-    """The manifests of a rival that was never complete, and whose ID has the batch of another exposure."""
+    """The manifests of a rival that was never complete, and whose ID has the batch of another exposure.
+
+    It also has `replaced`, because no site is expected to hold the files of either kind.
+    """
+    replaced = _DurableSet("contents/replaced")
+    """The manifests that a `LateFilesManifest.replaced_sequences` names."""
     complete_rivals = _DurableSet("contents/complete-rivals")
     """The manifests of the other rivals, whose files get their alerts in rival images."""
     lookup_indexed = _DurableSet("lookup-indexed")

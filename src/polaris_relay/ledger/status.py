@@ -121,7 +121,8 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         reason = "two cameras sent different bytes; the committed batch will decide between them"
     elif not contents.is_complete or unsealed_files:
         reason = "the manifest is not sealed yet"
-    waits = (_explain_wait(core, manifest.sequence) for manifest in manifests)
+    replaced = contents.replaced_sequences
+    waits = (_explain_wait(core, item.sequence) for item in manifests if item.sequence not in replaced)
     reason = reason or next(filter(None, waits), None)
     if reason is None and not core.inventories.is_saved(*contents.sequences):
         reason = "no two sites have both the first and the late files"
@@ -153,6 +154,9 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
             for sequence in contents.sequences
             for file in core.acquirer.list_missing_files(sequence)
         ),
+        lost_files=sorted(file.name for file in core.ingest.find_abandonable_files(contents))
+        if core.ingest
+        else [],
     )
 
 
@@ -226,7 +230,9 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         links=[],
         image_count=len(core.manifests.images - core.images.superseded),
         held_count=len(
-            (inventory.receipts & core.manifests.images) - core.images.superseded - core.contents.incomplete
+            ((inventory.receipts | core.context.sets.replaced) & core.manifests.images)
+            - core.images.superseded
+            - core.contents.incomplete
         ),
         evicted_count=len(inventory.evicted),
         misplaced_count=len(core.holdings.misplaced),
@@ -327,7 +333,7 @@ def _count_second_copies(core: LedgerCore, duplicated: SequenceSet) -> int:
 
 
 def _count_lacking_images(core: LedgerCore) -> dict[str, int]:
-    images = core.manifests.images - core.images.superseded
+    images = core.manifests.images - core.images.superseded - core.context.sets.replaced
     inventories = {site: core.inventories.get_inventory(site) for site in core.context.config.sites}
     return {
         site: len(images - inventory.receipts - inventory.unavailable - inventory.evicted)
@@ -444,7 +450,7 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return f"storage error at {failure[0]}: {failure[1].cause}; repair its disk"
     if sequence in core.losses.find_lost():
         names = ", ".join(_list_lost_names(core, sequence)[:10]) or "a file"
-        return f"no site has an intact copy of {names}: ingest it again"
+        return f"no site has an intact copy of {names}: ingest it again, or abandon it by name"
     if acquisition and (missing_files := core.acquirer.list_missing_files(sequence)):
         progress = f"{len(missing_files)} of {len(acquisition.manifest.entries)} files are missing"
         if shortage := health_facts.explain_space_shortage(core, acquisition):

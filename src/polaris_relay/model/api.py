@@ -85,7 +85,7 @@ class Abandonment(msgspec.Struct, frozen=True):
     """The camera gives up declared files of an image, which can then be saved without them."""
 
     file_names: Annotated[list[str], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] | None = None
-    """None means every file that is missing."""
+    """None means every file that is missing. It does not include `ObjectStatus.lost_files`."""
     declaration: Declaration | None = None
     """Identifies the exposure. An ID that has had several needs this or `force`."""
     force: bool = False
@@ -227,6 +227,8 @@ class ObjectStatus(msgspec.Struct):
     """Files that have reached the summit, and that no manifest lists yet."""
     has_other_exposures: bool = False
     """Whether the summit knows that another exposure has been submitted under this ID."""
+    lost_files: list[str] = []
+    """Files of `manifests` of which no site has an intact copy, as the summit has determined."""
 
     def __post_init__(self) -> None:
         self.manifests = list(map(convert_record, self.manifests))

@@ -1,6 +1,7 @@
 """Manifests: the immutable description of an image or reference, or of a later change to it."""
 
 import enum
+from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated, ClassVar, Literal
 
 import msgspec
@@ -29,6 +30,10 @@ class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
     field: Label | None = None
     band: Label | None = None
     is_calibration: bool = False
+
+    def has_equal_labels(self, other: "Exposure") -> bool:
+        """Return whether the exposures differ at most in `readout_time`."""
+        return msgspec.structs.replace(self, readout_time=other.readout_time) == other
 
     def has_other_labels(self, other: "Exposure") -> bool:
         """Return whether both exposures state a field, or a band, and disagree."""
@@ -134,6 +139,8 @@ class Contention(enum.IntEnum):
     """A coordinator or a readout host, which may be waiting for a milestone of the ID."""
 
 
+Readout = tuple[str, float]
+"""The `camera_id` and the readout time of a declaration."""
 Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
 
 
@@ -190,6 +197,8 @@ class ImageManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="image"):
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Set by the proposer of a resubmitted image: the reference's detectors that it has no file for."""
     contention: Contention | msgspec.UnsetType = msgspec.UNSET
+    equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The declarations with another readout time whose hosts had uploaded exactly the sealed files."""
     parent_image_id: ClassVar[None] = None
 
 
@@ -200,6 +209,9 @@ class LateFilesManifest(_BaseManifest, frozen=True, kw_only=True, tag="late_file
     abandoned_files: tuple[str, ...] = ()
     provenance: Provenance | None = None
     contention: Contention | msgspec.UnsetType = msgspec.UNSET
+    equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
+    replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Manifests with a file that was lost and then abandoned. `entries` has all their other files."""
     is_supplement: bool = True
     """Identifies this kind in the stored form."""
 
@@ -253,6 +265,15 @@ def get_parent_id(manifest: Manifest) -> str | None:
     return manifest.parent_image_id if isinstance(manifest, SupplementaryManifest) else None
 
 
+def has_equal_readout(manifests: Iterable[Manifest], camera_id: str | None, exposure: Exposure) -> bool:
+    """Return whether one of `manifests` has recorded its files as those of `camera_id` and `exposure`."""
+    return any(
+        (camera_id, exposure.readout_time) in item.equal_readouts and exposure.has_equal_labels(item.exposure)
+        for item in manifests
+        if isinstance(item, ImageManifest | LateFilesManifest) and isinstance(item.equal_readouts, tuple)
+    )
+
+
 class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Reads a manifest of any kind and release. Before release 0.5 they had no tag, and these fields."""
 
@@ -277,6 +298,8 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     contention: Contention | msgspec.UnsetType = msgspec.UNSET
+    equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
+    replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 def convert_record(record: ManifestRecord | Manifest) -> Manifest:

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass, replace
 
+from msgspec import structs
+
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.references.order import find_refused_references
@@ -29,6 +31,12 @@ MAX_READOUT_DIFFERENCE_S = 10.0
 _CameraManifest = ImageManifest | LateFilesManifest
 
 
+def _get_replaced_sequences(manifest: Manifest) -> tuple[SequenceNumber, ...]:
+    if isinstance(manifest, LateFilesManifest) and isinstance(manifest.replaced_sequences, tuple):
+        return manifest.replaced_sequences
+    return ()
+
+
 @dataclass(frozen=True)
 class ObjectContents:
     manifests: list[Manifest]
@@ -42,6 +50,8 @@ class ObjectContents:
     """The manifests of other exposures with the same ID."""
     has_batch: bool
     """The first of `manifests` is the committed one."""
+    dropped_files: frozenset[FileKey] = frozenset()
+    """Sealed files that were lost and then abandoned. The `entries` of `manifests` omit them."""
 
     @property
     def is_contested(self) -> bool:
@@ -67,7 +77,13 @@ class ObjectContents:
 
     @property
     def sequences(self) -> list[SequenceNumber]:
-        return [manifest.sequence for manifest in self.manifests]
+        """The manifests whose copies decide the milestones."""
+        replaced = self.replaced_sequences
+        return [manifest.sequence for manifest in self.manifests if manifest.sequence not in replaced]
+
+    @property
+    def replaced_sequences(self) -> set[SequenceNumber]:
+        return {sequence for item in self.manifests for sequence in _get_replaced_sequences(item)}
 
     @property
     def contention(self) -> Contention:
@@ -193,6 +209,18 @@ def _find_completion(
     return None
 
 
+def _omit_dropped_files(known: list[Manifest]) -> list[Manifest]:
+    """Return `known`, in which each replaced manifest has only the files that its replacement lists."""
+    manifests = {item.sequence: item for item in known}
+    for item in known:
+        if sequences := _get_replaced_sequences(item):
+            files = {entry.file for entry in item.entries}
+            for replaced in filter(None, map(manifests.get, sequences)):
+                entries = tuple(entry for entry in replaced.entries if entry.file in files)
+                manifests[replaced.sequence] = structs.replace(replaced, entries=entries)
+    return list(manifests.values())
+
+
 def _merge_manifests(known: list[Manifest], committed_sequence: SequenceNumber | None) -> ObjectContents:
     """Combine manifests of one ID. Of two exposures, choose the one with the batch, or the older.
 
@@ -262,7 +290,10 @@ class ContentsIndex:
             refused = find_refused_references(self._context, self._manifests, key)
             contents = _merge_manifests([item for item in known if item.sequence not in refused], None)
             return replace(contents, rivals=[item for item in known if item.sequence in refused])
-        contents = _merge_manifests(known, committed_sequence)
+        contents = _merge_manifests(_omit_dropped_files(known), committed_sequence)
+        if sequences := contents.replaced_sequences:
+            files = frozenset(e.file for item in known if item.sequence in sequences for e in item.entries)
+            contents = replace(contents, dropped_files=files - {e.file for e in contents.entries.values()})
         first = next(iter(contents.manifests), None)
         if not (isinstance(first, SupplementaryManifest) and is_rival_id(key.object_id)):
             return contents
@@ -333,7 +364,9 @@ class ContentsIndex:
             rivals = SequenceSet.from_numbers(rival.sequence for rival in contents.rivals)
             complete = rivals and self.find_rival_manifests(contents.sequences[0])
             examined = SequenceSet.from_numbers(sequences)
-            sets.defeated = (sets.defeated - examined) | (rivals - complete)
+            replaced = SequenceSet.from_numbers(contents.replaced_sequences)
+            sets.defeated = (sets.defeated - examined) | (rivals - complete) | replaced
+            sets.replaced = (sets.replaced - examined) | replaced
             sets.complete_rivals = (sets.complete_rivals - examined) | complete
 
     def list_unexamined(self) -> SequenceSet:

@@ -20,6 +20,7 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.activation import ActivationExchange
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
 from polaris_relay.ledger.ingest.identity import (
+    adopt_sealed_identity,
     can_inherit_files,
     choose_declaration_digest,
     corrects_labels,
@@ -43,6 +44,7 @@ from polaris_relay.ledger.ingest.submission import (
 )
 from polaris_relay.ledger.ingest.tickets import Ticket, encode_ticket
 from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.references.selection import ReferenceIndex
@@ -52,7 +54,7 @@ from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoun
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Contention, Manifest, ReferenceManifest
 from polaris_relay.model.rival_ids import create_rival_error, is_rival_id
-from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.protocol.ingest_messages import (
     DeclarationReport,
@@ -85,6 +87,7 @@ class IngestCore:
         contents: ContentsIndex,
         pinner: Pinner,
         acquirer: Acquirer,
+        losses: LossDetector,
         sequences: SequenceAllocator,
         is_token_issuer: Callable[[bytes], bool],
     ) -> None:
@@ -97,6 +100,7 @@ class IngestCore:
         self._contents = contents
         self._pinner = pinner
         self._acquirer = acquirer
+        self._losses = losses
         self._is_token_issuer = is_token_issuer
         self._open_objects = OpenObjects(context, holdings, contents)
         self._sealer = Sealer(
@@ -202,6 +206,7 @@ class IngestCore:
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
             self._context.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
         contents = self._contents.get_contents(declaration.object_key)
+        declaration = adopt_sealed_identity(declaration, contents)
         own = find_own_exposure(declaration, contents) if contents.rivals else None
         if own and own.entries.keys() >= set(names) and (own is not contents or contents.is_contested):
             return self._plan_sealed_rival(names, own, contents, now)
@@ -251,6 +256,7 @@ class IngestCore:
             if declaration.object_key != key:
                 raise InvalidInputError(f"declaration.object_key={declaration.object_key}: expected {key}")
             self._list_validated_names(declaration)
+            declaration = adopt_sealed_identity(declaration, contents)
             own = find_own_exposure(declaration, contents) if contents.rivals else None
             if own and own is not contents:
                 return  # A complete rival has no missing file.
@@ -277,6 +283,28 @@ class IngestCore:
             open_object = self._open_objects.add_submission(submission, now)
             open_object.record_progress(now)
             self._open_objects.send_query(open_object, now)
+        self._abandon_lost_files(key, contents, set(abandonment.file_names or ()))
+
+    def find_abandonable_files(self, contents: ObjectContents) -> set[FileKey]:
+        """Return the sealed files that the summit lacks after a failed search of every other site."""
+        lost = self._losses.find_lost() if self._holdings.has_no_pending_relays else EMPTY_SEQUENCES
+        manifests = (self._manifests.get_manifest(item) for item in contents.sequences if item in lost)
+        return {e.file for item in filter(None, manifests) for e in self._holdings.list_missing_entries(item)}
+
+    def _abandon_lost_files(self, key: ObjectKey, contents: ObjectContents, names: set[str]) -> None:
+        """Their camera has uploaded them and may still have them, so only explicit `names` count."""
+        lost_files = {file for file in self.find_abandonable_files(contents) if file.name in names}
+        if lost_files and is_rival_id(key.object_id):
+            raise ConflictError(f"cannot abandon {min(lost_files).name!r}: {key} is a rival image")
+        unheld_files = self._find_lost_files(contents) if self._holdings.has_no_pending_relays else set()
+        pending_files = unheld_files - lost_files if contents.has_batch else unheld_files | lost_files
+        if pending_names := names.intersection(file.name for file in pending_files):
+            raise RetryableError(
+                f"cannot abandon {min(pending_names)!r} of {key} yet: the image needs its batch, and every "
+                "site must have been searched for the file"
+            )
+        if lost_files:
+            self._sealer.seal_replacement(contents, lost_files)
 
     def adopt_files(self, key: ObjectKey, files: Sequence[UnloggedFile], now: float) -> None:
         """Seal those of `files` that the image lacks. The relays hold them, outside any submission."""

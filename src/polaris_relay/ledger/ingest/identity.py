@@ -6,6 +6,8 @@ milestones of another exposure for its own.
 
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from polaris_relay.ledger.ingest.contention import compute_contention
 from polaris_relay.ledger.ingest.contents import ObjectContents, is_retake
 from polaris_relay.ledger.ingest.submission import (
@@ -15,13 +17,23 @@ from polaris_relay.ledger.ingest.submission import (
     get_provenance,
 )
 from polaris_relay.model.api import Declaration
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import Exposure, has_equal_readout
 
 
 def is_later_exposure(declaration: Declaration, earlier: Submission) -> bool:
     """Return whether the exposure of `declaration`, which has every file, contradicts that of `earlier`."""
     provenance = get_provenance(declaration, is_subset=True)
     return is_retake(provenance, declaration.exposure, earlier.provenance, earlier.exposure)
+
+
+def adopt_sealed_identity(declaration: Declaration, contents: ObjectContents) -> Declaration:
+    """Give `declaration` the camera and readout time of `contents`, if its uploads have equaled that."""
+    if contents.provenance and has_equal_readout(
+        contents.manifests, declaration.camera_id, declaration.exposure
+    ):
+        camera_id = contents.provenance.camera_id
+        return replace(declaration, exposure=contents.manifests[0].exposure, camera_id=camera_id)
+    return declaration
 
 
 def choose_declaration_digest(declaration: Declaration, submissions: Collection[Submission]) -> bytes:

@@ -80,14 +80,23 @@ class OpenObject:
         return next(iter(self.list_extending_submissions()), None)
 
     def inherit_sealed_files(self) -> None:
-        """Add the sealed files to each submission of the same exposure, which may lack them."""
+        """Add the sealed files to each submission of the same exposure, and remove the dropped ones."""
         if not self.contents.is_sealed:
             return
         sealed = convert_contents(self.contents)
         for item in self.submissions.values():
+            for file in self.contents.dropped_files:
+                if item.files.get(file.name) == file and self.is_dropped(file):
+                    del item.files[file.name]
             if item.is_same_exposure(sealed):
                 item.assignments |= sealed.assignments
                 item.files |= sealed.files
+
+    def is_dropped(self, file: FileKey) -> bool:
+        """Whether `file` was lost and abandoned, and no relay has reported it again."""
+        return file in self.contents.dropped_files and not any(
+            file in files for files in self.files_by_relay.values()
+        )
 
     def find_contention(self) -> Contention:
         """Before an image is sealed, a file outside its submissions shows one that only a sibling knows."""
@@ -348,6 +357,7 @@ class OpenObjects:
         self, open_object: OpenObject, submission: Submission, files: Iterable[FileKey], now: float
     ) -> None:
         for file in files:
-            if file.name in submission.assignments and file.name not in submission.files:
+            is_new = file.name in submission.assignments and file.name not in submission.files
+            if is_new and not open_object.is_dropped(file):
                 submission.files[file.name] = file
                 open_object.record_progress(now)

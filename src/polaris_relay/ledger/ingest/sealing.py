@@ -29,6 +29,7 @@ from polaris_relay.model.manifest import (
     ImageManifest,
     LateFilesManifest,
     Manifest,
+    Readout,
     ReferenceManifest,
     ReferenceSelection,
 )
@@ -53,6 +54,21 @@ def _get_labels(submission: Submission) -> tuple[object, ...]:
     """Return what the camera has stated about how to process the files."""
     exposure, is_named = submission.exposure, submission.reference_selection is ReferenceSelection.NAMED
     return exposure.field, exposure.band, exposure.is_calibration, is_named and submission.reference_id
+
+
+def _list_equal_readouts(open_object: OpenObject, sealed: Submission) -> tuple[Readout, ...]:
+    """Return the declarations with another readout time that have every file of `sealed`, and no other."""
+    contents = open_object.contents
+    exposure = contents.manifests[0].exposure if contents.is_sealed else sealed.exposure
+    if not any(sealed.assignments[name].detector for name in sealed.files):
+        return ()  # Two exposures can have equal sidecars.
+    return tuple(
+        (item.provenance.camera_id, item.exposure.readout_time)
+        for item in open_object.submissions.values()
+        if item.provenance and item.provenance.camera_id and not item.is_single_host
+        if item.exposure != exposure and item.exposure.has_equal_labels(exposure)
+        if item.files == sealed.files and item.assignments.keys() == sealed.assignments.keys()
+    )
 
 
 class Sealer:
@@ -100,6 +116,26 @@ class Sealer:
                 if submission := self._choose_submission(open_object, now):
                     sealed.append(self._seal_submission(open_object, submission))
         return sealed
+
+    def seal_replacement(self, contents: ObjectContents, lost_files: set[FileKey]) -> None:
+        """Abandon `lost_files`, with a manifest of the other files of each manifest that lists one."""
+        first, names = contents.manifests[0], {file.name for file in lost_files}
+        replaced = [item for item in contents.manifests if any(e.file in lost_files for e in item.entries)]
+        kept_names = {entry.file.name for item in replaced for entry in item.entries} - names
+        manifest = LateFilesManifest(
+            sequence=self._sequences.create_sequence(needs_batch=False),
+            object_key=first.object_key,
+            exposure=first.exposure,
+            entries=tuple(contents.entries[name] for name in sorted(kept_names)),
+            missing_files=tuple(sorted(contents.absent_names | names)),
+            abandoned_files=tuple(sorted(contents.abandoned_names | names)),
+            provenance=contents.provenance,
+            replaced_sequences=tuple(item.sequence for item in replaced),
+        )
+        extra = {"image_id": first.object_id}
+        logger.warning("abandoning %d lost files of %s", len(names), first.object_key, extra=extra)
+        self._manifests.add_manifest(manifest)
+        self._open_objects.refresh_contents(first.object_key)
 
     def _choose_submission(self, open_object: OpenObject, now: float) -> Submission | None:
         """Return the submission to seal now. Close the object if it has timed out with nothing to seal."""
@@ -237,6 +273,7 @@ class Sealer:
                 abandoned_files=tuple(abandoned_names),
                 provenance=contents.provenance,
                 contention=contention,
+                equal_readouts=_list_equal_readouts(open_object, submission) or UNSET,
             )
         else:
             manifest = ImageManifest(
@@ -248,6 +285,7 @@ class Sealer:
                 abandoned_files=tuple(abandoned_names),
                 provenance=submission.provenance,
                 contention=contention,
+                equal_readouts=_list_equal_readouts(open_object, submission) or UNSET,
                 reference_id=submission.reference_id,
                 reference_selection=submission.reference_selection,
                 pipeline_id=submission.pipeline_id,

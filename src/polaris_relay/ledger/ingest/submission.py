@@ -36,7 +36,7 @@ class Submission(msgspec.Struct):
     pipeline_id: str | None = None
     token: bytes | None = None
     files: dict[str, FileKey] = {}
-    """By name, the files that a relay has reported or that are inherited. An entry never changes."""
+    """By name, the files that a relay has reported or that are inherited. Only a dropped one is removed."""
     reference_selection: ReferenceSelection | None = None
     submission_id: bytes = b""
     declaration_digest: bytes = b""

@@ -165,7 +165,10 @@ class SupplementSealer:
             *coverage.attempted.values(),
             *self._list_late_entries(parent, coverage, request.detectors),
         ]
-        entries = list(filter(coverage.lacks_alerts, entries))
+        dropped_files = self._contents.merge_manifests(parent.object_key, parent.sequence).dropped_files
+        entries = [
+            entry for entry in entries if coverage.lacks_alerts(entry) and entry.file not in dropped_files
+        ]
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
         self._check_preconditions()
@@ -278,7 +281,8 @@ class SupplementSealer:
         entries = [] if parent.exposure.is_calibration else self._list_late_entries(parent, coverage, {})
         stored_files = self._find_stored_files(coverage.lost_files.values())
         recovered_names = sorted(name for name, file in coverage.lost_files.items() if file in stored_files)
-        entries += [coverage.attempted[name] for name in recovered_names]
+        late_names = {entry.file.name for entry in entries}
+        entries += [coverage.attempted[name] for name in recovered_names if name not in late_names]
         if not entries:
             return False
         if is_rival_id(parent.object_id):
@@ -343,7 +347,8 @@ class SupplementSealer:
         named = (
             replace(entry, detector=entry.detector or detectors.get(entry.file.name)) for entry in entries
         )
-        return [entry for entry in named if entry.detector]
+        # Other bytes can take the name of a lost file that was abandoned after it had its alerts.
+        return list(filter(coverage.lacks_alerts, named))
 
     def _check_preconditions(self) -> None:
         if reason := self._knowledge.explain_uncertainty():
