@@ -10,9 +10,11 @@ unsealed.
 
 **Fix.** A late manifest takes both from the sealed image. The tester's case now gives two manifests, and each alert once.
 
-**What stays open.** The second declaration then gets a conflict, although its files are the image. It has no fingerprints, and the manifest keeps one
-readout time, so its request equals that of a real retake, which must not be told saved (K2). Release 0.5.0 reported both as saved. Not attempted:
-recording in the manifest every declaration whose uploads matched, which changes the stored format.
+The second declaration then still got a conflict, although its files were the image. Without fingerprints, its request equals that of a real retake,
+which must not be told saved (K2). Only its uploads tell them apart. A manifest therefore records in `equal_readouts` the `camera_id` and readout time of each
+declaration that has uploaded exactly the sealed files, including a science file. The summit treats such a declaration as the first one.
 
-**Test.** In `tests/simulation/test_contention.py`: `test_late_file_of_a_declaration_with_a_new_readout_time_is_sealed_once`, and
-`test_declaration_with_a_new_readout_time_gets_the_plan_of_its_own_files`, which is expected to fail.
+**Cost.** A node of release 0.5.0 drops the field, and the declaration then gets its conflict. So does one that has uploaded only some of the sealed files.
+
+**Test.** In `tests/simulation/test_contention.py`: `test_late_file_of_a_declaration_with_a_new_readout_time_is_sealed_once`,
+`test_declaration_with_a_new_readout_time_gets_the_plan_of_its_own_files` and `test_new_readout_time_completes_a_sealed_image_only_after_equal_uploads`.

@@ -188,7 +188,7 @@ def test_declaration_with_a_new_readout_time_gets_the_plan_of_its_own_files():
     )
     retake = create_host(cluster, create_rival(image), 15, camera_id="camera")
     with pytest.raises(ConflictError):
-        declare_again(cluster, retake, SUMMIT)
+        upload_once(cluster, retake)
 
 
 @pytest.mark.parametrize("has_equal_files", [True, False])
