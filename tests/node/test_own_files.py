@@ -6,6 +6,7 @@ import time
 
 import pytest
 from blake3 import blake3
+from msgspec.structs import replace
 
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
@@ -23,7 +24,15 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
 from polaris_relay.model.manifest import Exposure
-from tests.node.test_sealing import SKY, TIMEOUT_S, create_key, fetch_contents, open_camera, read_contents
+from tests.node.test_sealing import (
+    SKY,
+    TIMEOUT_S,
+    create_key,
+    fetch_contents,
+    open_camera,
+    read_contents,
+    wait_for_batch,
+)
 
 pytestmark = pytest.mark.slow
 
@@ -35,6 +44,7 @@ class HttpCamera:
 
     def __init__(self, pool, image_id, camera_id):
         self.pool, self.key, self.camera_id = pool, create_key(image_id), camera_id
+        self.ledger = "summit-ledger"
 
     async def declare_image(self, **fields):
         summit = await self.request_json(Request("GET", "/v1/incarnation"), SummitIdentity)
@@ -74,7 +84,7 @@ class HttpCamera:
         return status
 
     async def request_json(self, request, reply_type):
-        return await self.pool.request_json("summit-ledger", request, reply_type)
+        return await self.pool.request_json(self.ledger, request, reply_type)
 
 
 async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(tiny_cluster, tmp_path):
@@ -138,6 +148,28 @@ async def test_ledger_without_its_siblings_serves_only_clients_that_compare_dige
             await second.wait_until_saved(compares_digests=1)
             status = await second.request_saved_status(timeout_s=0)
             assert (status.milestones, status.summary.saved) == ([], False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K282")
+async def test_resumed_ledger_does_not_report_an_image_with_an_added_file_as_saved(start_cluster, tmp_path):
+    cluster = await start_cluster(ledgers_per_site=3)
+    async with open_camera(cluster, tmp_path):
+        with contextlib.closing(ConnectionPool(cluster.config, "ingest")) as pool:
+            camera, host = (HttpCamera(pool, "image", "camera") for _ in range(2))
+            host.ledger = cluster.config.list_ledgers("summit")[-1]
+            await camera.declare_image()
+            await camera.upload_files(NAMES)
+            await wait_for_batch(cluster, "image")
+            await host.wait_until_saved()
+
+            await cluster.pause_nodes(host.ledger)
+            await asyncio.sleep(1.05 * cluster.config.settings.link_timeout_s)  # Its peers disconnect.
+            camera.declaration = replace(camera.declaration, files=[DeclaredFile("c.fits")], adds_files=True)
+            await camera.repeat_declaration()
+            waiting = asyncio.create_task(host.request_saved_status(timeout_s=0))
+            await cluster.resume_nodes(host.ledger)
+            with contextlib.suppress(RetryableError):
+                assert (await waiting).milestones == []
 
 
 async def test_losing_http_host_that_waits_right_after_the_winners_declaration_gets_an_error(
