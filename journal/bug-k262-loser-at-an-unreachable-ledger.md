@@ -8,14 +8,11 @@ that could not reach the first. The coordinator's wait there returned "saved".
 **Cause.** The fix of K177 refuses such a wait only at a ledger that knows the loser, and one ledger sufficed for both requests.
 
 **Fix.** Both requests now need a majority. A declaration with several hosts and without `compares_digests=1` gets its plan once a sibling has
-sent the submission back. A wait without it gets a milestone once a sibling lists the manifest. The two majorities share a ledger, which
+sent the submission back. A wait without it gets a milestone once a sibling lists the manifest, in an inventory that is newer than the wait (K282). The two majorities share a ledger, which
 passes the loser on.
 
 **Rejected options.** Refusing the wait while any sibling is silent would stop every camera of release 0.5.0 when one host is dead. Passing
 declarations through the relays does not help if a whole host is cut off.
-
-**Not covered.** A sibling's inventory counts for 3 s. A loser that declares just after the seal, at a ledger that lacks the manifest, can be
-missed by a ledger that is cut off in the same 3 s. That was not tried.
 
 **Tests.** `tests/simulation/test_contention.py::test_loser_that_only_an_unreachable_ledger_knows_is_not_told_saved` and
 `tests/node/test_own_files.py::test_ledger_without_its_siblings_serves_only_clients_that_compare_digests`.

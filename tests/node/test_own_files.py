@@ -139,6 +139,7 @@ async def test_ledger_without_its_siblings_serves_only_clients_that_compare_dige
             await first.declare_image()
             await first.upload_files(NAMES)
             await first.wait_until_saved()
+            await first.wait_until_saved(timeout_s=0)
 
             await cluster.kill_nodes(siblings[1])
             with pytest.raises(RetryableError, match="no other summit ledger"):
@@ -146,11 +147,10 @@ async def test_ledger_without_its_siblings_serves_only_clients_that_compare_dige
             await second.repeat_declaration("?compares_digests=1")
             await second.upload_files(NAMES)
             await second.wait_until_saved(compares_digests=1)
-            status = await second.request_saved_status(timeout_s=0)
-            assert (status.milestones, status.summary.saved) == ([], False)
+            with pytest.raises(RetryableError, match="no other summit ledger"):
+                await second.wait_until_saved(timeout_s=0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K282")
 async def test_resumed_ledger_does_not_report_an_image_with_an_added_file_as_saved(start_cluster, tmp_path):
     cluster = await start_cluster(ledgers_per_site=3)
     async with open_camera(cluster, tmp_path):

@@ -257,7 +257,11 @@ def test_loser_that_only_an_unreachable_ledger_knows_is_not_told_saved(isolated_
     winners_ingest, _, losers_ingest = (cluster.ledgers[name].machine.ingest for name in REPLICAS)
     has_plan = losers_ingest.is_declaration_replicated(loser.key, plan.submission_id)
     wait_until_saved(cluster, upload_once(cluster, winner))
-    has_milestone = winners_ingest.is_manifest_replicated(winner.key) and not is_ambiguous(cluster, winner)
+    start_time = cluster.scheduler.now
+    cluster.scheduler.advance_clock(1.0)
+    has_milestone = winners_ingest.has_majority_state(winner.key, start_time) and not is_ambiguous(
+        cluster, winner
+    )
     assert (has_plan, has_milestone) == (isolated_index == 0, isolated_index == 2)
 
 

@@ -45,7 +45,7 @@ _AMBIGUOUS_WAIT_DELAY_S = 1.0
 """Limits the request rate of a client that repeats a refused wait at once."""
 _REPLICATION_TIMEOUT_S = 2.0
 _SIBLING_TIMEOUT_S = 1.0
-"""Time that a declaration waits for a sibling's copy. It is below the request timeout of a client."""
+"""Time that a request waits for a sibling's confirmation. It is below the request timeout of a client."""
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
 MAX_LIST_LIMIT = 10_000
@@ -149,25 +149,32 @@ class LedgerApi:
     async def _get_object(self, request: web.Request) -> web.Response:
         key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
         relies_on_id = "wait" in request.query and "compares_digests" not in request.query
+        start_time, is_confirmed = time.monotonic(), not relies_on_id
 
-        def is_confirmed(core: LedgerCore) -> bool:
-            return not relies_on_id or core.ingest is None or core.ingest.is_manifest_replicated(key)
+        def confirm_state(core: LedgerCore) -> bool:
+            nonlocal is_confirmed
+            is_confirmed = is_confirmed or not core.ingest or core.ingest.has_majority_state(key, start_time)
+            return is_confirmed
 
         if (wait := request.query.get("wait")) is not None:
             if wait not in list(Milestone):
                 raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
             await self._driver.wait_until(
-                lambda core: ledger_status.has_reached(core, key, Milestone(wait)) and is_confirmed(core),
+                lambda core: ledger_status.has_reached(core, key, Milestone(wait)) and confirm_state(core),
                 MAX_WAIT_S if timeout_s is None else timeout_s,
+            )
+        if not is_confirmed:  # `timeout_s` may be shorter than the interval of a sibling's heartbeats.
+            await self._driver.wait_until(
+                lambda core: confirm_state(core) or not core.manifests.list_sequences(key), _SIBLING_TIMEOUT_S
             )
 
         def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, bool]:
             status = ledger_status.get_object_status(core, key, now)
-            if status.milestones and not is_confirmed(core):
-                reason = (
-                    "no other summit ledger lists its manifest, which a wait needs without compares_digests=1"
+            if status.milestones and not confirm_state(core):
+                raise RetryableError(
+                    f"no other summit ledger has confirmed the state of {key}: repeat the wait, or wait with "
+                    "compares_digests=1"
                 )
-                status.milestones, status.summary.saved, status.waiting_reason = [], False, reason
             return status, relies_on_id and bool(status.milestones) and ledger_status.is_wait_ambiguous(
                 core, key
             )

@@ -5,8 +5,8 @@ Invariants:
   replica therefore gives the same answer, also after a restart or the loss of its disk.
 - A single host gets no confirmation of its last file, and no plan that lists every file, while another
   submission may be sealed first. It therefore waits for a milestone only after it has won.
-- A client with several hosts that compares no digests gets a plan only once a majority of the replicas has
-  its submission, and a milestone only once a majority has the manifest. One replica therefore knows both.
+- Any other client that compares no digests gets a plan only once a majority of the replicas has its
+  submission. A wait without digests gets a milestone only from the state of a majority, which thus has it.
 """
 
 from collections.abc import Iterable

@@ -69,6 +69,8 @@ from polaris_relay.protocol.network import Envelope
 INGEST_MESSAGES = (UploadReport, SubmissionUpdate, PipelineUpdate, DeclarationReport)
 _REFERENCE_FETCH_TIMEOUT_S = 10.0
 """Time after a ledger becomes ready in which a prediction waits for references that it is fetching."""
+_SUBMISSION_SYNC_S = 0.25
+"""A sibling sends its open submissions in its first tick after a reconnection, which is within this time."""
 _MAX_EXAMINED_PARTIAL_IMAGES = 8
 """A space grant considers this many sealed partial images, the newest ones, to bound its catalog reads."""
 
@@ -122,6 +124,9 @@ class IngestCore:
         )
         self.activations = ActivationExchange(context, pipelines)
         self._tick_time = self._unready_time = context.start_time
+        self._contact_time = context.start_time
+        """When this process last resumed from a pause, or a sibling last became reachable."""
+        self._reachable_siblings: set[str] = set()
         self._has_read_declarations = self._has_synchronized = False
         self._unconfirmed_reports: list[tuple[str, UploadReport]] = []
 
@@ -144,20 +149,32 @@ class IngestCore:
         return max(contents.contention, open_object.find_contention() if open_object else Contention.NONE)
 
     def is_declaration_replicated(self, key: ObjectKey, submission_id: bytes) -> bool:
-        """Whether a majority of the replicas knows the submission, if it is open and has several hosts."""
+        """Whether a majority of the replicas knows the open submission, or needs not know it.
+
+        A single host of an unsealed object waits for a milestone only after it has won.
+        """
         open_object = self._open_objects.objects.get(key)
         if not self._context.replicas.siblings or open_object is None:
             return True
         submission = open_object.submissions.get(submission_id)
-        return submission is None or submission.is_single_host or submission_id in open_object.replicated_ids
+        if submission is None or (submission.is_single_host and not open_object.contents.is_sealed):
+            return True
+        return any(
+            (submission_id, is_single_host) in open_object.replicated_ids
+            for is_single_host in (False, submission.is_single_host)
+        )
 
-    def is_manifest_replicated(self, key: ObjectKey) -> bool:
-        """Whether a majority of the replicas lists the first manifest of `key`."""
+    def has_majority_state(self, key: ObjectKey, start_time: float) -> bool:
+        """Whether this ledger knows what a sibling knew after `start_time`, and that one has sealed `key`."""
         if not self._context.replicas.siblings:
             return True
-        first_sequences = self._contents.get_contents(key).sequences[:1]
-        inventories = self._inventories.sibling_inventories.values()
-        return any(sequence in item.manifests for item in inventories for sequence in first_sequences)
+        start_time = max(start_time, self._contact_time + _SUBMISSION_SYNC_S)
+        return any(
+            self._inventories.get_sent_time(name) >= start_time
+            and not inventory.manifests - self._manifests.sequences
+            and any(sequence in inventory.manifests for sequence in self._manifests.list_sequences(key))
+            for name, inventory in self._inventories.sibling_inventories.items()
+        )
 
     def has_other_exposures(self, key: ObjectKey, contents: ObjectContents) -> bool:
         return bool(contents.rivals or self.find_contention(key, contents))
@@ -338,7 +355,10 @@ class IngestCore:
             self._space_grants.record_file_size(manifest.total_bytes / len(manifest.entries))
 
     def handle_tick(self, now: float) -> None:
-        self._tick_time = now
+        siblings = set(self._context.view.live_peers).intersection(self._context.replicas.siblings)
+        if siblings - self._reachable_siblings or now > self._tick_time + STALL_TIMEOUT_S / 2:
+            self._contact_time = now
+        self._tick_time, self._reachable_siblings = now, siblings
         if not self.is_ready(now):
             self._unready_time = now
         self._has_read_declarations |= self._open_objects.has_recovered(now) or self._has_waited_for_peers(

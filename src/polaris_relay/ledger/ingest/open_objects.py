@@ -47,8 +47,8 @@ class OpenObject:
     """By submission ID, oldest first."""
     files_by_relay: dict[str, set[FileKey]] = field(default_factory=dict)
     """The current report of each answering relay."""
-    replicated_ids: set[bytes] = field(default_factory=set)
-    """The submissions that a sibling has stored as having several hosts."""
+    replicated_ids: set[tuple[bytes, bool]] = field(default_factory=set)
+    """The ID and `is_single_host` of each submission that a sibling has stored."""
     has_report: bool = False
     """Whether a relay has answered a query of this process."""
     query_time: float = -math.inf
@@ -266,8 +266,8 @@ class OpenObjects:
                 open_object.record_progress(now)
         elif update.idle_s < self._context.config.settings.seal_timeout_s:
             self._adopt_submission(received, sent_time - update.idle_s)
-        if not received.is_single_host and (open_object := self.objects.get(received.object_key)):
-            open_object.replicated_ids.add(received.submission_id)
+        if open_object := self.objects.get(received.object_key):
+            open_object.replicated_ids.add((received.submission_id, received.is_single_host))
 
     def recover_submissions(self, relay: str, records: list[bytes], now: float) -> None:
         """Open the submissions that `relay` has stored and that this ledger does not know."""
