@@ -24,6 +24,12 @@ An HTTP coordinator, or a restarted one with an explicit `camera_id`, can still 
 requests equal those of a second readout host with a skewed clock, which the manual lets join the image, so no rule can refuse only one.
 The same holds at any interval for a retake that declares only some of the files (K246).
 
+## Failed attempt
+
+With a tolerance of 0 s, the test of a retake within 10 s passes. It does so because a second declaration with the same `camera_id`, half a second
+later, no longer completes the image. That is also the request of a camera whose hosts each read their own clock, which release 0.5.0 documents,
+and none of whose images would then be whole. The token does not tell the two apart either, because a retake repeats that of its ID.
+
 ## Test
 
 - `tests/node/test_own_files.py::test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_files`

@@ -28,6 +28,11 @@ if another exposure has taken the ID. No fix exists: if the links were down unti
 without the first declaration, in which the same request must succeed. A client that repeats its declaration is not affected, and the
 Python clients do so.
 
+## Failed attempt
+
+Refusing every wait without `compares_digests=1` for a resubmitted image makes the test of the subset pass. The test of another exposure still
+fails. The refused request is also that of `--resubmit` in release 0.5.0, which would never succeed, so the change was dropped.
+
 ## Test
 
 `test_wait_for_an_exposure_that_an_emptied_summit_has_forgotten_is_refused` in `tests/simulation/test_contention.py` is expected to fail.
