@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.ledger.status import is_wait_ambiguous
-from polaris_relay.model.api import Abandonment
+from polaris_relay.model.api import Abandonment, DeclaredFile
 from polaris_relay.model.errors import ConflictError, RetryableError, StorageFullError
 from polaris_relay.protocol.ingest_messages import SubmissionUpdate
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
@@ -295,3 +295,21 @@ def test_resubmitted_files_that_fit_two_exposures_get_a_conflict():
     with pytest.raises(ConflictError, match="submit all of its files"):
         upload_once(cluster, create_subset(image, NAMES[2:], is_first=False))
     assert list_files(wait_for_manifest(cluster, upload_once(cluster, image))) == sorted(image.files.values())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K263")
+@pytest.mark.parametrize("label", ["field", "band"])
+def test_resubmitted_files_do_not_join_an_exposure_with_another_label(label):
+    def create_labeled_host(value, names, **fields):
+        host = create_host(cluster, image, 0, files=list(map(DeclaredFile, names)), **fields)
+        exposure = replace(host.declaration.exposure, **{label: value})
+        host.declaration = replace(host.declaration, exposure=exposure)
+        return host
+
+    cluster = create_cluster()
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    upload_once(cluster, create_labeled_host("first", NAMES, camera_id="coordinator"), stalled=NAMES)
+    with pytest.raises(ConflictError):
+        declare_again(cluster, create_labeled_host("second", NAMES[1:], camera_id="host"), SUMMIT)
+    for value in ("first", None):
+        assert declare_again(cluster, create_labeled_host(value, NAMES[1:], camera_id="host"), SUMMIT).uploads
