@@ -297,7 +297,6 @@ def test_resubmitted_files_that_fit_two_exposures_get_a_conflict():
     assert list_files(wait_for_manifest(cluster, upload_once(cluster, image))) == sorted(image.files.values())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K263")
 @pytest.mark.parametrize("label", ["field", "band"])
 def test_resubmitted_files_do_not_join_an_exposure_with_another_label(label):
     def create_labeled_host(value, names, **fields):

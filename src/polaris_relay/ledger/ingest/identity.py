@@ -72,7 +72,10 @@ def can_inherit_files(declaration: Declaration, earlier: Submission) -> bool:
 
 def can_join(declaration: Declaration, earlier: Submission, *, is_subset: bool) -> bool:
     """Return whether the files of `declaration` may be added to those of `earlier`."""
-    return get_provenance(declaration, is_subset=is_subset).continues(earlier.provenance) and (
+    # A resubmission alone is weaker evidence than a contradicting field or band.
+    has_other_labels = declaration.exposure.has_other_labels(earlier.exposure)
+    provenance = get_provenance(declaration, is_subset=is_subset and not has_other_labels)
+    return provenance.continues(earlier.provenance) and (
         is_subset or earlier.provenance is None or not is_later_exposure(declaration, earlier)
     )
 
