@@ -99,8 +99,7 @@ def test_batch_of_release_0_3_0_can_be_recomputed(tmp_path):
     assert encode_batch(batch.manifest, results) == batch.data
 
 
-@pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
-def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
+def process_vanished_moffat_star(directory, fwhms):
     rng, (rows, columns) = np.random.default_rng(0), np.indices((400, 400))
     stars = [(x, y, rng.uniform(1e4, 1e5)) for x in range(50, 400, 60) for y in range(50, 400, 60)]
     frames = []
@@ -111,8 +110,20 @@ def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
             for x, y, flux in sources
         )
         frames.append(rng.poisson(1000 + sum(profiles) * 1.5 / (np.pi * alpha_squared)).astype("f4"))
-    detections = get_detections(process_files(*write_pair(tmp_path, *frames)))
+    return process_files(*write_pair(directory, *frames))
+
+
+@pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
+def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
+    detections = get_detections(process_vanished_moffat_star(tmp_path, fwhms))
     assert detections["psfFlux"] == pytest.approx([-50_000], rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, reason="K288")
+@pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
+def test_vanished_moffat_star_has_no_flux_warning(tmp_path, fwhms):
+    problems = process_vanished_moffat_star(tmp_path, fwhms).result.problems
+    assert not [problem for problem in problems if "psfFlux" in problem.reason]
 
 
 def test_noise_of_the_less_filtered_reference_causes_no_flux_correction(tmp_path):

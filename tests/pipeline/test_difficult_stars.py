@@ -1,0 +1,159 @@
+"""Stars that are undersampled, faint, winged or far out of focus, and regions with their own noise."""
+
+import numpy as np
+import pytest
+from scipy import signal
+from scipy.special import erf
+
+from polaris_relay.model.alert_values import get_column
+from tests.pipeline.frames import (
+    SIDE,
+    TRANSIENT,
+    assert_detections_match,
+    create_stars,
+    detect_in_arrays,
+    get_detections,
+    process_files,
+    render_gaussians,
+    write_pair,
+)
+
+Y, X = np.indices((SIDE, SIDE))
+
+
+def add_noise(frames, seed, noise=10):
+    return np.random.default_rng(seed).normal(1000 + np.array(frames), noise).astype("f4")
+
+
+def integrate_gaussians(sources, sigma):
+    """Like `render_gaussians`, with each pixel's integral instead of the value at its center."""
+    x, y, flux = np.reshape(sources, (-1, 3)).T
+    edges = np.arange(SIDE + 1) - 0.5
+    columns, rows = (np.diff(erf((edges - center[:, None]) / (sigma * 2**0.5))) / 2 for center in (x, y))
+    return (rows.T * flux) @ columns
+
+
+def create_faint_stars(seed, count, max_flux):
+    stars = create_stars(seed, count)
+    stars[:, 2] = max_flux * 8 ** np.random.default_rng(seed).uniform(-1, 0, len(stars))
+    return stars
+
+
+def detect_among_undersampled_stars(directory, seed, sigma=0.35):
+    stars = create_faint_stars(seed, 150, 20_000)
+    frames = [
+        integrate_gaussians(sources, sigma)
+        for sources in ([*stars, TRANSIENT], np.add(stars, (7.3, -3.65, 0)))
+    ]
+    return detect_in_arrays(directory, *add_noise(frames, seed))
+
+
+def measure_magnitude_error(directory, seed, transparency=1.0):
+    stars, source = create_faint_stars(seed, 30, 800), (*TRANSIENT[:2], 10_000)
+    frames = transparency * render_gaussians(SIDE, [*stars, source], 0.7), render_gaussians(SIDE, stars, 0.7)
+    reply = process_files(*write_pair(directory, *add_noise(frames, seed), {"MAGZP": 30.0}))
+    return get_column(reply.result, "magnitude")[0] - 20
+
+
+def render_winged_stars(sources, sigma):
+    return 0.75 * render_gaussians(SIDE, sources, sigma) + 0.25 * render_gaussians(SIDE, sources, 2.5 * sigma)
+
+
+def render_rings(seed, radius, offset=(0, 0)):
+    rng, distances = np.random.default_rng(seed), np.hypot(*np.mgrid[-50:51, -50:51])
+    points = np.zeros((600, 600))
+    rows, columns = np.clip(rng.normal(300, 100, (2, 50)) + np.c_[list(offset)], 30, 570).astype(int)
+    points[rows, columns] = 10 ** rng.uniform(1.9, 3.8, 50)
+    return signal.fftconvolve(points, (distances < radius) & (distances > 0.4 * radius), "same")
+
+
+@pytest.mark.xfail(strict=True, reason="K286")
+@pytest.mark.parametrize("seed", [2, 3, 11])
+def test_shifted_undersampled_stars_give_no_alert(tmp_path, seed):
+    assert_detections_match(detect_among_undersampled_stars(tmp_path, seed), [TRANSIENT])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K286: such stars pass for hot pixels")
+@pytest.mark.parametrize("seed", [0, 16])
+def test_shifted_stars_as_narrow_as_hot_pixels_give_no_alert(tmp_path, seed):
+    assert_detections_match(detect_among_undersampled_stars(tmp_path, seed, 0.3), [TRANSIENT])
+
+
+@pytest.mark.parametrize(("sigma", "change"), [(0.35, 0.5), (0.5, 0.15), (0.7, 0.08)])
+def test_change_of_a_shifted_undersampled_star_is_reported(tmp_path, sigma, change):
+    stars = create_faint_stars(0, 150, 20_000)
+    science = integrate_gaussians([*stars, (*TRANSIENT[:2], 5e4 * (1 + change))], sigma)
+    reference = integrate_gaussians(np.add([*stars, (*TRANSIENT[:2], 5e4)], (7.3, -3.65, 0)), sigma)
+    assert_detections_match(detect_in_arrays(tmp_path, *add_noise([science, reference], 0)), [TRANSIENT])
+
+
+@pytest.mark.xfail(strict=True, reason="K287")
+@pytest.mark.parametrize("seed", [8, 10, 19])
+def test_faint_stars_that_agree_by_chance_do_not_change_a_magnitude(tmp_path, seed):
+    assert abs(measure_magnitude_error(tmp_path, seed)) < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K287: the noise of the stars remains")
+def test_noise_of_faint_stars_does_not_change_a_magnitude(tmp_path):
+    assert abs(measure_magnitude_error(tmp_path, 48)) < 0.1
+
+
+@pytest.mark.xfail(strict=True, reason="K287")
+def test_star_near_the_border_does_not_cancel_the_aperture_correction(tmp_path):
+    stars, source = [(60, 60, 2e5), (190, 200, 2e5), (18, 200, 2e5)], (*TRANSIENT[:2], 1e5)
+    frames = render_winged_stars([*stars, source], 2.0), render_winged_stars(stars, 1.2)
+    assert detect_in_arrays(tmp_path, *add_noise(frames, 0))["psfFlux"] == pytest.approx([1e5], rel=0.05)
+
+
+RINGS_FIXED = pytest.mark.xfail(strict=True, reason="K289")
+UNLISTED_RINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K289: no binning lists them")
+
+
+@pytest.mark.parametrize(
+    ("radius", "seeds"),
+    [
+        pytest.param(30, (0, 0), marks=RINGS_FIXED),
+        pytest.param(44, (2, 2), marks=RINGS_FIXED),
+        pytest.param(30, (5, 55), marks=RINGS_FIXED),
+        pytest.param(44, (5, 55), marks=UNLISTED_RINGS),
+    ],
+)
+def test_wide_rings_that_cannot_be_registered_are_refused(tmp_path, radius, seeds):
+    frames = render_rings(seeds[0], radius, (11, -5)), render_rings(seeds[1], radius)
+    reply = process_files(*write_pair(tmp_path, *add_noise(frames, seeds[0], 25)))
+    assert reply.result is None and "cannot register" in reply.reason
+
+
+def test_wide_rings_on_one_pixel_grid_give_no_alert(tmp_path):
+    assert len(detect_in_arrays(tmp_path, *add_noise([render_rings(0, 30)] * 2, 0, 25))) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="K204")
+@pytest.mark.parametrize(
+    "region", [X // 16 == 8, X < 24, X + Y < 70, Y // 32 == 3], ids=["strip", "edge", "corner", "rows"]
+)
+def test_narrow_noisy_region_gives_only_its_transient(tmp_path, region):
+    stars = create_stars(1) * (1, 1, 0.1)
+    sources = [(*TRANSIENT[:2], 500), (np.median(X[region]), np.median(Y[region]), 5000)]
+    frames = render_gaussians(SIDE, [*stars, *sources]), render_gaussians(SIDE, stars)
+    detections = detect_in_arrays(tmp_path, *add_noise(frames, 0, np.where(region, 25, 5)))
+    assert_detections_match(detections, sources)
+
+
+@pytest.mark.xfail(strict=True, reason="K204")
+def test_photon_noise_of_a_galaxy_gives_no_alert(tmp_path):
+    sky = 300 + 3000 * np.exp(-np.hypot(X - 120, Y - 130) / 30)
+    frames = np.random.default_rng(0).poisson([sky + render_gaussians(SIDE, [(30, 30, 5000)]), sky])
+    assert_detections_match(detect_in_arrays(tmp_path, *frames.astype("f4")), [(30, 30, 1)])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K204: the region is narrower than a window")
+def test_noisy_strip_of_8_columns_gives_no_alert(tmp_path):
+    frames = add_noise([render_gaussians(SIDE, create_stars(1))] * 2, 0, np.where(X // 8 == 17, 25, 5))
+    assert len(detect_in_arrays(tmp_path, *frames)) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="K204")
+def test_starless_frame_with_a_very_noisy_strip_is_not_refused(tmp_path):
+    frames = add_noise(np.zeros((2, SIDE, SIDE)), 0, np.where(X // 32 == 4, 25, 5))
+    assert len(detect_in_arrays(tmp_path, *frames)) == 0
