@@ -28,6 +28,7 @@ crowded frames with rings of radius 26 to 30 pixels, 5 failed as another field.
 - Rings of over about 20 pixels are refused.
 
 **Failed attempts.** Taking the change of seeing from precise stars only lost the real source of the DECam pair. Accepting a binned match of two stars
-registered 4 of the 24 frames, and missed the transient in a fifth.
+registered 4 of the 24 frames, and missed the transient in a fifth. Adding a star's photon noise, with the gain from the sky's level and noise, removed all 4
+false alerts without a warning in 600 frames. But with most of the background subtracted, it silently lost 7 of 8 stars that had changed by 12%.
 
 **Test.** `tests/pipeline/test_known_limits.py`, in which the open parts are expected to fail.

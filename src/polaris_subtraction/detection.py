@@ -18,8 +18,9 @@ from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pixels,
 from polaris_subtraction.background import compute_median, subtract_background
 from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
 from polaris_subtraction.difference import Difference, subtract_images
+from polaris_subtraction.local_noise import measure_difference_noise
 from polaris_subtraction.masked_sources import fit_masked_sources
-from polaris_subtraction.matching import Match, Vector
+from polaris_subtraction.matching import Match
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.profile_check import check_profile
 from polaris_subtraction.registration import register_and_match
@@ -42,6 +43,8 @@ _EXTENDED_AREA_RATIO = 8
 """A peak is extended if its area at half maximum is this multiple of a point source's."""
 _APERTURE_STAR_COUNT = 9
 _MIN_APERTURE_STAR_COUNT = 3
+_MEDIAN_ERROR_FACTOR = 1.4
+"""The medians over sectors and over stars each add to the error of a mean."""
 _MIN_APERTURE_CORRECTION = 0.8
 _MAX_APERTURE_CORRECTION = 1.5
 _MAX_STAR_OFFSET_SIGMA = 0.25
@@ -81,14 +84,14 @@ def _bound_noise(
     return np.maximum(np.minimum(noise, max(highest, peak / (2 * threshold))), lowest)
 
 
-def _measure_aperture_correction(image: Image, positions: NDArray[np.float64], psf_variance: Vector) -> float:
+def _estimate_aperture_correction(ratios: Column, errors: Column) -> float:
     """Return the total flux of a star over its Gaussian flux, which lacks the wings of a real profile."""
-    ratios = measure_aperture_ratios(image.pixels, positions, float(np.prod(psf_variance) ** 0.5))
-    ratios = ratios[np.isfinite(ratios)]
-    if len(ratios) < _MIN_APERTURE_STAR_COUNT:
+    if len(ratios) == 0:
         return 1.0
     ratio = compute_median(ratios)
-    error = 2 * compute_median(np.abs(ratios - ratio)) / math.sqrt(len(ratios))
+    # The scatter of a few stars can be small by chance.
+    scatter = max(2 * compute_median(np.abs(ratios - ratio)), _MEDIAN_ERROR_FACTOR * compute_median(errors))
+    error = scatter / math.sqrt(len(ratios))
     # A correction counts only to the extent that it exceeds its own error.
     weight = max(1 - error**2 / max((ratio - 1) ** 2, 1e-12), 0)
     return float(min(max(1 + weight * (ratio - 1), _MIN_APERTURE_CORRECTION), _MAX_APERTURE_CORRECTION))
@@ -100,10 +103,17 @@ def _measure_aperture_corrections(science: Image, reference: Image, match: Match
         return 1.0, 1.0
     positions = np.ascontiguousarray(match.point_source_positions[:_APERTURE_STAR_COUNT])
     reference_variance = np.maximum(match.psf_variance - match.excess_variance, MIN_RESOLVED_VARIANCE)
-    return (
-        _measure_aperture_correction(science, positions, match.psf_variance),
-        _measure_aperture_correction(reference, positions - match.offset, reference_variance),
-    )
+    samples = []
+    for image, centers, variance, sky in (
+        (science, positions, match.psf_variance, match.science_sky),
+        (reference, positions - match.offset, reference_variance, match.reference_sky),
+    ):
+        ratios, errors = measure_aperture_ratios(image.pixels, centers, float(np.prod(variance) ** 0.5))
+        samples.append((ratios[is_finite := np.isfinite(ratios)], sky.noise * errors[is_finite]))
+    # The wider of the two apertures can cross the border, which must not leave one image uncorrected.
+    if max(len(ratios) for ratios, _ in samples) < _MIN_APERTURE_STAR_COUNT:
+        return 1.0, 1.0
+    return _estimate_aperture_correction(*samples[0]), _estimate_aperture_correction(*samples[1])
 
 
 def _is_blank(difference: Difference) -> bool:
@@ -218,7 +228,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     flux_per_score = 2 * math.pi * difference.point_sigma**2 * aperture_correction
     extended_area = _EXTENDED_AREA_RATIO * math.log(2) * 2 * math.pi * difference.source_sigma**2
     peaks = find_peaks(difference.score, cell_noise, threshold, extended_area, background.level_range)
-    x, y, scores, noise = np.ascontiguousarray(peaks.T)
+    x, y, scores, _ = np.ascontiguousarray(peaks.T)
+    noise = measure_difference_noise(difference, match, peaks.T, cell_noise.min())
     height, width = difference.score.shape
     noise *= get_border_noise_factor(x, width, difference.filter_variance[0])
     noise *= get_border_noise_factor(y, height, difference.filter_variance[1])

@@ -37,6 +37,9 @@ _MIN_UNANIMOUS_STARS = 3
 STAR_COUNT = 40
 _DEFAULT_PSF_VARIANCE = 1.5**2
 _FLUX_RATIO_TOLERANCE = 0.1
+_FLUX_RATIO_SIGMA = 3.0
+_MAX_FLUX_RATIO_TOLERANCE = 0.5
+"""A fit to noise has an error that would admit any ratio."""
 _MIN_SHAPE_CHANGE = 0.4
 _MIN_OFFSET_VOTES = 5
 _MAX_POINT_SOURCE_RATIO = 1.6
@@ -109,21 +112,27 @@ def _find_stars(image: Image, sky: SkyLevel) -> Stars:
     return unique_stars
 
 
-def _select_constant(log_ratios: NDArray[np.float64]) -> NDArray[np.bool_]:
+def _select_constant(log_ratios: NDArray[np.float64], errors: NDArray[np.float64]) -> NDArray[np.bool_]:
     """Select the stars near the mode of `log_ratios`, which is ordered by brightness and may hold NaN."""
     centers = np.append(0.0, log_ratios)
     distances = np.abs(centers[:, None] - log_ratios)
     weights = np.linspace(1.0, 0.5, len(log_ratios)) ** min(len(log_ratios) / 10, 3)
-    density = np.fmax(1 - 2 * distances / _FLUX_RATIO_TOLERANCE, 0) @ weights
-    agrees = distances < _FLUX_RATIO_TOLERANCE
+    # If even the best stars are faint, a fixed tolerance would select a few that agree by chance.
+    error = np.sort(errors[np.isfinite(errors)])[:_MIN_POINT_SOURCE_COUNT].max(initial=0)
+    tolerance = min(max(_FLUX_RATIO_TOLERANCE, _FLUX_RATIO_SIGMA * error), _MAX_FLUX_RATIO_TOLERANCE)
+    density = np.fmax(1 - 2 * distances / tolerance, 0) @ weights
+    agrees = distances < tolerance
     # One star alone cannot show that the flux scale changed.
     density[1:][agrees[1:].sum(axis=1) < 2] = -1
     return np.asarray(agrees[density.argmax()])
 
 
-def _pair_constant_stars(science_stars: Stars, reference_stars: Stars) -> tuple[Stars, Stars]:
+def _pair_constant_stars(
+    skies: tuple[SkyLevel, SkyLevel], science_stars: Stars, reference_stars: Stars
+) -> tuple[Stars, Stars]:
     """Return the science and reference rows of the stars that agree on the flux scale."""
-    is_constant = _select_constant(np.log(science_stars[:, FLUX] / reference_stars[:, FLUX]))
+    errors = _estimate_ratio_errors(skies, science_stars, reference_stars)
+    is_constant = _select_constant(np.log(science_stars[:, FLUX] / reference_stars[:, FLUX]), errors)
     if is_constant.sum() < 2:
         # Blended stars disagree on the scale. Several that moved or changed width still show new conditions.
         shape_changes = np.abs(science_stars - reference_stars)[:, :FLUX].max(axis=1)
@@ -218,12 +227,12 @@ def match_images(science: Image, reference: Image) -> Match:
     )
     reference_stars = _find_stars(reference, reference_sky)
     counterparts = _measure_image(science, science_sky, reference_stars[:, POSITION].copy())
-    after, before = _pair_constant_stars(counterparts, reference_stars)
+    after, before = _pair_constant_stars(skies, counterparts, reference_stars)
     if 3 * len(after) <= len(reference_stars):
         science_stars = _find_stars(science, science_sky)
         if (offset := _vote_on_offset(science_stars, reference_stars)) is not None:
             counterparts = _measure_image(science, science_sky, reference_stars[:, POSITION] + offset)
-            after, before = _pair_constant_stars(counterparts, reference_stars)
+            after, before = _pair_constant_stars(skies, counterparts, reference_stars)
         if len(after) == 0:
             variances = science_stars[:, VARIANCE].T
             psf_variance = compute_median(variances) if variances.size else np.full(2, _DEFAULT_PSF_VARIANCE)
@@ -248,7 +257,7 @@ def match_known_stars(
     ratio_errors = _estimate_ratio_errors(skies, after, before)
     if variation := fit_flux_variation(after, before, ratio_errors, science.pixels.shape):
         before[:, FLUX] *= variation(get_points(after))
-    constant_stars = _pair_constant_stars(after[:STAR_COUNT], before[:STAR_COUNT])
+    constant_stars = _pair_constant_stars(skies, after[:STAR_COUNT], before[:STAR_COUNT])
     if len(constant_stars[0]) == 0:
         match = _create_default_match(skies, previous.psf_variance, offset)
         return replace(match, point_source_count=previous.point_source_count)

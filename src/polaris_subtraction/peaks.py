@@ -14,6 +14,9 @@ _MAX_REGION_PIXELS = 100_000
 _MIN_PROMINENCE_SIGMA = 4.0
 _MIN_RELATIVE_PROMINENCE = 0.02
 """A peak is a separate source if every path to a higher one dips by this fraction and by that many sigma."""
+_MAX_PEAK_GAIN = 1.15
+"""A filtered source has a variance of at least 1, so it peaks at most exp(1/8) above its highest pixel along
+one axis. The steep side of a dipole would give up to 1.8."""
 _MIN_CENTROID_PIXELS = 40
 """A peak top of this area is flat, so its centroid is a better position than its highest pixel."""
 
@@ -61,7 +64,7 @@ def _interpolate_peak(before: float, peak: float, after: float) -> tuple[float, 
     """Return the offset and the relative height of the Gaussian through three consecutive values."""
     low, high = math.log(max(before / peak, 0.01)), math.log(max(after / peak, 0.01))
     offset = 0.5 * (low - high) / min(low + high, -1e-9)
-    return offset, math.exp(0.25 * (high - low) * offset)
+    return offset, min(math.exp(0.25 * (high - low) * offset), _MAX_PEAK_GAIN)
 
 
 @compile_loop

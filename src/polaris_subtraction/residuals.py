@@ -32,6 +32,8 @@ _TOLERANCE_PER_MEDIAN_RESIDUAL = 5.0
 _EXPECTED_NOISE_PEAK_SIGMA = 2.5
 _MIN_CALIBRATION_STARS = 2
 _FLUX_SCALE_SIGMA = 4.0
+_PIXEL_VARIANCE = 1 / 12
+_ERROR_PER_ALIASED_AMPLITUDE = 4.0
 
 
 @compile_loop
@@ -146,6 +148,18 @@ def _calibrate_tolerance(difference: Difference, match: Match, noise: float) -> 
     return float(np.fmin(_TOLERANCE_PER_MEDIAN_RESIDUAL * compute_median(residuals), _UNRELIABLE_TOLERANCE))
 
 
+def _bound_aliasing_error(match: Match) -> float:
+    """Return how much undersampled stars differ by their position within a pixel, if the images are shifted.
+
+    The stars that pass for resolved share a position within their pixels, so their residuals understate it.
+    """
+    if not match.is_measured:
+        return 0.0
+    variance = np.minimum(match.psf_variance, match.psf_variance - match.excess_variance).min()
+    amplitude = math.exp(-2 * math.pi**2 * max(variance - _PIXEL_VARIANCE, 0))
+    return _ERROR_PER_ALIASED_AMPLITUDE * amplitude * float(np.abs(np.sin(math.pi * match.offset)).max())
+
+
 def predict_residuals(
     difference: Difference,
     match: Match,
@@ -157,6 +171,7 @@ def predict_residuals(
 ) -> Column:
     """Return the largest score that an unchanged sky explains at each position of `difference`."""
     floor = max(min_tolerance, _FLUX_SCALE_SIGMA * match.flux_scale_error, match.resampling_error)
+    floor = max(floor, _bound_aliasing_error(match))
     tolerances = np.full(x.size, max(floor, _calibrate_tolerance(difference, match, noise)))
     # At the border, the filters lack the pixels that an offset or a change of seeing moves into the image.
     subpixel_shift = np.abs(match.offset - np.rint(match.offset)).max() + match.offset_variation

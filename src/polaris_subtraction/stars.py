@@ -128,9 +128,10 @@ def measure_aperture_ratios(
 ) -> NDArray[np.float64]:
     """Return the flux in a wide aperture over the flux of the best Gaussian of `variance`, for each star.
 
-    The ratio is NaN for a star near the border or undefined pixels.
+    The second row has each ratio's error for a pixel noise of 1. Both are NaN for a star near the border or
+    undefined pixels.
     """
-    ratios, reach = np.full(len(positions), math.nan), int(_SKY_RING_SIGMA * math.sqrt(variance)) + 1
+    ratios, reach = np.full((2, len(positions)), math.nan), int(_SKY_RING_SIGMA * math.sqrt(variance)) + 1
     core_limit, wing_limit, aperture_limit = (
         _RING_SIGMAS[0] ** 2 * variance,
         _RING_SIGMAS[1] ** 2 * variance,
@@ -159,7 +160,9 @@ def measure_aperture_ratios(
         sky = np.median(sums[2] / counts[2])
         for ring in range(2):
             total += (np.median(sums[ring] / counts[ring]) - sky) * counts[ring].sum()
-        ratios[index] = (total - sky * area) / (2 * (product - sky * weight_sum))
+        flux, aperture_area = 2 * (product - sky * weight_sum), area + counts[:2].sum()
+        ratios[0, index] = (total - sky * area) / flux
+        ratios[1, index] = math.sqrt(aperture_area * (1 + aperture_area / counts[2].sum())) / abs(flux)
     return ratios
 
 

@@ -7,6 +7,7 @@ import numpy as np
 from polaris_relay.pipeline.plugin import Header, Image
 from polaris_subtraction.background import match_background
 from polaris_subtraction.detection import detect_changes
+from polaris_subtraction.local_noise import measure_image_noise
 
 _SIDE_PIXELS = 128
 _STAR_COUNT = 16
@@ -27,6 +28,7 @@ def compile_loops() -> None:
         science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
         with np.errstate(all="ignore"):
             detect_changes(science, reference, {})
+    measure_image_noise(frames[0], np.ones((4, 1)), 1.0, 1.0)
     # The overlap with a reference that is shifted in x is a view whose rows are not contiguous.
     science_overlap, reference_overlap = np.ones((2, _SIDE_PIXELS, _SIDE_PIXELS), np.float32)[:, :, 1:]
     match_background(science_overlap, reference_overlap, 1.0)

@@ -12,7 +12,6 @@ from tests.pipeline.frames import (
     assert_detections_match,
     create_stars,
     detect_in_arrays,
-    get_detections,
     process_files,
     render_gaussians,
     write_pair,
@@ -67,7 +66,6 @@ def render_rings(seed, radius, offset=(0, 0)):
     return signal.fftconvolve(points, (distances < radius) & (distances > 0.4 * radius), "same")
 
 
-@pytest.mark.xfail(strict=True, reason="K286")
 @pytest.mark.parametrize("seed", [2, 3, 11])
 def test_shifted_undersampled_stars_give_no_alert(tmp_path, seed):
     assert_detections_match(detect_among_undersampled_stars(tmp_path, seed), [TRANSIENT])
@@ -87,7 +85,6 @@ def test_change_of_a_shifted_undersampled_star_is_reported(tmp_path, sigma, chan
     assert_detections_match(detect_in_arrays(tmp_path, *add_noise([science, reference], 0)), [TRANSIENT])
 
 
-@pytest.mark.xfail(strict=True, reason="K287")
 @pytest.mark.parametrize("seed", [8, 10, 19])
 def test_faint_stars_that_agree_by_chance_do_not_change_a_magnitude(tmp_path, seed):
     assert abs(measure_magnitude_error(tmp_path, seed)) < 0.1
@@ -98,23 +95,21 @@ def test_noise_of_faint_stars_does_not_change_a_magnitude(tmp_path):
     assert abs(measure_magnitude_error(tmp_path, 48)) < 0.1
 
 
-@pytest.mark.xfail(strict=True, reason="K287")
 def test_star_near_the_border_does_not_cancel_the_aperture_correction(tmp_path):
     stars, source = [(60, 60, 2e5), (190, 200, 2e5), (18, 200, 2e5)], (*TRANSIENT[:2], 1e5)
     frames = render_winged_stars([*stars, source], 2.0), render_winged_stars(stars, 1.2)
     assert detect_in_arrays(tmp_path, *add_noise(frames, 0))["psfFlux"] == pytest.approx([1e5], rel=0.05)
 
 
-RINGS_FIXED = pytest.mark.xfail(strict=True, reason="K289")
 UNLISTED_RINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K289: no binning lists them")
 
 
 @pytest.mark.parametrize(
     ("radius", "seeds"),
     [
-        pytest.param(30, (0, 0), marks=RINGS_FIXED),
-        pytest.param(44, (2, 2), marks=RINGS_FIXED),
-        pytest.param(30, (5, 55), marks=RINGS_FIXED),
+        (30, (0, 0)),
+        (44, (2, 2)),
+        (30, (5, 55)),
         pytest.param(44, (5, 55), marks=UNLISTED_RINGS),
     ],
 )
@@ -128,7 +123,6 @@ def test_wide_rings_on_one_pixel_grid_give_no_alert(tmp_path):
     assert len(detect_in_arrays(tmp_path, *add_noise([render_rings(0, 30)] * 2, 0, 25))) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="K204")
 @pytest.mark.parametrize(
     "region", [X // 16 == 8, X < 24, X + Y < 70, Y // 32 == 3], ids=["strip", "edge", "corner", "rows"]
 )
@@ -140,7 +134,6 @@ def test_narrow_noisy_region_gives_only_its_transient(tmp_path, region):
     assert_detections_match(detections, sources)
 
 
-@pytest.mark.xfail(strict=True, reason="K204")
 def test_photon_noise_of_a_galaxy_gives_no_alert(tmp_path):
     sky = 300 + 3000 * np.exp(-np.hypot(X - 120, Y - 130) / 30)
     frames = np.random.default_rng(0).poisson([sky + render_gaussians(SIDE, [(30, 30, 5000)]), sky])
@@ -153,7 +146,6 @@ def test_noisy_strip_of_8_columns_gives_no_alert(tmp_path):
     assert len(detect_in_arrays(tmp_path, *frames)) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="K204")
 def test_starless_frame_with_a_very_noisy_strip_is_not_refused(tmp_path):
     frames = add_noise(np.zeros((2, SIDE, SIDE)), 0, np.where(X // 32 == 4, 25, 5))
     assert len(detect_in_arrays(tmp_path, *frames)) == 0

@@ -74,7 +74,6 @@ def test_hot_pixels_do_not_register_rings_that_are_too_wide_to_measure(tmp_path,
     assert reply.result is None and "cannot register" in reply.reason
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K204: the noise map rejects its cells")
 def test_narrow_amplifier_with_twice_the_noise_gives_no_alert(tmp_path):
     noise = np.where(np.arange(256) // 32 == 4, 10, 5)
     frames = np.random.default_rng(0).normal(200, noise, (2, 256, 256)).astype("f4")
@@ -119,7 +118,6 @@ def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
     assert detections["psfFlux"] == pytest.approx([-50_000], rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, reason="K288")
 @pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
 def test_vanished_moffat_star_has_no_flux_warning(tmp_path, fwhms):
     problems = process_vanished_moffat_star(tmp_path, fwhms).result.problems

@@ -216,3 +216,10 @@ def test_padding_that_hcompress_mixes_with_sky_or_dither_gives_no_alert(tmp_path
     paths = write_pair(tmp_path, *frames)
     compress_pixels(frames[1], **HCOMPRESS).writeto(paths[1], overwrite=True)
     assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K95: quiet sky has such patches too")
+def test_small_patch_of_padding_at_the_sky_level_is_masked(tmp_path):
+    pixels = create_frames(STARS, 15)[1]
+    pixels[60:80, 160:164] = 200.3
+    assert np.isnan(read_masked_pixels(tmp_path, compress_pixels(pixels))[60:80, 160:164]).all()

@@ -27,6 +27,8 @@ _BINNING_FACTORS = (2, 4, 8, 16)
 _MIN_BINNED_SIDE = 32
 _MIN_STAR_COUNT = 4
 _MIN_RING_BLOCK_COUNT = 16
+_MAX_BLOCKS_PER_SOURCE = 8
+_MIN_RING_SIGMA = 3
 _MIN_DEFOCUS_RATIO = 2.0
 _MIN_MEASURED_SHARE = 0.4
 """If a smaller share of the sources can be measured as stars, they may be parts of defocused stars."""
@@ -79,21 +81,24 @@ def _match_binned_images(science: Image, reference: Image, match: Match) -> Matc
 
 
 def _refuse_hot_pixel_pairs(science: Image, reference: Image, registration: Registration) -> None:
-    """Raise InvalidInputError if binned images, which have no hot pixels, only contradict `registration`."""
-    is_contradicted = False
+    """Raise InvalidInputError if binned images, which have no hot pixels, contradict `registration`."""
+    agreeing_count = contradicting_count = 0
+    is_refused = False
     for factor, images in _generate_binned_images(science, reference):
         try:
             binned = find_registration(*images, match_images(*images))
         except InvalidInputError:
-            is_contradicted = True
+            is_refused = True
             continue
         if len(points := binned.paired_sources) > len(registration.paired_sources):
             center = (factor - 1) / 2 * (1 + 1j)
             expected = (registration.transform(factor * points + center) - center) / factor
             if np.median(np.abs(binned.transform(points) - expected)) < _MAX_SUBPIXEL_SHIFT:
-                return
-            is_contradicted = True
-    if is_contradicted:
+                agreeing_count = max(agreeing_count, len(points))
+            else:
+                contradicting_count = max(contradicting_count, len(points))
+    # The coarsest bins have few sources, and agree with an error of several pixels.
+    if contradicting_count > agreeing_count or (is_refused and agreeing_count == 0):
         raise InvalidInputError(
             "cannot register the reference: only sources that cannot be measured as stars match: "
             "it shows another field, or the stars are too defocused"
@@ -107,6 +112,16 @@ def _may_be_defocused(reference: Image, registration: Registration, match: Match
     # The widest rings are not listed as sources, but each of them fills several blocks.
     candidates = find_star_candidates(reference.pixels, match.reference_sky.noise)
     return not match.is_measured and len(candidates) >= _MIN_RING_BLOCK_COUNT
+
+
+def _has_unlisted_rings(reference: Image, registration: Registration, match: Match) -> bool:
+    """Return whether resolved light fills far more blocks than the listed sources explain."""
+    pixels, sky = reference.pixels, match.reference_sky
+    block_count = sum(
+        pixels[max(y - 1, 0) : y + 2, max(x - 1, 0) : x + 2].min() > sky.level + _MIN_RING_SIGMA * sky.noise
+        for x, y in find_star_candidates(pixels, sky.noise).astype(int).tolist()
+    )
+    return bool(block_count >= _MIN_RING_BLOCK_COUNT + _MAX_BLOCKS_PER_SOURCE * registration.reference_count)
 
 
 def _shows_defocus(binned: Match, unbinned: Match) -> bool:
@@ -136,8 +151,14 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
         if binned is None and registration.has_few_pairs and not refined.is_measured:
             # A few pairs that are not stars are hot pixels, which match whatever the field.
             registration.refuse_another_field(science.pixels.shape)
-        has_hot_pixels = refined.psf_variance.min() <= MIN_RESOLVED_VARIANCE
-        if binned is None and has_hot_pixels and len(registration.paired_sources) and not refined.is_measured:
+        has_hot_pixel_pairs = refined.psf_variance.min() <= MIN_RESOLVED_VARIANCE and len(
+            registration.paired_sources
+        )
+        if (
+            binned is None
+            and not refined.is_measured
+            and (has_hot_pixel_pairs or _has_unlisted_rings(reference, registration, refined))
+        ):
             _refuse_hot_pixel_pairs(science, reference, registration)
         if binned is None or not _shows_defocus(binned, refined):
             return registered, refined

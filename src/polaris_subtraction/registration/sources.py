@@ -10,6 +10,7 @@ from polaris_relay.pipeline.jit import compile_loop
 from polaris_relay.pipeline.plugin import Image, Pixels
 from polaris_subtraction.background import SkyLevel, subtract_background
 from polaris_subtraction.gaussian_filter import GaussianFilter
+from polaris_subtraction.local_noise import measure_image_noise
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.stars import (
     MIN_RESOLVED_VARIANCE,
@@ -20,6 +21,8 @@ from polaris_subtraction.stars import (
 from polaris_subtraction.surfaces import Points
 
 _THRESHOLD_SIGMA = 6.0
+_FILTER_GAIN = 1 / math.sqrt(math.pi)
+"""The noise of the filtered bins, for independent pixels with a noise of 1."""
 _MAX_DYNAMIC_RANGE = 1e5
 """Highest value over the noise, for an image without noise."""
 _MAX_AREA_BINS = 200.0
@@ -58,7 +61,10 @@ def find_sources(image: Image, sky: SkyLevel) -> Sources:
     noise = np.maximum(subtract_background(bins, is_undefined).noise, bins.max() / _MAX_DYNAMIC_RANGE)
     peaks = find_peaks(np.maximum(bins, 0, out=bins), noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf)
     peaks = peaks[np.argsort(-peaks[:, 2], kind="stable")[: 2 * _MAX_SOURCE_COUNT]]
-    positions = 2 * peaks[:, :2] + 0.5
+    peaks[:, :2] = 2 * peaks[:, :2] + 0.5
+    peaks[:, 3] = measure_image_noise(image.pixels, peaks.T, noise.min(), _FILTER_GAIN)
+    peaks = peaks[peaks[:, 2] > _THRESHOLD_SIGMA * peaks[:, 3]]
+    positions = np.ascontiguousarray(peaks[:, :2])
     stars = measure_stars(
         image.pixels, image.saturation, sky.min_plateau_pixels, positions, _MAX_SOURCE_COUNT
     )

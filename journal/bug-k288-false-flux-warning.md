@@ -1,0 +1,14 @@
+# K288: Stars with wings got a false warning about their fluxes
+
+**Found by.** An independent tester, as a lead.
+
+**Symptom.** A Moffat star that vanished from a reference with worse seeing had the right flux, and the batch said that it may be too bright by a factor of 1.2 to 1.4.
+
+**Cause.** A profile with wings has a sharper core than its Gaussian. Since K234, the correction compared an alert with the profile's own sources, but the warning
+still compared it with the Gaussian.
+
+**Fix.** Both use the same comparison.
+
+**Cost.** None.
+
+**Test.** `tests/pipeline/test_known_limits.py::test_vanished_moffat_star_has_no_flux_warning`.
