@@ -315,7 +315,6 @@ def test_images_that_do_not_fit_on_replaced_disks_count_as_evicted_until_space_r
     cluster.wait_until(lambda: count_files(cluster, site, files) == len(files), "the refill")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K251: unclaimed images count as absent")
 def test_stored_images_are_adopted_after_a_catalog_loss_and_a_ledger_restart():
     cluster = create_cluster(deadline_s=5.0)
     files = save_images(cluster, 40, file_sizes=FILE_SIZES)
@@ -465,7 +464,6 @@ def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site, lacki
     assert not count_files(cluster, site, aborted.files.values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K251: an unclaimed image counts as absent")
 def test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss():
     cluster = create_cluster(deadline_s=10.0)
     limit_capacity(cluster, "summit", 6_000_000)

@@ -208,7 +208,7 @@ class Acquirer:
     def _confirm_stored_objects(self, now: float) -> None:
         """Query the evicted objects that have received files outside the windows, to claim those files."""
         keys, self._stored_keys, self._next_confirmation_time = self._stored_keys, {}, now + MIN_RETRY_S
-        evicted = self._holdings.evicted
+        evicted = self._holdings.evicted | self._holdings.unclaimed
         for sequence in (
             sequence for key in keys if evicted for sequence in self._manifests.list_sequences(key)
         ):
@@ -259,6 +259,7 @@ class Acquirer:
             (
                 holdings.unavailable,
                 holdings.evicted,
+                holdings.unclaimed,
                 holdings.awaiting_object_store,
                 self._manifests.sequences,
             ),
@@ -302,7 +303,7 @@ class Acquirer:
     def _find_needed(self, refills: SequenceSet) -> SequenceSet:
         needed = self._manifests.sequences - self._holdings.receipts
         self._incomplete &= needed
-        needed -= self._holdings.evicted - self._images.required - refills
+        needed -= (self._holdings.evicted | self._holdings.unclaimed) - self._images.required - refills
         needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
         replaced, fresh = self._context.sets.replaced, self._images.fresh_manifests
         # A refetch would undo the eviction of the replacement, but a late batch may wait for a failed search.

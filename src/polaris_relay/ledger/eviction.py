@@ -9,6 +9,7 @@ its files, and at the source site until the whole image is saved.
 
 An image of which the site has no file, as after a disk replacement, could only displace another. It is
 recorded as evicted without being fetched. That deletes nothing, so the receipts of two other sites suffice.
+The record follows a share query that has found no file, because a relay without a catalog claims none.
 
 Each round carries its own evidence, so replicas that evict at the same time can only free more space than
 was needed. A round expires on this ledger's clock and its release on the relay's, so a replica that resumes
@@ -127,11 +128,16 @@ class Evictor:
         self._withdrawn = EMPTY_SEQUENCES
         self._pending_releases: deque[_Release] = deque()
         self._unqueried = EMPTY_SEQUENCES
-        """Recorded as evicted without a share query. A relay may have their files, but no claim."""
+        """Those of `holdings.unclaimed` that the current pass has yet to query."""
+        self._absent = EMPTY_SEQUENCES
+        """Those of `holdings.unclaimed` of which a query has found no file."""
         self._running_query_count = 0
+        self._next_record_time = 0.0
 
     def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
+        if now >= self._next_record_time:
+            self._record_absent_images(now)
         self._start_queries()
         self._update_withdrawn()
         while self._pending_releases and now >= self._pending_releases[0].query_time:
@@ -215,7 +221,7 @@ class Evictor:
         return [] if retained and any(other.sequence in retained for other in overlapping) else released
 
     def _start_round(self, now: float) -> None:
-        self._record_absent_images()
+        self._holdings.unclaimed = self._find_unclaimed()
         if not (images := self._select_oldest(self._find_evictable(), now)):
             return
         request = VerificationRequest(self._context.rng.getrandbits(63), join_sequences(images.values()))
@@ -223,23 +229,36 @@ class Evictor:
         self._round = _Round(request, images, now, now, deadline, self._list_verifiers())
         self._send_requests(self._round, now)
 
-    def _record_absent_images(self) -> None:
+    def _find_unclaimed(self) -> SequenceSet:
+        """Return the evictable images of which no relay claims a file or has recorded an eviction."""
         context, holdings = self._context, self._holdings
-        if not holdings.has_no_pending_relays or context.config.sites[context.site].object_store:
-            return
+        has_bucket = context.config.sites[context.site].object_store is not None
+        if has_bucket or not holdings.has_no_pending_relays or not self._replicas.is_active:
+            return EMPTY_SEQUENCES
         evictable = self._find_evictable()
         candidates = evictable - holdings.receipts - holdings.stored - holdings.unavailable - holdings.evicted
-        absent = candidates - context.sets.needing_manifest_merge
-        for sequence in itertools.islice(candidates - absent, MAX_EXAMINED_IMAGES):
+        unclaimed = candidates - context.sets.needing_manifest_merge
+        for sequence in itertools.islice(candidates - unclaimed, MAX_EXAMINED_IMAGES):
             manifest = self._manifests.get_manifest(sequence)
             if manifest and self._list_released_manifests(manifest.object_key, evictable):
-                absent = absent.with_number(sequence)
-        self._unqueried |= absent
+                unclaimed = unclaimed.with_number(sequence)
+        return unclaimed
+
+    def _record_absent_images(self, now: float) -> None:
+        holdings, self._next_record_time = self._holdings, now + ROUND_INTERVAL_S
+        if holdings.unclaimed:
+            holdings.unclaimed &= self._find_unclaimed()
+        absent, self._absent = self._absent & holdings.unclaimed, EMPTY_SEQUENCES
         for relay in holdings.reports if absent else ():
-            context.outbox.send(relay, EvictionNotice(absent))
+            self._context.outbox.send(relay, EvictionNotice(absent))
+        if not self._unqueried and not self._running_query_count:
+            self._unqueried = holdings.unclaimed - absent
+        self._unqueried &= holdings.unclaimed
 
     def _start_queries(self) -> None:
-        for sequence in itertools.islice(self._unqueried, MAX_CONCURRENT_QUERIES - self._running_query_count):
+        """The newest images go first, because a relay that has lost its catalog stores those."""
+        count = MAX_CONCURRENT_QUERIES - self._running_query_count
+        for sequence in itertools.islice(reversed(self._unqueried), count):
             self._unqueried = self._unqueried.without_number(sequence)
             if manifest := self._manifests.get_manifest(sequence):
                 self._running_query_count += 1
@@ -247,6 +266,13 @@ class Evictor:
 
     def _finish_query(self, result: ShareQueryResult, now: float) -> None:
         self._running_query_count -= 1
+        # A fault without a file name, such as that of a full disk, concerns only the manifest.
+        if result.replies and not any(
+            reply.held or any(fault.file_name for fault in reply.faults) for reply in result.replies.values()
+        ):
+            self._absent = self._absent.with_number(result.manifest.sequence)
+        elif any(reply.faults for reply in result.replies.values()):
+            self._holdings.unclaimed = self._holdings.unclaimed.without_number(result.manifest.sequence)
 
     def _send_requests(self, current: _Round, now: float) -> None:
         current.request_time = now

@@ -121,6 +121,8 @@ class SiteHoldings:
         """Size of the largest backlog file that the site is about to fetch."""
         self.next_refill_bytes = 0
         """Size of the evicted object that the site fetches next, once it has the space."""
+        self.unclaimed = EMPTY_SEQUENCES
+        """Images that are not fetched, because they count as evicted once a query has found no file."""
         self._nonces = {relay: context.rng.getrandbits(63) for relay in self._relays}
         self._echoed_incarnations: dict[str, bytes] = {}
         self._request_times: dict[str, float] = {}
