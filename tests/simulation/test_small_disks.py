@@ -1,5 +1,7 @@
 """Sites that are short of space delete only safe copies, and keep passing files on."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
@@ -7,14 +9,24 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.ledger.health_facts import find_space_shortage
+from polaris_relay.ledger.status import get_object_status
 from polaris_relay.model.api import Abandonment
+from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, StorageFault
-from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, ShareQuery, VerificationRequest
+from polaris_relay.protocol.custody_messages import (
+    FileRequest,
+    InventoryUpdate,
+    ReleaseFiles,
+    ShareQuery,
+    VerificationReply,
+    VerificationRequest,
+)
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_declarations import declare_again
 from tests.simulation.test_own_files import NAMES, create_host, create_rival, upload_once
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links, save_images
 from tests.simulation.test_replicated_custody import record_messages
@@ -355,6 +367,24 @@ def test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it(monkeyp
     assert not stale_ledgers
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K265")
+@pytest.mark.parametrize(("site", "observer"), [("summit", ARCHIVE), ("base", SUMMIT)])
+def test_ledger_that_misses_a_withdrawal_reports_no_deleted_copy_as_held(site, observer):
+    cluster = create_cluster()
+    files = save_images(cluster)
+    cluster.wait_for_convergence()
+    evicting, ledger = cluster.ledgers[f"{site}-ledger"], cluster.ledgers[observer]
+    replies = cluster.network.add_filter(VerificationReply)
+    limit_capacity(cluster, site, 0)
+    cluster.wait_until(lambda: len(replies.withheld) >= 2 + (site == "summit"), "the verifications")
+    cluster.network.add_filter(InventoryUpdate, source=f"{site}-ledger", destination=observer)
+    cluster.network.release_filter(replies)
+    cluster.wait_until(lambda: evicting.machine.holdings.evicted, "the withdrawal")
+    cluster.wait_until(lambda: count_files(cluster, site, files) < len(files), "the eviction", 6.0)
+    status = get_object_status(ledger.machine, files[0].object_key, cluster.scheduler.now)
+    assert status.summary.copies[site] != "held"
+
+
 def test_summit_evicts_for_a_large_image_while_small_ones_arrive():
     cluster = create_cluster(seal_timeout_s=30.0, deadline_s=5.0)
     submit_partial_image(cluster, file_count=2, missing_count=1)
@@ -478,3 +508,37 @@ def test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss():
     cluster.scheduler.advance_clock(5.0)
     absent_count = 12 - count_files(cluster, "summit", files) // len(FILE_SIZES)
     assert len(ledger.machine.holdings.evicted) <= absent_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K268")
+@pytest.mark.parametrize("indexes", [(0, 1), (1, 0), (1, 2)], ids=str)
+def test_simultaneous_declarations_at_two_ledgers_do_not_get_the_same_space(indexes):
+    """Index 0 is the active ledger. Each image fits in the free space, and both do not."""
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, 0, {"summit": 3}, tick_interval_s=0.2))
+    limit_capacity(cluster, "summit", 16_000_000)
+    cluster.scheduler.advance_clock(3.0)
+    ledgers = cluster.ledgers[SUMMIT].machine.context.replicas.list_live_ledgers("summit")
+    submissions = {ledgers[index]: cluster.camera.create_submission() for index in indexes}
+    planned_ledgers = set()
+    for _ in range(10):
+        for ledger, submission in submissions.items():
+            with contextlib.suppress(StorageFullError):
+                declare_again(cluster, submission, ledger)
+                planned_ledgers.add(ledger)
+        cluster.scheduler.advance_clock(0.2)
+    assert len(planned_ledgers) <= 1
+    for submission in submissions.values():
+        cluster.camera.submit_until_finished(submission)
+    cluster.wait_until(lambda: all(item.is_finished for item in submissions.values()), "both images", 60.0)
+
+
+def test_camera_that_reaches_only_a_sibling_ledger_gets_the_last_free_space():
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 1, 0, {"summit": 3}, tick_interval_s=0.2))
+    limit_capacity(cluster, "summit", 16_000_000)
+    cluster.scheduler.advance_clock(3.0)
+    sibling = cluster.ledgers[SUMMIT].machine.context.replicas.list_live_ledgers("summit")[1]
+    submission = cluster.camera.create_submission()
+    with contextlib.suppress(StorageFullError):
+        declare_again(cluster, submission, sibling)
+    cluster.scheduler.advance_clock(0.5)
+    assert declare_again(cluster, submission, sibling).uploads

@@ -179,6 +179,28 @@ async def test_lost_catalog_is_rebuilt_from_files(open_store, tmp_path, damage_c
     assert manifest.sequence in (await open_store()).claims.stored
 
 
+@pytest.mark.xfail(strict=True, raises=(AssertionError, TimeoutError), reason="K266")
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
+async def test_files_count_against_the_capacity_before_they_are_adopted(open_store, tmp_path, restart_count):
+    store = await open_store(capacity_bytes=10**6)
+    samples, manifest = await store_image(store)
+    other_version = SampleFile(samples[0].key.name, size=1000)
+    await store.write_file(other_version.key, other_version.stream_content())
+    free_bytes = store.free_bytes
+    if restart_count:
+        await store.close()
+    delete_catalog(tmp_path)
+    for _ in range(restart_count):
+        store = await open_store(capacity_bytes=10**6)
+        assert store.free_bytes == free_bytes
+    await wait_until(lambda: not store.claims.stored and store.free_bytes == free_bytes, timeout_s=5)
+    await store.confirm_share(manifest, False, {})
+    await wait_until(lambda: store.free_bytes == free_bytes)
+
+    shutil.rmtree(tmp_path / "alternates")
+    await wait_until(lambda: store.free_bytes == 10**6 - manifest.total_bytes)
+
+
 async def test_repair_restores_the_primary_path_after_corruption_and_catalog_loss(open_store, tmp_path):
     store = await open_store()
     samples, manifest = await store_image(store)
