@@ -7,7 +7,7 @@ after the last fault, the summit still lacked 42 objects.
 **Cause.** The eviction records were on the lost disks, so every image counted as backlog, which the K40 fix supplies through `base`.
 
 **Fix.** A `summit` or `base` that is short of space records as evicted each evictable image of which it has no file. That deletes nothing, so
-receipts suffice as evidence. It then queries each such image once, which adopts any files of a lost catalog. It also requests only as many
+receipts suffice as evidence. It first queries each such image, which adopts any files of a lost catalog (K251). It also requests only as many
 of these images as fit, and one more, which causes the shortage.
 
 **Failed attempts.** The records alone changed nothing: a window requests 128 objects, and a requested transfer retries until it ends. Limiting

@@ -8,7 +8,7 @@ files. Each ended within 0.35 s of that image's eviction.
 **Fix.** After the verification, the ledger withdraws the receipts of all the image's manifests, and releases the files 1 s later. It checks
 the other sites' receipts again then. The site's other replicas follow its inventory. A round takes 16 images instead of 8, to keep the rate for small images.
 
-**Limit.** A status is still a view of the last report. A ledger that is cut off counts the copy until its link times out.
+A ledger that was cut off still counted the copy until its link timed out (K265).
 
 **Test.** `tests/simulation/test_small_disks.py::test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it`.
 

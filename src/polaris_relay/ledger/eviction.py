@@ -60,7 +60,10 @@ MAX_CONCURRENT_QUERIES = 4
 ROUND_INTERVAL_S = 1.0
 """Lets the relays report the space that the last round freed."""
 WITHDRAWAL_DELAY_S = 1.0
-"""Files stay this long after their receipt is withdrawn, so that other sites stop counting them first."""
+"""Files stay this long after their receipt is withdrawn, so that other sites stop counting them first.
+
+If a ledger has not acknowledged the withdrawal, they stay until its last inventory has expired too.
+"""
 
 
 @dataclass
@@ -85,6 +88,8 @@ class _Release:
     """All manifests of the image that were verified."""
     unlisted_files: set[FileKey]
     """Verified files of the submissions that have lost the image's ID."""
+    inventory_version: int
+    """The first version of this ledger's inventory without the receipts."""
     query_time: float
     deadline: float
 
@@ -140,7 +145,7 @@ class Evictor:
             self._record_absent_images(now)
         self._start_queries()
         self._update_withdrawn()
-        while self._pending_releases and now >= self._pending_releases[0].query_time:
+        while self._pending_releases and self._is_due(self._pending_releases[0], now):
             release = self._pending_releases.popleft()
             self._share_queries.start_query(release.manifest, partial(self._release_image, release))
         if has_second_copies and not self._round:
@@ -178,12 +183,19 @@ class Evictor:
                 if manifest := self._manifests.get_manifest(next(iter(sequences))):
                     self._withdrawn |= sequences
                     self._update_withdrawn()
-                    times = now + WITHDRAWAL_DELAY_S, current.deadline + WITHDRAWAL_DELAY_S
+                    version = self._inventories.version + 1
+                    deadline = current.deadline + WITHDRAWAL_DELAY_S + self._inventories.timeout_s
                     counts = current.unlisted_counts
                     files = {f for f in counts if f.object_key == key and counts[f] >= REQUIRED_COPY_COUNT}
-                    self._pending_releases.append(_Release(manifest, sequences, files, *times))
+                    self._pending_releases.append(
+                        _Release(manifest, sequences, files, version, now + WITHDRAWAL_DELAY_S, deadline)
+                    )
         if not current.pending_ledgers or not current.images:
             self._finish_round(current, now)
+
+    def _is_due(self, release: _Release, now: float) -> bool:
+        is_acknowledged = self._inventories.is_acknowledged(release.inventory_version)
+        return now >= release.query_time + (0.0 if is_acknowledged else self._inventories.timeout_s)
 
     def _update_withdrawn(self) -> None:
         """The other replicas follow the withdrawals of the active one."""

@@ -90,6 +90,21 @@ class InventoryExchange:
         self.sibling_inventories: dict[str, Inventory] = {}
         """The inventory of each other replica of this site that has sent one recently."""
 
+    @property
+    def version(self) -> int:
+        """The version of the inventory that was published last."""
+        return self._version
+
+    @property
+    def timeout_s(self) -> float:
+        """Another ledger counts an inventory as current for this long after it was sent."""
+        return self._timeout_s
+
+    def is_acknowledged(self, version: int) -> bool:
+        """Whether every other ledger has received `version` of this ledger's inventory, or a later one."""
+        replies = (peer.acknowledged for peer in self._peers.values())
+        return all(reply and reply[0] == self._incarnation and reply[1] >= version for reply in replies)
+
     def get_inventory(self, site: str) -> Inventory:
         """Return the last known inventory of `site`, which may be this site."""
         return self._inventory if site == self._site else self._peers[self._sources[site]].inventory
