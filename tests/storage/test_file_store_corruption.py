@@ -179,7 +179,6 @@ async def test_lost_catalog_is_rebuilt_from_files(open_store, tmp_path, damage_c
     assert manifest.sequence in (await open_store()).claims.stored
 
 
-@pytest.mark.xfail(strict=True, raises=(AssertionError, TimeoutError), reason="K266")
 @pytest.mark.parametrize("restart_count", [0, 1, 2])
 async def test_files_count_against_the_capacity_before_they_are_adopted(open_store, tmp_path, restart_count):
     store = await open_store(capacity_bytes=10**6)

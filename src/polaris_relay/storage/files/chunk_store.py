@@ -46,6 +46,7 @@ from polaris_relay.storage.files.partial_file import ChunkWrite, PartialFile
 from polaris_relay.storage.files.partial_store import PartialStore
 from polaris_relay.storage.files.presence import PresenceChecker
 from polaris_relay.storage.files.transit_cache import TransitCache
+from polaris_relay.storage.files.unindexed_files import UnindexedFiles
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 logger = logging.getLogger(__name__)
@@ -78,10 +79,13 @@ class ChunkStore:
         self.partials = PartialStore(self.layout, self.locks, self.reorder_cache)
         self.transit = TransitCache(self.locks, self.reorder_cache, self.memory)
         self.index = FileIndex(self.layout, stale_marker_path)
-        self.complete = CompleteFiles(self.layout, self.index, self.counters)
+        self.unindexed = UnindexedFiles(self.layout, self.index)
+        self.complete = CompleteFiles(self.layout, self.index, self.unindexed, self.counters)
         self.presence = PresenceChecker(self.layout, self.index, self.partials, self.transit)
         self.space = DiskSpace(
-            directory, capacity_bytes, lambda: self.index.summary.used_bytes + self.partials.total_bytes
+            directory,
+            capacity_bytes,
+            lambda: self.index.summary.used_bytes + self.unindexed.total_bytes + self.partials.total_bytes,
         )
 
     def write_chunks(self, writes: Sequence[ChunkWrite], is_copy: bool = False) -> list[FileCustody]:

@@ -27,6 +27,7 @@ from polaris_relay.storage.files.counters import StoreCounters
 from polaris_relay.storage.files.digests import FileDigests, hash_file
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout
+from polaris_relay.storage.files.unindexed_files import UnindexedFiles
 
 logger = logging.getLogger(__name__)
 
@@ -48,9 +49,12 @@ class VerifiedFile(NamedTuple):
 class CompleteFiles:
     """Every method requires the lock of its file, and may raise OSError."""
 
-    def __init__(self, layout: StoreLayout, index: FileIndex, counters: StoreCounters) -> None:
+    def __init__(
+        self, layout: StoreLayout, index: FileIndex, unindexed: UnindexedFiles, counters: StoreCounters
+    ) -> None:
         self._layout = layout
         self._index = index
+        self._unindexed = unindexed
         self._counters = counters
         self._digest_cache = FIFOCache[FileKey, bytes](
             _DIGEST_CACHE_BYTES, lambda digests: max(len(digests), _MIN_DIGEST_CACHE_ENTRY_BYTES)
@@ -190,6 +194,8 @@ class CompleteFiles:
             self._index.remove_entry(file, is_alternate)
             self._counters.increment("adopted_files")
         self._index.add_entry(content, is_alternate, status.st_mtime_ns)
+        if entry is None:
+            self._unindexed.record_adoption(content)
         self._cache_digests(content, actual.block_digests)
         return content
 

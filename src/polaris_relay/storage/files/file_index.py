@@ -77,6 +77,8 @@ class Summary(msgspec.Struct, frozen=True):
     used_bytes: int = 0
     relay_name: str | None = None
     """The relay to which the rules of `claims` assign these files. Absent up to release 0.5.0."""
+    may_have_unindexed_files: bool = False
+    """From a rebuild until every file on the disk has an entry. `used_bytes` omits the others."""
 
 
 def _measure_row(row: ObjectRow) -> int:
@@ -232,6 +234,12 @@ class FileIndex:
         with self._mutex:
             self.summary = replace(self.summary, claims=self.summary.claims.with_evictions(sequences))
 
+    def record_all_files_indexed(self, rebuild_count: int) -> None:
+        """Has no effect if the catalog has been rebuilt since `rebuild_count` was read."""
+        with self._mutex:
+            if rebuild_count == self.rebuild_count:
+                self.summary = replace(self.summary, may_have_unindexed_files=False)
+
     def remove_manifest(self, sequence: SequenceNumber) -> None:
         with self._mutex:
             self.summary = replace(self.summary, manifests=self.summary.manifests.without_number(sequence))
@@ -360,7 +368,9 @@ class FileIndex:
             self._cached_rows.clear()
             self._dirty_rows.clear()
             self.summary = self._written_summary = Summary(
-                claims=ShareClaims(evicted=self.summary.claims.evicted), relay_name=self.summary.relay_name
+                claims=ShareClaims(evicted=self.summary.claims.evicted),
+                relay_name=self.summary.relay_name,
+                may_have_unindexed_files=True,
             )
         self._database = self._open_empty_database()
         manifests = scan_manifests(self._layout)

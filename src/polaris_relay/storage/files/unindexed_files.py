@@ -1,0 +1,88 @@
+"""Measures the files that a rebuilt catalog does not list yet, so that they count against the capacity.
+
+Each shard is measured again until it has no such file. That corrects the effect of a concurrent change.
+"""
+
+import contextlib
+import os
+import threading
+import time
+from pathlib import Path
+
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.storage.files.file_index import FileIndex
+from polaris_relay.storage.files.layout import StoreLayout, list_directory
+
+
+class UnindexedFiles:
+    """Thread-safe, except that only one thread may call `measure_shards`."""
+
+    def __init__(self, layout: StoreLayout, index: FileIndex) -> None:
+        self.total_bytes = 0
+        self._layout = layout
+        self._index = index
+        self._sizes: dict[Path, int] = {}
+        """By the directory of a shard's primary paths, the size of its unindexed files if it has any."""
+        self._unmeasured_shards: list[tuple[ObjectKind, Path]] = []
+        self._rebuild_count: int | None = None
+        self._mutex = threading.Lock()
+
+    def record_adoption(self, file: FileKey) -> None:
+        shard = self._layout.get_object_directory(file.object_key).parent
+        with self._mutex:
+            self._set_size(shard, max(self._sizes.get(shard, 0) - file.size, 0))
+
+    def measure_shards(self, duration_s: float) -> None:
+        """Continue the current pass, or start the next one, for about `duration_s`."""
+        if not self._index.summary.may_have_unindexed_files:
+            return
+        deadline, rebuild_count = time.monotonic() + duration_s, self._index.rebuild_count
+        if rebuild_count != self._rebuild_count or not self._unmeasured_shards:
+            self._unmeasured_shards, self._rebuild_count = self._list_shards(), rebuild_count
+        while self._unmeasured_shards:
+            kind, shard = self._unmeasured_shards.pop()
+            size = self._measure_shard(kind, shard)
+            with self._mutex:
+                self._set_size(shard, size)
+            if time.monotonic() >= deadline:
+                break
+        if not self._unmeasured_shards and not self.total_bytes:
+            self._index.record_all_files_indexed(rebuild_count)
+
+    def _set_size(self, shard: Path, size: int) -> None:
+        self.total_bytes += size - self._sizes.pop(shard, 0)
+        if size:
+            self._sizes[shard] = size
+
+    def _list_shards(self) -> list[tuple[ObjectKind, Path]]:
+        with self._mutex:
+            measured = list(self._sizes)
+        shards = set()
+        for kind in ObjectKind:
+            directory = self._layout.root / f"{kind}s"
+            names = {shard.name for shard in measured if shard.parent == directory}
+            for parent in (directory, self._get_alternate_directory(directory)):
+                with contextlib.suppress(OSError):
+                    names |= list_directory(parent)
+            shards |= {(kind, directory / name) for name in names}
+        return list(shards)
+
+    def _get_alternate_directory(self, directory: Path) -> Path:
+        return self._layout.root / "alternates" / directory.relative_to(self._layout.root)
+
+    def _measure_shard(self, kind: ObjectKind, shard: Path) -> int:
+        """A path that cannot be read, or that is not an object's, counts as empty."""
+        size = 0
+        for parent in (shard, self._get_alternate_directory(shard)):
+            with contextlib.suppress(OSError):
+                for object_id in list_directory(parent):
+                    with contextlib.suppress(OSError, InvalidInputError):
+                        size += self._measure_object(ObjectKey(kind, object_id), f"{parent}/{object_id}")
+        return size
+
+    def _measure_object(self, key: ObjectKey, directory: str) -> int:
+        """The key of an index entry is its file's path below `directory`."""
+        paths = [f"{parent}/{name}" for parent, _, names in os.walk(directory) for name in names]
+        entries = self._index.copy_entries(key)
+        return sum(os.stat(path).st_size for path in paths if path[len(directory) + 1 :] not in entries)
