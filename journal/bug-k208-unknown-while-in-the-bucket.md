@@ -5,7 +5,7 @@ Found by a review, and reproduced on a simulated ledger. It affects `fetch` and 
 **Cause.** The ledger answered 404 from its catalog, although it knew of listed manifests that it had not restored.
 
 **Fix.** It answers 503 for an unknown ID while there are such manifests. A corrupt manifest does not count, because waiting cannot restore it.
-The summit still answers 404, because cameras ask it about new IDs, and ingest must not wait for a bucket.
+K267 extends that to the summit, and to a bucket that is not listed yet.
 
 **Test.** `tests/object_store/test_record_restores.py::test_image_is_not_reported_as_unknown_while_the_bucket_has_unrestored_manifests`.
 

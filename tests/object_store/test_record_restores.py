@@ -86,7 +86,6 @@ async def request_status(api, query=""):
     await api._get_object(make_mocked_request("GET", f"/?{query}", match_info=match_info))
 
 
-@pytest.mark.xfail(strict=True, raises=NotFoundError, reason="K267")
 @pytest.mark.parametrize(("ledger", "query"), [(ARCHIVE, ""), (SUMMIT, "requires_complete=1")])
 async def test_image_is_unknown_only_after_the_whole_bucket_is_listed_and_restored(
     monkeypatch, ledger, query

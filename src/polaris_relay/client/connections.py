@@ -143,13 +143,20 @@ class ConnectionPool:
             raise ProtocolError(f"{node_name}: invalid reply to {request.path}: {error}") from error
 
     async def get_object_status(
-        self, ledger_name: str, object_key: ObjectKey, wait: Milestone | None = None, wait_s: float = 0.0
+        self,
+        ledger_name: str,
+        object_key: ObjectKey,
+        wait: Milestone | None = None,
+        wait_s: float = 0.0,
+        *,
+        requires_complete: bool = False,
     ) -> ObjectStatus:
         """Return the ledger's view of `object_key` once it reaches `wait`, or after `wait_s`.
 
         The caller must check that the manifests list its own files.
         """
         query = {"wait": wait, "timeout_s": wait_s, "compares_digests": 1} if wait else {}
+        query |= {"requires_complete": 1} if requires_complete else {}
         timeout_s = wait_s + self._config.settings.link_timeout_s
         request = Request("GET", f"/v1/objects/{object_key}", query, timeout_s=timeout_s)
         return await self.request_json(ledger_name, request, ObjectStatus)

@@ -129,7 +129,10 @@ class AsyncOperatorClient(AsyncClient):
     ) -> ObjectStatus:
         """Return the site's view of `object_key` once it reaches `wait`, or after `wait_s` (at most 60)."""
         return await self.call_ledger(
-            site, lambda ledger: self.connections.get_object_status(ledger, object_key, wait, wait_s)
+            site,
+            lambda ledger: self.connections.get_object_status(
+                ledger, object_key, wait, wait_s, requires_complete=True
+            ),
         )
 
     async def list_objects(

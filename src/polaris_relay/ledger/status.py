@@ -89,7 +89,21 @@ def _may_have_unknown_manifest(core: LedgerCore, sequence: SequenceNumber) -> bo
     return is_resubmission or sequence in core.images.without_local_batch
 
 
-def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectStatus:
+def check_bucket_restored(core: LedgerCore, key: ObjectKey) -> None:
+    """Raise RetryableError if `core` has no manifest of `key`, and the site's object store may have one."""
+    site, bucket = core.context.site, core.bucket
+    unrestored = bucket.stored - core.manifests.sequences
+    is_unlisted = core.context.config.sites[site].object_store is not None and not bucket.is_listed
+    if (unrestored or is_unlisted) and not core.manifests.list_sequences(key):
+        raise RetryableError(
+            f"site {site} may have {key} in its object store: "
+            f"unrestored_manifest_count={len(unrestored)} is_listed={bucket.is_listed}"
+        )
+
+
+def get_object_status(
+    core: LedgerCore, key: ObjectKey, now: float, *, requires_complete: bool = False
+) -> ObjectStatus:
     contents = core.contents.get_contents(key)
     manifests = contents.manifests or core.manifests.list_manifests(key)
     submission = core.ingest.find_submission(key) if core.ingest else None
@@ -97,13 +111,10 @@ def get_object_status(core: LedgerCore, key: ObjectKey, now: float) -> ObjectSta
         exposure = manifests[0].exposure
     elif submission is not None:
         exposure = submission.exposure
-    # A camera asks the source site about new IDs, and must not wait for a bucket.
-    elif core.ingest is None and (unrestored := core.bucket.stored - core.manifests.sequences):
-        raise RetryableError(
-            f"site {core.context.site} may have {key} in its object store: "
-            f"unrestored_manifest_count={len(unrestored)}"
-        )
     else:
+        # A camera asks the source site about new IDs, and must not wait for a bucket.
+        if core.ingest is None or requires_complete:
+            check_bucket_restored(core, key)
         raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
     missing_names, abandoned_names = list_absent_names(contents, submission)
     files = submission.files.values() if submission else ()
@@ -282,6 +293,7 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
         sequences = core.context.catalog.list_sequences(key) + core.manifests.list_parent_sequences(key)
         sequences += core.contents.get_contents(key).sequences
         if not sequences and not (core.ingest and core.ingest.find_submission(key)):
+            check_bucket_restored(core, key)
             raise NotFoundError(f"site {core.context.site} knows no image {request.image_id!r}")
         return SequenceSet.from_numbers(sequences)
     if request.since is None:

@@ -169,7 +169,8 @@ class LedgerApi:
             )
 
         def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, bool]:
-            status = ledger_status.get_object_status(core, key, now)
+            requires_complete = "requires_complete" in request.query
+            status = ledger_status.get_object_status(core, key, now, requires_complete=requires_complete)
             if status.milestones and not confirm_state(core):
                 raise RetryableError(
                     f"no other summit ledger has confirmed the state of {key}: repeat the wait, or wait with "

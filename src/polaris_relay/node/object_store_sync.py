@@ -27,7 +27,7 @@ from polaris_relay.storage.bucket import RECORDS_PER_GROUP, Bucket, Group, Recor
 logger = logging.getLogger(__name__)
 
 LISTING_INTERVAL_S = 2.0
-"""Between listings of one group. The next follows at once while they differ from the ledger's sets."""
+"""Between listings of one group, except in the first pass and while they differ from the ledger's sets."""
 GROUP_LISTING_INTERVAL_S = 60.0
 IDLE_INTERVAL_S = 0.2
 RETRY_INTERVAL_S = 1.0
@@ -133,6 +133,7 @@ class ObjectStoreSync:
         self._threads = ThreadPoolExecutor(_THREAD_COUNT, "bucket")
         self._unlisted_groups: list[Group] = []
         """The rest of the current pass, which takes the newest group first."""
+        self._is_listed = False
         self._next_listing_time = self._next_group_listing_time = 0.0
         self._last_error: str | None = None
         self._deferred = dict.fromkeys(RecordKind, EMPTY_SEQUENCES)
@@ -183,8 +184,11 @@ class ObjectStoreSync:
                 listed = await self._call_bucket(bucket.list_records, kind, group)
                 has_differed |= await call_core(partial(_record_listing, kind, listed, _expand_group(group)))
             self._unlisted_groups.pop()
-        await call_core(lambda core, now: core.bucket.record_contact(now))
-        self._next_listing_time = 0.0 if has_differed else time.monotonic() + LISTING_INTERVAL_S
+        self._is_listed = is_listed = self._is_listed or not self._unlisted_groups
+        await call_core(lambda core, now: core.bucket.record_listing(now, is_complete=is_listed))
+        self._next_listing_time = (
+            time.monotonic() + LISTING_INTERVAL_S if is_listed and not has_differed else 0.0
+        )
 
     async def _list_groups(self) -> None:
         """Remove the groups that the bucket lacks, and start the next pass if the last has ended."""

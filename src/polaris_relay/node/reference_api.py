@@ -3,7 +3,9 @@
 from aiohttp import web
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.status import check_bucket_restored
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.supplements import ReprocessReply, ReprocessRequest
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
@@ -35,6 +37,7 @@ class ReferenceApi:
                 raise InvalidInputError(
                     f"this route is served by the ledgers of the processing sites, not by {core.context.site}"
                 )
+            check_bucket_restored(core, ObjectKey(ObjectKind.IMAGE, request.match_info["id"]))
             return core.supplements.reprocess_image(request.match_info["id"], body)
 
         return create_json_response(await self._driver.call_core(reprocess_image, is_write=True))

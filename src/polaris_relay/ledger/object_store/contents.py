@@ -30,6 +30,8 @@ class BucketContents:
         self._contact_time = self._error_time = -math.inf
         self._last_error: str | None = None
         self.is_reachable = False
+        self.is_listed = False
+        """Whether this process has listed every group. The stored sets may be new, or an old snapshot."""
         self.error: str | None = None
         self.uploaded = EMPTY_SEQUENCES
         """Objects whose files are in the bucket, and whose manifests are still to be written."""
@@ -67,6 +69,10 @@ class BucketContents:
         if not self.is_reachable:
             self._last_error = None
         self._contact_time = now
+
+    def record_listing(self, now: float, *, is_complete: bool) -> None:
+        self.record_contact(now)
+        self.is_listed = is_complete
 
     def record_error(self, error: str, now: float) -> None:
         self._last_error, self._error_time = error, now
