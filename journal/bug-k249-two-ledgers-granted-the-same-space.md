@@ -8,7 +8,7 @@ Found by a review of a simulator sweep (system seed 5695 at 1eed537).
 same space 29 ms later.
 
 **Fix.** The active ledger reserves the missing bytes of each image that was declared at a sibling and has made progress in the last 5 s.
-By reading, two declarations that arrive before the siblings' update, within milliseconds, can still both get a plan. The result is the state of K174.
+Two declarations that arrived before the siblings' update could still both get a plan (K268).
 
 **Other attempts.** Considered and not built: plans from only the active ledger, which would stop a camera that cannot reach it.
 

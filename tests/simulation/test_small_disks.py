@@ -367,7 +367,6 @@ def test_no_ledger_reports_an_image_as_held_when_its_eviction_deletes_it(monkeyp
     assert not stale_ledgers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K265")
 @pytest.mark.parametrize(("site", "observer"), [("summit", ARCHIVE), ("base", SUMMIT)])
 def test_ledger_that_misses_a_withdrawal_reports_no_deleted_copy_as_held(site, observer):
     cluster = create_cluster()
@@ -510,7 +509,6 @@ def test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss():
     assert len(ledger.machine.holdings.evicted) <= absent_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K268")
 @pytest.mark.parametrize("indexes", [(0, 1), (1, 0), (1, 2)], ids=str)
 def test_simultaneous_declarations_at_two_ledgers_do_not_get_the_same_space(indexes):
     """Index 0 is the active ledger. Each image fits in the free space, and both do not."""

@@ -342,7 +342,7 @@ class IngestCore:
                 if report.request_id:
                     self._unconfirmed_reports.append((envelope.source, report))
             case SubmissionUpdate() as update:
-                self._open_objects.handle_update(update, envelope.sent_time, now)
+                self._open_objects.handle_update(envelope.source, update, envelope.sent_time, now)
             case PipelineUpdate() as activation:
                 self.activations.handle_update(envelope.source, activation)
             case DeclarationReport(records):
@@ -654,7 +654,11 @@ class IngestCore:
             self._space_grants.request_grant(request, self._list_free_bytes(), now, sibling_keys)
         else:
             missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
-            self._space_grants.check_spare_space(request, self._list_free_bytes(), missing_count)
+            open_object = self._open_objects.objects.get(key)
+            is_reserved = open_object is None or open_object.is_known_to_active
+            self._space_grants.check_spare_space(
+                request, self._list_free_bytes(), missing_count, is_reserved=is_reserved
+            )
         return plan
 
     def _create_upload_plan(

@@ -55,6 +55,8 @@ class OpenObject:
     """When the relays were last queried."""
     declaration_time: float = -math.inf
     """When a client last opened a submission at this process."""
+    is_known_to_active: bool = False
+    """Whether the active replica has sent an update of the object, which follows those of earlier ones."""
     has_unsaved_changes: bool = False
     check_time: float = -math.inf
     """When the sealer next decides whether to seal."""
@@ -253,8 +255,16 @@ class OpenObjects:
             if submission := open_object.submissions.get(submission_id):
                 self._add_files(open_object, submission, files, now)
 
-    def handle_update(self, update: SubmissionUpdate, sent_time: float, now: float) -> None:
+    def handle_update(self, sibling: str, update: SubmissionUpdate, sent_time: float, now: float) -> None:
         received = msgspec.msgpack.decode(update.record, type=Submission)
+        self._merge_submission(received, update, sent_time, now)
+        is_active = sibling == self._context.replicas.get_active_ledger(self._context.site)
+        if is_active and (open_object := self.objects.get(received.object_key)):
+            open_object.is_known_to_active = True
+
+    def _merge_submission(
+        self, received: Submission, update: SubmissionUpdate, sent_time: float, now: float
+    ) -> None:
         open_object = self.objects.get(received.object_key)
         if open_object and (submission := open_object.submissions.get(received.submission_id)):
             submission.assignments = received.assignments | submission.assignments

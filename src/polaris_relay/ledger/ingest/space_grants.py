@@ -24,6 +24,8 @@ REQUEST_TIMEOUT_S = 5.0
 """A request leaves the queue if its client does not repeat it, and a grant ends if it is unused."""
 _MIN_UPLOAD_BYTES_PER_S = 20e6
 """Extends the timeout of a grant by the time that one file may take."""
+_MAX_UNKNOWN_GRANTS = 16
+"""A replica that cannot grant assumes this many concurrent grants, each of the size of its own request."""
 REPORT_DELAY_S = 1.0
 """A relay's report of its free space may omit the files that it stored this recently."""
 
@@ -113,13 +115,22 @@ class SpaceGrants:
         return self._count_missing_files(key) > sum(size // file_bytes for size in relay_free_bytes)
 
     def check_spare_space(
-        self, request: SpaceRequest, relay_free_bytes: Collection[int], missing_count: int
+        self,
+        request: SpaceRequest,
+        relay_free_bytes: Collection[int],
+        missing_count: int,
+        *,
+        is_reserved: bool,
     ) -> None:
-        """For a replica that cannot grant: raise StorageFullError unless all `missing_count` files fit."""
+        """For a replica that cannot grant: raise StorageFullError unless all `missing_count` files fit.
+
+        `is_reserved` means that the active replica knows the object. Until then, it may be granting the same
+        space to objects that `missing_count` omits.
+        """
         file_bytes = max(self.file_bytes, (request.total_bytes or 0) / request.file_count)
-        if request.missing_count and (missing_count + len(relay_free_bytes)) * file_bytes > sum(
-            relay_free_bytes
-        ):
+        missing_count += 0 if is_reserved else _MAX_UNKNOWN_GRANTS * request.missing_count
+        needed_bytes = (missing_count + len(relay_free_bytes)) * file_bytes
+        if request.missing_count and needed_bytes > sum(relay_free_bytes):
             raise StorageFullError(f"only the active ledger can grant space to {request.object_key}")
 
     def request_grant(
