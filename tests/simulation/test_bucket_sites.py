@@ -23,7 +23,13 @@ from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_repair import cut_links, save_images
-from tests.simulation.test_small_disks import FILE_SIZES, count_files, create_cluster, limit_capacity
+from tests.simulation.test_small_disks import (
+    FILE_SIZES,
+    count_files,
+    create_cluster,
+    limit_capacity,
+    retake_exposure,
+)
 
 
 @pytest.fixture
@@ -162,3 +168,18 @@ def test_images_that_were_evicted_before_their_upload_reach_the_bucket(create_bu
             lambda: not core.holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE), "free space"
         )
     cluster.wait_until(lambda: core.bucket.stored == core.manifests.sequences, "the uploads", 60.0)
+
+
+@pytest.mark.xfail(strict=True, reason="K224")
+@pytest.mark.parametrize("site", ["summit", "base"])
+def test_full_site_evicts_the_file_that_a_release_to_its_bucket_has_left(create_bucket_cluster, site):
+    cluster = create_bucket_cluster(site, retention_s=25.0)
+    aborted_files, retake_files = retake_exposure(cluster, site)
+    cluster.wait_until(lambda: not count_files(cluster, site, retake_files), "the release")
+    cluster.checker.check_deletion = partial(SafetyChecker.check_deletion, cluster.checker)
+    limit_capacity(cluster, site, 0)
+    cluster.wait_until(lambda: not count_files(cluster, site, aborted_files), "the eviction", 20.0)
+    cluster.scheduler.advance_clock(2.0)
+    ledger = cluster.ledgers[f"{site}-ledger"].machine
+    assert not ledger.manifests.images - ledger.holdings.receipts
+    assert not any(report.claims.evicted for report in ledger.holdings.reports.values())

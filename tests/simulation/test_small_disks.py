@@ -463,34 +463,46 @@ def test_full_summit_does_not_count_the_lost_files_of_an_unsaved_image_as_evicte
     assert not ledger.holdings.evicted
 
 
-@pytest.mark.parametrize(
-    ("site", "lacking_sites"),
-    [
-        ("summit", []),
-        ("base", []),
-        pytest.param(
-            "summit",
-            ["base", "main", "archive"],
-            id="one copy",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K224: no site fetches a file without a manifest"
-            ),
-        ),
-    ],
-)
-def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site, lacking_sites):
-    cluster = create_cluster()
+def retake_exposure(cluster, site):
+    """Return the files of an exposure with one upload, and those of the retake that has won its ID."""
     aborted = cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000))
     upload_once(cluster, create_host(cluster, aborted, -15, camera_id="camera"), stalled=NAMES[1:])
     retake = upload_once(cluster, create_host(cluster, create_rival(aborted), 0, camera_id="camera"))
     cluster.scheduler.advance_clock(5.0)
     assert count_files(cluster, site, retake.files.values()) == len(NAMES)
     assert count_files(cluster, site, aborted.files.values()) == 1
-    for lacking_site in lacking_sites:
-        delete_files(cluster, lacking_site, aborted.files.values())
+    return aborted.files.values(), retake.files.values()
+
+
+@pytest.mark.parametrize("site", ["summit", "base"])
+def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site):
+    cluster = create_cluster()
+    aborted_files, retake_files = retake_exposure(cluster, site)
     limit_capacity(cluster, site, 0)
-    cluster.wait_until(lambda: not count_files(cluster, site, retake.files.values()), "the eviction")
-    assert not count_files(cluster, site, aborted.files.values())
+    cluster.wait_until(lambda: not count_files(cluster, site, retake_files), "the eviction")
+    assert not count_files(cluster, site, aborted_files)
+
+
+@pytest.mark.xfail(strict=True, reason="K224")
+@pytest.mark.parametrize(
+    ("site", "lacking_sites", "relay_count"),
+    [("summit", ["base", "main", "archive"], 1), ("base", ["main", "archive"], 3)],
+)
+def test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted(site, lacking_sites, relay_count):
+    cluster = create_cluster(relay_count)
+    aborted_files, retake_files = retake_exposure(cluster, site)
+    for lacking_site in lacking_sites:
+        delete_files(cluster, lacking_site, aborted_files)
+    limit_capacity(cluster, site, 0)
+    cluster.wait_until(lambda: not count_files(cluster, site, retake_files), "the eviction")
+    assert count_files(cluster, site, aborted_files) == 1
+    cluster.restart_ledger(f"{site}-ledger")
+    cluster.wait_until(lambda: not count_files(cluster, site, aborted_files), "the second eviction", 40.0)
+    assert sum(count_files(cluster, lacking_site, aborted_files) for lacking_site in lacking_sites) >= 2
+    cluster.scheduler.advance_clock(5.0)
+    requests = cluster.network.add_filter(VerificationRequest, FileRequest, ReleaseFiles)
+    cluster.scheduler.advance_clock(10.0)
+    assert not requests.withheld
 
 
 def test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss():
