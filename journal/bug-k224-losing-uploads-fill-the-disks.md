@@ -9,8 +9,17 @@ sites have read, with the image. They are there because uploads are pushed befor
 
 **Rejected.** Deleting every unlisted file would remove the only copy of bytes that a camera uploaded.
 
-**Open.** An unlisted file stays if it had not reached two other sites at the eviction, or if a verifier runs release 0.5.0. A release to a bucket
-deletes none, and neither does anything for an object that is never sealed. The `one copy` case of the test is an expected failure.
+**Second fix.** A file stayed if it had not reached two other sites at the eviction, and a release to a bucket left all of them. Every share reply now
+names the unlisted files, and the ledger stores the set of such objects. Each round of evictions takes one of them whose image has gone. If two sites
+lack the files, it has them sent there, and tries again later.
 
-**Tests.** `tests/simulation/test_small_disks.py::test_eviction_deletes_the_files_of_a_submission_that_lost_the_id` and
+**Open.** The files stay if the ledger loses its disk, or another becomes active, between the two evictions. Finding them again would take a query of
+every evicted image. They also stay if the summit loses every disk before the seal: requests name an object by its manifest, and none exists.
+`main` and `archive` keep them on disk even with a bucket, because theirs are the last copies.
+
+**Tests.** In `tests/simulation/test_small_disks.py`: `test_eviction_deletes_the_files_of_a_submission_that_lost_the_id`,
+`test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted`, and the expected failure `test_full_base_evicts_a_file_of_which_it_has_no_record`.
+Also `test_bucket_sites.py::test_full_site_evicts_the_file_that_a_release_to_its_bucket_has_left` and
 `tests/storage/test_file_store_corruption.py::test_verification_names_the_intact_files_that_no_manifest_lists`.
+
+**Cost.** The other sites read such an image once more for each attempt.

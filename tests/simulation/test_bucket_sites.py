@@ -170,7 +170,6 @@ def test_images_that_were_evicted_before_their_upload_reach_the_bucket(create_bu
     cluster.wait_until(lambda: core.bucket.stored == core.manifests.sequences, "the uploads", 60.0)
 
 
-@pytest.mark.xfail(strict=True, reason="K224")
 @pytest.mark.parametrize("site", ["summit", "base"])
 def test_full_site_evicts_the_file_that_a_release_to_its_bucket_has_left(create_bucket_cluster, site):
     cluster = create_bucket_cluster(site, retention_s=25.0)

@@ -483,7 +483,6 @@ def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site):
     assert not count_files(cluster, site, aborted_files)
 
 
-@pytest.mark.xfail(strict=True, reason="K224")
 @pytest.mark.parametrize(
     ("site", "lacking_sites", "relay_count"),
     [("summit", ["base", "main", "archive"], 1), ("base", ["main", "archive"], 3)],
@@ -503,6 +502,28 @@ def test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted(site, l
     requests = cluster.network.add_filter(VerificationRequest, FileRequest, ReleaseFiles)
     cluster.scheduler.advance_clock(10.0)
     assert not requests.withheld
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K224: no ledger knows of the file")
+@pytest.mark.parametrize("is_sealed", [False, True], ids=["never sealed", "lost ledger disk"])
+def test_full_base_evicts_a_file_of_which_it_has_no_record(is_sealed):
+    cluster = create_cluster()
+    if is_sealed:
+        aborted_files, retake_files = retake_exposure(cluster, "base")
+        delete_files(cluster, "archive", aborted_files)
+        limit_capacity(cluster, "base", 0)
+        cluster.wait_until(lambda: not count_files(cluster, "base", retake_files), "the eviction")
+        cluster.lose_disk(BASE)
+    else:
+        aborted = cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000))
+        aborted_files = upload_once(cluster, aborted, stalled=NAMES[1:]).files.values()
+        cluster.scheduler.advance_clock(3.0)
+        cluster.relays["summit-relay-0"].replace_disk(None)
+        cluster.relays["summit-relay-0"].start_process()
+        cluster.lose_disk(SUMMIT)
+        limit_capacity(cluster, "base", 0)
+    cluster.scheduler.advance_clock(20.0)
+    assert not count_files(cluster, "base", aborted_files)
 
 
 def test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss():

@@ -412,5 +412,6 @@ async def test_verification_names_the_intact_files_that_no_manifest_lists(open_s
     intact, corrupt = (replace(item.key, size=1000, digest=blake3(content).digest()) for item in samples[:2])
     assert await store.write_files([(intact, content), (corrupt, content)]) == [None, None]
     flip_bit(await store.get_path(corrupt), 10)
+    assert (await store.confirm_share(manifest, False, {})).unlisted_files == (intact, corrupt)
     assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [], unlisted_files=(intact,))
     assert list_claimed_indexes(store, manifest) == [0, 1, 2]

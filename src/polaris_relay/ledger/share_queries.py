@@ -14,6 +14,7 @@ from dataclasses import dataclass, field
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import ShareQuery, ShareReply, Urgency
@@ -41,6 +42,11 @@ class ShareQueryResult:
     def shares(self) -> dict[str, list[int]]:
         """The indexes of the manifest entries that each relay holds."""
         return {relay: reply.held for relay, reply in self.replies.items()}
+
+    @property
+    def unlisted_files(self) -> set[FileKey]:
+        """The files of the object that a relay holds, and of which it knows no manifest."""
+        return set[FileKey]().union(*(reply.unlisted_files for reply in self.replies.values()))
 
     @property
     def missing_entries(self) -> list[FileEntry]:
@@ -102,7 +108,9 @@ class ShareQueryTracker:
             if all(self._has_reply(query, relay) for relay in reports):
                 del self._queries[query_id]
                 replies = {relay: query.replies[relay] for relay in reports}
-                query.callback(ShareQueryResult(query.manifest, query_id, replies), now)
+                result = ShareQueryResult(query.manifest, query_id, replies)
+                self._record_unlisted_files(result)
+                query.callback(result, now)
         running_counts = Counter(query.urgency for query in self._queries.values())
         for urgency, queued in self._queued.items():
             limit = MAX_RUNNING_QUERIES[urgency] if has_overdue_alerts else MAX_RUNNING_QUERIES_WITHOUT_ALERTS
@@ -120,6 +128,13 @@ class ShareQueryTracker:
                     acknowledged, absent = (report.incarnation, report.version), self._holdings.absent_relays
                     message = ShareQuery(query_id, query.manifest, acknowledged, query.verify, absent)
                     self._context.outbox.send(relay, message)
+
+    def _record_unlisted_files(self, result: ShareQueryResult) -> None:
+        sets, sequence = self._context.sets, result.manifest.sequence
+        if result.unlisted_files:
+            sets.with_unlisted_files = sets.with_unlisted_files.with_number(sequence)
+        elif self._holdings.has_no_pending_relays:
+            sets.with_unlisted_files = sets.with_unlisted_files.without_number(sequence)
 
     def _expire_reads(self, query_id: int, query: _Query, now: float) -> None:
         """Answer with a fault for each relay that keeps reporting, and whose disk hangs."""

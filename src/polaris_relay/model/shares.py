@@ -136,4 +136,4 @@ class Share(msgspec.Struct, frozen=True):
     missing: tuple[int, ...] = ()
     """Indexed files that this verification did not find on the disk."""
     unlisted_files: tuple[FileKey, ...] = ()
-    """Files of the object that this verification has found intact, and that no confirmed manifest lists."""
+    """Files of the object that no confirmed manifest lists. A verification names only the intact ones."""

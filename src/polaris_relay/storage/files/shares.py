@@ -72,7 +72,7 @@ def confirm_share(
                 corrupt.append(index)
         except (OSError, RetryableError) as error:
             faults.append(store.faults.record_fault(key, file.name, error))
-    unlisted_files = _verify_unlisted_files(store, manifest) if verify else ()
+    unlisted_files = _list_unlisted_files(store, manifest, verify)
     unreadable_names = {fault.file_name for fault in faults}
     if manifest_fault := _store_manifest(store, manifest):
         faults.append(manifest_fault)
@@ -86,16 +86,19 @@ def confirm_share(
     return Share(list(held), corrupt, tuple(faults), missing, unlisted_files)
 
 
-def _verify_unlisted_files(store: ChunkStore, manifest: Manifest) -> tuple[FileKey, ...]:
+def _list_unlisted_files(store: ChunkStore, manifest: Manifest, verify: bool) -> tuple[FileKey, ...]:
     key = manifest.object_key
     try:
-        files = {entry.get_file(key) for entry in store.index.copy_entries(key).values()}
-        files -= {entry.file for entry in manifest.entries}
+        listed = {(entry.file.name, entry.file.digest) for entry in manifest.entries}
+        entries = store.index.copy_entries(key).values()
+        files = {entry.get_file(key) for entry in entries if (entry.name, entry.digest) not in listed}
         for sequence in store.index.get_sequences(key) if files else ():
             if other := read_manifest(store.layout, sequence):
                 files -= {entry.file for entry in other.entries}
         return tuple(
-            file for file in sorted(files) if store.verify_file(file) and store.is_indexed_and_held(file)
+            file
+            for file in sorted(files)
+            if not verify or (store.verify_file(file) and store.is_indexed_and_held(file))
         )
     except (OSError, RetryableError):
         return ()

@@ -112,13 +112,11 @@ class MemoryFileStore:
                 (share.held if not verify or self.verify_file(entry.file) else share.corrupt).append(index)
         held = RangeSet.from_values(share.held)
         self._disk.claims = self.claims.with_share(manifest.sequence, held, candidates)
-        if not verify:
-            return share
         key, disk = manifest.object_key, self._disk
         listed = {e.file for item in disk.manifests.values() if item.object_key == key for e in item.entries}
         files = sorted({file for file in disk.blocks if file.object_key == key} - listed)
-        intact = tuple(file for file in files if disk.is_complete(file) and self.verify_file(file))
-        return Share(share.held, share.corrupt, unlisted_files=intact)
+        unlisted = tuple(f for f in files if disk.is_complete(f) and (not verify or self.verify_file(f)))
+        return Share(share.held, share.corrupt, unlisted_files=unlisted)
 
     def record_evictions(self, sequences: SequenceSet) -> None:
         self._disk.claims = self.claims.with_evictions(sequences)
