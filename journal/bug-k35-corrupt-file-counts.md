@@ -18,13 +18,16 @@ start-up, the relay rebuilds its catalog, which reads every file before it is cl
 **Failed attempt.** Distrusting the catalog at a start on a read-only file system passed the store's test, but a node cannot open `node.lock`
 there. Every real restart is on a file system that is writable again.
 
-**Open.** If both directories are read-only at the failed read, and writable at the next start, the disks equal those of a crash just before
-the read. The file then counts until its next read, like any undetected bit rot. That case of
-`test_corrupt_file_is_not_claimed_after_a_restart_that_makes_its_file_system_writable` is an expected failure. Reading every file after each
-crash would close it, but would withdraw a relay's copies for days after a power cut. A record at the ledgers would narrow it only if one is on another
-host and was connected. Neither was built.
+If both directories are read-only, only the ledgers can remember. Each keeps the objects for which a relay's process has reported a fault. When
+another process of that relay claims one, the claim counts only after a verification.
+
+**Open.** If no process of a ledger has both seen the fault and outlived the relay's, as when a site's only host is read-only and reboots, every
+disk equals that of a crash just before the read. No rule can tell the two apart, so the file counts until its next read, like any undetected bit rot.
+Reading every file after each crash would close it, but would withdraw a relay's copies for days after a power cut. That case of
+`test_corrupt_file_is_not_claimed_after_a_restart_that_makes_its_file_system_writable` is an expected failure.
 
 **Test.** `tests/storage/test_file_store_corruption.py`: `test_corrupt_file_is_not_claimed_while_its_quarantine_fails` and
 `test_unreadable_file_is_not_claimed_until_a_read_succeeds`, and the two `test_corrupt_file_is_not_claimed_after_a_restart_*`.
+For the ledgers, `tests/simulation/test_failed_reads.py`.
 
 **Cost.** A transient error such as EMFILE costs one more read of the file. After a failed read in a read-only period, a restarted relay reads all its files once.

@@ -11,7 +11,6 @@ from tests.simulation.test_repair import save_images
 from tests.simulation.test_small_disks import FILE_SIZES, create_cluster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K35")
 @pytest.mark.parametrize("is_corrupt", [True, False], ids=["corrupt", "transient error"])
 def test_restarted_relay_reads_a_failed_file_before_its_claim_counts(monkeypatch, is_corrupt):
     monkeypatch.setattr("polaris_relay.ledger.verification.SCRUB_PASS_INTERVAL_S", 1e6)

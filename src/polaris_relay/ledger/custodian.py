@@ -69,6 +69,7 @@ class Custodian:
         find_extended: Callable[[], SequenceSet],
     ) -> None:
         self._context = context
+        self._manifests = manifests
         self._holdings = holdings
         self._inventories = inventories
         self._images = images
@@ -133,6 +134,7 @@ class Custodian:
 
     def handle_tick(self, now: float) -> None:
         self._holdings.handle_tick(now)
+        self._share_queries.verify_claims(self._manifests)
         if self._offloader:
             self._offloader.handle_tick(now)
         self._losses.handle_tick(now)

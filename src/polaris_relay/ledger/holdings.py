@@ -3,6 +3,9 @@
 Invariant: a report with claims is current only if it echoes a nonce that this ledger drew after it last lost
 or replaced that relay's report, or if it has a higher version than such a report. A delayed report, from
 before a reconnection or from an earlier process, therefore gives no receipt.
+
+A relay on a read-only host cannot record a failed read, so its next process claims the file again. That claim
+counts only after a verification.
 """
 
 import itertools
@@ -132,6 +135,10 @@ class SiteHoldings:
         self._absences = dict.fromkeys(self._relays, absence)
         self._releases: dict[str, SequenceSet] = {}
         """Evictions that this ledger has sent to each relay since that relay last echoed a nonce."""
+        self._failed_keys: dict[str, tuple[bytes, set[ObjectKey]]] = {}
+        """For each relay, its last incarnation and the objects for whose files that has reported a fault."""
+        self._unverified = dict.fromkeys(self._relays, EMPTY_SEQUENCES)
+        """The manifests of those objects, once the relay has restarted."""
         self._withdrawn = EMPTY_SEQUENCES
         self._abandoned: dict[str, SequenceSet] = {}
         self._derived: _Derived | None = None
@@ -331,10 +338,24 @@ class SiteHoldings:
                 return
             self._echoed_incarnations.pop(relay, None)
         self.reports[relay] = report
+        self._record_faults(relay, report)
         self._absences.pop(relay, None)
         self._abandoned.pop(relay, None)
         if known is None or known.claims != report.claims:
             self._derived = None
+
+    def find_unverified(self) -> SequenceSet:
+        """Return the objects whose claims wait for a verification."""
+        return join_sequences(
+            sequences & report.claims.stored
+            for relay, report in self.reports.items()
+            if (sequences := self._unverified[relay])
+        )
+
+    def record_verification(self, relay: str, sequence: SequenceNumber) -> None:
+        """Record that the current process of `relay` has read its share."""
+        if sequence in self._unverified[relay]:
+            self._unverified[relay], self._derived = self._unverified[relay].without_number(sequence), None
 
     def set_withdrawn(self, sequences: SequenceSet) -> None:
         """Count `sequences` as evicted, ahead of their release."""
@@ -380,6 +401,15 @@ class SiteHoldings:
         if self._context.sets.needing_manifest_merge and self._shared.check_manifests(self.misplaced):
             self._derived = None
 
+    def _record_faults(self, relay: str, report: RelayReport) -> None:
+        incarnation, keys = self._failed_keys.get(relay, (report.incarnation, set()))
+        if incarnation != report.incarnation:
+            sequences = (sequence for key in keys for sequence in self._manifests.list_sequences(key))
+            self._unverified[relay] |= SequenceSet.from_numbers(sequences)
+            keys, self._derived = set(), None
+        keys.update(fault.object_key for fault in report.faults if fault.file_name)
+        self._failed_keys[relay] = report.incarnation, keys
+
     def _renew_nonce(self, relay: str) -> None:
         self._nonces[relay] = self._context.rng.getrandbits(63)
         self._echoed_incarnations.pop(relay, None)
@@ -397,6 +427,8 @@ class SiteHoldings:
             for relay in current:
                 released = self._releases.get(relay, EMPTY_SEQUENCES) | self._withdrawn
                 current[relay] = current[relay].without_shares(released).with_evictions(released)
+                if unverified := self._unverified[relay]:
+                    current[relay] = current[relay].without_shares(unverified & current[relay].stored)
             was_complete = calculator.complete
             self._shared.discard_results(calculator.update_claims(current))
             if 0 < len(moving := calculator.unevaluated & was_complete) <= _MAX_IMMEDIATE_EVALUATIONS:

@@ -7,6 +7,7 @@ Invariant: the work that a ledger queues at its relays does not grow with the ba
 transfers wait for a slot of their urgency. Callers limit the number of the other queries themselves.
 """
 
+import itertools
 import math
 from collections import Counter, deque
 from collections.abc import Callable, Collection
@@ -14,8 +15,10 @@ from dataclasses import dataclass, field
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
+from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import ShareQuery, ShareReply, Urgency
 
@@ -24,6 +27,8 @@ MAX_RUNNING_QUERIES = {Urgency.UNPROCESSED: 4, Urgency.REFERENCE: 2, Urgency.BAC
 """After the loss of its catalog a relay reads every file, and the last two must leave threads for alerts."""
 MAX_RUNNING_QUERIES_WITHOUT_ALERTS = 8
 """For each urgency, while no overdue batch needs the relays."""
+MAX_RUNNING_VERIFICATIONS = 4
+"""The claims that wait for a verification get no further one while this many are running."""
 THROTTLED_QUERY_INTERVAL_S = 2.0
 """Between the queries of a throttled urgency. A real-size object needs longer for its transfer anyway."""
 READ_TIMEOUT_S = 600.0
@@ -96,6 +101,18 @@ class ShareQueryTracker:
         self._holdings.handle_report(relay, reply.report, now)
         if (query := self._queries.get(reply.query_id)) and not self._has_reply(query, relay):
             query.replies[relay] = reply
+            if query.verify and self._has_reply(query, relay):
+                self._holdings.record_verification(relay, query.manifest.sequence)
+
+    def verify_claims(self, manifests: ManifestIndex) -> None:
+        """Start the verifications that `holdings` waits for."""
+        if not (unverified := self._holdings.find_unverified()):
+            return
+        running = [query.manifest.sequence for query in self._queries.values() if query.verify]
+        due = unverified - SequenceSet.from_numbers(running)
+        count = max(MAX_RUNNING_VERIFICATIONS - sum(sequence in unverified for sequence in running), 0)
+        for manifest in filter(None, map(manifests.get_manifest, itertools.islice(due, count))):
+            self.start_query(manifest, lambda result, now: None, verify=True)
 
     def advance_queries(
         self, now: float, *, has_overdue_alerts: bool, throttled: Collection[Urgency]
