@@ -10,6 +10,7 @@ transfer time on the slow link, so a lower rate would miss the deadline.
 **Fix.** A summit relay also pushes a fresh file over the bypass once its push down the tree has lasted 10 s. We rejected a tree that follows measured rates: all nodes must
 compute the same one, and an avoided link would need probes.
 
-**Test.** `tests/simulation/test_slow_link.py`. It replaces an expected failure that required another tree, and requires a batch on time instead.
+**Test.** `tests/simulation/test_slow_link.py`. It replaces an expected failure that required another tree, and requires the batches on time instead, with the same
+size and rates (60 MB, 0.5 and 100 MB/s).
 
 **Cost.** Such a file travels twice. Late images, references and the votes of the commit stay on the slow link.

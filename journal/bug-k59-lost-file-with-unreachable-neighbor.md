@@ -12,4 +12,5 @@ make the batch wait. `files_lost` still needs every neighbor, and still counts a
 **Cost.** A file that only an unreachable site has gets its alerts in a supplementary image.
 
 **Replaced test.** `tests/simulation/test_losses.py` required one whole batch after an outage of 100 s, which contradicts P4. It now requires a first batch on time
-with the true reason, no report of a loss, and each detector's alerts exactly once.
+with the true reason, no report of a loss, and each detector's alerts exactly once. It still requires the whole batch after every outage that the
+deadline allows, with the original schedule.
