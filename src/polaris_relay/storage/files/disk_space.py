@@ -31,10 +31,6 @@ class DiskSpace:
         self._mutex = threading.Lock()
 
     @property
-    def has_limit(self) -> bool:
-        return self._limit_bytes is not None
-
-    @property
     def used_bytes(self) -> int:
         return self._get_used_bytes() + self._admitted_bytes
 

@@ -36,7 +36,7 @@ class Maintenance:
         self._collection_time = time.monotonic()
         self._store.index.commit()
         with contextlib.suppress(OSError, RetryableError):  # The next cycle reports a persistent error.
-            self._measure_unindexed_files(_STARTUP_MEASUREMENT_S)
+            self._store.unindexed.measure_shards(_STARTUP_MEASUREMENT_S)
             self._audit_newest_rows()
 
     def run_cycle(self) -> None:
@@ -45,7 +45,7 @@ class Maintenance:
             if self._store.space.measure_available_bytes():
                 self._store.faults.clear_disk_full_faults()
             self._store.index.commit()
-            self._measure_unindexed_files(_MEASUREMENT_S_PER_CYCLE)
+            self._store.unindexed.measure_shards(_MEASUREMENT_S_PER_CYCLE)
             if self._skipped_audit_count:
                 self._skipped_audit_count -= 1
             else:
@@ -54,11 +54,6 @@ class Maintenance:
                 self._collect_garbage()
         except (OSError, RetryableError) as error:
             logger.error("file store maintenance failed: %s", error)
-
-    def _measure_unindexed_files(self, duration_s: float) -> None:
-        """Without a limit, the file system's free space already accounts for them."""
-        if self._store.space.has_limit:
-            self._store.unindexed.measure_shards(duration_s)
 
     def _audit_newest_rows(self) -> None:
         file_count = 0

@@ -14,6 +14,9 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout, list_directory
 
+_Shard = tuple[ObjectKind, Path]
+"""The kind of its objects, and the directory of their primary paths."""
+
 
 class UnindexedFiles:
     """Thread-safe, except that only one thread may call `measure_shards`."""
@@ -22,14 +25,14 @@ class UnindexedFiles:
         self.total_bytes = 0
         self._layout = layout
         self._index = index
-        self._sizes: dict[Path, int] = {}
-        """By the directory of a shard's primary paths, the size of its unindexed files if it has any."""
-        self._unmeasured_shards: list[tuple[ObjectKind, Path]] = []
+        self._sizes: dict[_Shard, int] = {}
+        """The size of the unindexed files of each shard that has any."""
+        self._unmeasured_shards: set[_Shard] = set()
         self._rebuild_count: int | None = None
         self._mutex = threading.Lock()
 
     def record_adoption(self, file: FileKey) -> None:
-        shard = self._layout.get_object_directory(file.object_key).parent
+        shard = file.object_key.kind, self._layout.get_object_directory(file.object_key).parent
         with self._mutex:
             self._set_size(shard, max(self._sizes.get(shard, 0) - file.size, 0))
 
@@ -38,11 +41,15 @@ class UnindexedFiles:
         if not self._index.summary.may_have_unindexed_files:
             return
         deadline, rebuild_count = time.monotonic() + duration_s, self._index.rebuild_count
-        if rebuild_count != self._rebuild_count or not self._unmeasured_shards:
-            self._unmeasured_shards, self._rebuild_count = self._list_shards(), rebuild_count
+        if rebuild_count != self._rebuild_count:
+            self._unmeasured_shards |= self._list_shards()
+            self._rebuild_count = rebuild_count
+        elif not self._unmeasured_shards:
+            with self._mutex:
+                self._unmeasured_shards = set(self._sizes)
         while self._unmeasured_shards:
-            kind, shard = self._unmeasured_shards.pop()
-            size = self._measure_shard(kind, shard)
+            shard = self._unmeasured_shards.pop()
+            size = self._measure_shard(*shard)
             with self._mutex:
                 self._set_size(shard, size)
             if time.monotonic() >= deadline:
@@ -50,23 +57,19 @@ class UnindexedFiles:
         if not self._unmeasured_shards and not self.total_bytes:
             self._index.record_all_files_indexed(rebuild_count)
 
-    def _set_size(self, shard: Path, size: int) -> None:
+    def _set_size(self, shard: _Shard, size: int) -> None:
         self.total_bytes += size - self._sizes.pop(shard, 0)
         if size:
             self._sizes[shard] = size
 
-    def _list_shards(self) -> list[tuple[ObjectKind, Path]]:
-        with self._mutex:
-            measured = list(self._sizes)
+    def _list_shards(self) -> set[_Shard]:
         shards = set()
         for kind in ObjectKind:
             directory = self._layout.root / f"{kind}s"
-            names = {shard.name for shard in measured if shard.parent == directory}
             for parent in (directory, self._get_alternate_directory(directory)):
                 with contextlib.suppress(OSError):
-                    names |= list_directory(parent)
-            shards |= {(kind, directory / name) for name in names}
-        return list(shards)
+                    shards |= {(kind, directory / name) for name in list_directory(parent)}
+        return shards
 
     def _get_alternate_directory(self, directory: Path) -> Path:
         return self._layout.root / "alternates" / directory.relative_to(self._layout.root)
