@@ -200,7 +200,7 @@ class Evictor:
             self._finish_round(current, now)
 
     def _is_due(self, release: _Release, now: float) -> bool:
-        is_acknowledged = self._inventories.is_acknowledged(release.inventory_version)
+        is_acknowledged = self._inventories.is_acknowledged(release.inventory_version, now)
         return now >= release.query_time + (0.0 if is_acknowledged else self._inventories.timeout_s)
 
     def _update_withdrawn(self) -> None:

@@ -47,6 +47,8 @@ class _Peer:
     sent_time: float = -math.inf
     """When the peer last stated that `inventory` was its own."""
     next_heartbeat_time: float = -math.inf
+    update_time: float = -math.inf
+    """When this ledger last sent the peer an update."""
 
 
 def _get_sets(inventory: Inventory) -> dict[str, SequenceSet]:
@@ -100,9 +102,9 @@ class InventoryExchange:
         """Another ledger counts an inventory as current for this long after it was sent."""
         return self._timeout_s
 
-    def is_acknowledged(self, version: int) -> bool:
-        """Whether every other ledger has received `version` of this ledger's inventory, or a later one."""
-        replies = (peer.acknowledged for peer in self._peers.values())
+    def is_acknowledged(self, version: int, now: float) -> bool:
+        """Whether each ledger that may count an inventory of this process has `version` or a later one."""
+        replies = (p.acknowledged for p in self._peers.values() if now < p.update_time + self._timeout_s)
         return all(reply and reply[0] == self._incarnation and reply[1] >= version for reply in replies)
 
     def get_inventory(self, site: str) -> Inventory:
@@ -205,7 +207,7 @@ class InventoryExchange:
         for ledger in recipients:
             peer = self._peers[ledger]
             if has_changed or now >= peer.next_heartbeat_time:
-                peer.next_heartbeat_time = now + HEARTBEAT_INTERVAL_S
+                peer.update_time, peer.next_heartbeat_time = now, now + HEARTBEAT_INTERVAL_S
                 self._outbox.send(ledger, self._create_update(peer))
 
     def _record_version(self, inventory: Inventory) -> None:
