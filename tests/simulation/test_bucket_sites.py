@@ -1,5 +1,6 @@
 """A ledger's decisions at a site with an object store, whose bucket accepts every request."""
 
+import itertools
 from functools import partial
 
 import pytest
@@ -27,6 +28,7 @@ from tests.simulation.test_small_disks import (
     FILE_SIZES,
     count_files,
     create_cluster,
+    delete_files,
     limit_capacity,
     retake_exposure,
 )
@@ -182,3 +184,31 @@ def test_full_site_evicts_the_file_that_a_release_to_its_bucket_has_left(create_
     ledger = cluster.ledgers[f"{site}-ledger"].machine
     assert not ledger.manifests.images - ledger.holdings.receipts
     assert not any(report.claims.evicted for report in ledger.holdings.reports.values())
+
+
+@pytest.mark.xfail(strict=True, reason="K292")
+@pytest.mark.parametrize(
+    ("working_relays", "timeout_s"), [(["base-relay-1"], 20.0), ([], 45.0)], ids=["one", "all"]
+)
+def test_repair_avoids_the_relays_that_cannot_reach_their_bucket(
+    create_bucket_cluster, working_relays, timeout_s
+):
+    cluster = create_bucket_cluster("base", retention_s=0.0, relay_count=2)
+    files = save_images(cluster, file_sizes={f"D{index}.fits": 1000 for index in range(4)})
+    cluster.wait_until(lambda: count_files(cluster, "archive", files) == len(files), "the archive's copies")
+    cluster.wait_until(lambda: not count_files(cluster, "base", files), "the release")
+    restores = cluster.network.add_filter(RestoreRequest)
+
+    def serve_restores():
+        while restores.withheld:
+            name, envelope = restores.withheld.pop()
+            if name in working_relays:
+                request, relay = envelope.message.request, cluster.relays[name]
+                for file in itertools.chain(*request.files_by_target.values()):
+                    relay.disk.blocks[file] = file.all_blocks
+                relay.receive_message(Envelope(envelope.source, request, envelope.sent_time))
+        cluster.scheduler.call_later(0.2, serve_restores)
+
+    serve_restores()
+    delete_files(cluster, "main", files)
+    cluster.wait_until(lambda: count_files(cluster, "main", files) == len(files), "the repair", timeout_s)
