@@ -186,7 +186,6 @@ def test_full_site_evicts_the_file_that_a_release_to_its_bucket_has_left(create_
     assert not any(report.claims.evicted for report in ledger.holdings.reports.values())
 
 
-@pytest.mark.xfail(strict=True, reason="K292")
 @pytest.mark.parametrize(
     ("working_relays", "timeout_s"), [(["base-relay-1"], 20.0), ([], 45.0)], ids=["one", "all"]
 )

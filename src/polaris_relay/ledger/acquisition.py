@@ -527,6 +527,12 @@ class Acquirer:
             for relay, targets in transit_requests:
                 context.outbox.send(relay, FileRequest(targets, urgency, age_s), urgency.request_priority)
         sources = [acquisition.source]
+        if (
+            acquisition.source
+            and not acquisition.window_index
+            and acquisition.failure_count >= MAX_FAILURE_COUNT - 1
+        ):
+            sources += self._sources.list_alternatives(acquisition.source, sequence)
         if route := self._update_transit_route(acquisition):
             self._request_transit(acquisition, route, age_s)
             sources.append(route.neighbor)
@@ -567,5 +573,8 @@ class Acquirer:
             outbox.send(relay, create_request(entries), urgency.request_priority)
         # A fresh image that no site lists is still arriving, so no bucket is searched for it.
         if urgency is not Urgency.FRESH or acquisition.holders:
-            for relay, entries in self._sources.address_restores(site, sequence, missing).items():
+            # A relay may be cut off from the bucket. An object of which nothing has arrived may be queued.
+            is_due = not acquisition.window_index or len(missing) < len(acquisition.manifest.entries)
+            rank = acquisition.failure_count // 2 if is_due else 0
+            for relay, entries in self._sources.address_restores(site, sequence, missing, rank).items():
                 outbox.send(relay, RestoreRequest(create_request(entries)), urgency.request_priority)

@@ -215,6 +215,12 @@ class SiteHoldings:
             return EMPTY_SEQUENCES
         return join_sequences(sequences & held for held in self._abandoned.values()) - self.receipts
 
+    def find_undrained(self) -> SequenceSet:
+        """Return the objects without a receipt of which a draining relay claims a file."""
+        layout = self._context.placement.list_relays(self._context.site)
+        stored = (report.claims.stored for relay, report in self.reports.items() if relay not in layout)
+        return join_sequences(stored) - self.receipts
+
     def find_possible_shares(self, relay: str) -> SequenceSet:
         """Return the objects of which an answering relay claims a file, or may hold one that is needed."""
         claims = self.reports[relay].claims

@@ -107,7 +107,7 @@ class Rebalancer:
         holdings, planner, references = self._holdings, self._second_copies, self._manifests.references
         misplaced = EMPTY_SEQUENCES
         if holdings.has_all_relays:
-            misplaced = holdings.misplaced
+            misplaced = holdings.misplaced | holdings.find_undrained()
         elif holdings.has_no_pending_relays and self._context.site in self._context.config.processing_sites:
             self._copied &= holdings.receipts
             misplaced = (holdings.misplaced & references) - self._copied
@@ -153,7 +153,8 @@ class Rebalancer:
                 ]
             )
         }
-        if lacking and not is_for_space:
+        # Only acquisition can supply a file that no relay has.
+        if any(lacking.intersection(indexes) for indexes in shares.values()) and not is_for_space:
             self._request_copies(result, assigned, job.urgency, now)
         elif not surplus:
             if lacking:

@@ -123,22 +123,31 @@ class SourceSelector:
         return self.assign_entries(site, entries)
 
     def address_restores(
-        self, site: str, sequence: SequenceNumber, entries: Collection[FileEntry]
+        self, site: str, sequence: SequenceNumber, entries: Collection[FileEntry], rank: int
     ) -> Mapping[str, Collection[FileEntry]]:
         """Return the relays of `site` to ask for `entries` from their object store, if it may have them."""
         is_offloaded = sequence in self._inventories.get_inventory(site).offloaded
         if self._config.sites[site].object_store and (is_offloaded or not self.list_holders(sequence)):
-            return self.assign_entries(site, entries)
+            return self.assign_entries(site, entries, rank)
         return {}
 
-    def assign_entries(self, site: str, entries: Collection[FileEntry]) -> dict[str, list[FileEntry]]:
+    def assign_entries(
+        self, site: str, entries: Collection[FileEntry], rank: int = 0
+    ) -> dict[str, list[FileEntry]]:
+        """Give each entry to the live relay at index `rank` of its ranking, modulo their number."""
         absent_relays = self._inventories.get_inventory(site).absent_relays
-        live_relays = set(self._placement.list_relays(site)).difference(absent_relays)
         entries_by_relay: dict[str, list[FileEntry]] = {}
         for entry in entries:
-            if relay := self._placement.choose_relay(site, entry.placement_index, live_relays):
-                entries_by_relay.setdefault(relay, []).append(entry)
+            ranking = self._placement.rank_relays(site, entry.placement_index)
+            if relays := [relay for relay in ranking if relay not in absent_relays]:
+                entries_by_relay.setdefault(relays[rank % len(relays)], []).append(entry)
         return entries_by_relay
+
+    def list_alternatives(self, site: str, sequence: SequenceNumber) -> list[str]:
+        """If `site` has the object only in its bucket, return the other neighbors that hold it."""
+        if sequence not in self._inventories.get_inventory(site).offloaded:
+            return []
+        return [other for other in self.list_holders(sequence) if other != site and other in self._neighbors]
 
     def _will_forward(self, site: str, sequence: SequenceNumber) -> bool:
         inventory = self._inventories.get_inventory(site)

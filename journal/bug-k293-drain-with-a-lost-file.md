@@ -1,0 +1,10 @@
+# K293: a drain never ended while an image had a lost file
+
+Found by an independent tester. With one file deleted at every site, `object_count` of each draining relay stayed at 1.
+
+**Cause.** The rebalancer took only objects with a receipt, and released nothing while an assigned relay lacked any file.
+
+**Fix.** It also takes the objects without a receipt of which a draining relay has a file, and does not wait for a file that no relay has.
+Each file is still released only after its owners have read their copies.
+
+**Test.** `tests/simulation/test_drain.py`.
