@@ -113,6 +113,19 @@ def test_future_readout_time_does_not_retain_later_images(create_bucket_cluster,
     assert count_files(cluster, "archive", future.files.values()) == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K294")
+def test_summit_with_free_space_keeps_an_image_until_it_has_a_batch(create_bucket_cluster):
+    cluster = create_bucket_cluster("summit", retention_s=0.0)
+    cut_links(cluster, ["summit-base"])
+    files = cluster.submit_image_once().files.values()
+    cluster.wait_until(lambda: len(cluster.ledgers[SUMMIT].machine.bucket.stored) == 2, "the upload")
+    cluster.scheduler.advance_clock(5.0)
+    assert count_files(cluster, "summit", files) == len(files)
+    cut_links(cluster, [])
+    cluster.wait_for_commit()
+    cluster.wait_until(lambda: not count_files(cluster, "summit", files), "the release", 10.0)
+
+
 def test_fresh_image_is_restored_from_the_bucket_of_the_summit(create_bucket_cluster):
     cluster = create_bucket_cluster("summit", retention_s=0.0)
     cut_links(cluster, ["summit-base"])
