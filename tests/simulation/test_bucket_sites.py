@@ -113,7 +113,6 @@ def test_future_readout_time_does_not_retain_later_images(create_bucket_cluster,
     assert count_files(cluster, "archive", future.files.values()) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K294")
 def test_summit_with_free_space_keeps_an_image_until_it_has_a_batch(create_bucket_cluster):
     cluster = create_bucket_cluster("summit", retention_s=0.0)
     cut_links(cluster, ["summit-base"])
@@ -130,6 +129,8 @@ def test_fresh_image_is_restored_from_the_bucket_of_the_summit(create_bucket_clu
     cluster = create_bucket_cluster("summit", retention_s=0.0)
     cut_links(cluster, ["summit-base"])
     cluster.submit_image_once()
+    cluster.scheduler.advance_clock(1.0)
+    limit_capacity(cluster, "summit", 0)
     cluster.wait_until(lambda: len(cluster.ledgers[SUMMIT].machine.holdings.offloaded) == 2, "the release")
     restores = cluster.network.add_filter(RestoreRequest, destination="summit-relay-0")
     cut_links(cluster, [])

@@ -2,7 +2,7 @@
 
 Invariants:
 - A relay releases a file only after the file has been read back from the bucket and has matched its digest.
-- A processing site releases nothing that a batch waits for.
+- A processing site releases nothing that a batch waits for. The summit does so only to keep taking images.
 """
 
 import itertools
@@ -10,7 +10,7 @@ import logging
 from collections.abc import Iterator
 from functools import partial
 
-from polaris_relay.config.cluster import ObjectStoreConfig
+from polaris_relay.config.cluster import ObjectStoreConfig, SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import REFILL_SPACE_MULTIPLE, SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
@@ -184,6 +184,8 @@ class Offloader:
     def _start_releases(self, now: float) -> None:
         running = SequenceSet.from_numbers(self._releases)
         candidates = (self._holdings.stored & self._find_releasable()) - self._failed - running
+        if self._context.role is SiteRole.SOURCE and self._holdings.has_free_space(PRESSURE_SPACE_MULTIPLE):
+            candidates -= self._images.without_known_batch
         due = self._list_due_manifests(candidates, now)
         for manifest in itertools.islice(due, RELEASE_WINDOW_OBJECTS - len(self._releases)):
             self._releases[manifest.sequence] = manifest.total_bytes
