@@ -16,3 +16,4 @@ fetching, in memory, so a restart repeats the queries and leaves no false record
 `test_stored_images_are_adopted_after_a_catalog_loss_and_a_ledger_restart`.
 
 **Cost.** After a disk replacement, an image that does not fit counts as backlog until its query, of which four run at a time.
+After a catalog loss, a full site may evict a newer image before it has adopted an older one.

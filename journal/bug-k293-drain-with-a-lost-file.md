@@ -7,4 +7,4 @@ Found by an independent tester. With one file deleted at every site, `object_cou
 **Fix.** It also takes the objects without a receipt of which a draining relay has a file, and does not wait for a file that no relay has.
 Each file is still released only after its owners have read their copies.
 
-**Test.** `tests/simulation/test_drain.py`.
+**Test.** `tests/simulation/test_draining.py::test_drain_moves_the_other_files_of_an_image_with_a_lost_file`.

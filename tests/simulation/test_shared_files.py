@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.custody_messages import ManifestDelivery, ReleaseFiles, ShareQuery
+from polaris_relay.protocol.publication_messages import BatchTransfer
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
@@ -46,7 +47,7 @@ def test_two_active_ledgers_with_different_manifests_keep_a_copy(monkeypatch):
     monkeypatch.setattr("polaris_relay.ledger.second_copies.PLAN_INTERVAL_S", 1e6)
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 3, 0, {"archive": 3}, tick_interval_s=0.1))
     ledgers = [ARCHIVE, "archive-ledger-1"]
-    cluster.network.add_filter(ManifestDelivery, destination=ledgers[1])
+    cluster.network.add_filter(ManifestDelivery, BatchTransfer, destination=ledgers[1])
     cluster.network.add_filter(ShareQuery, source="archive-ledger-2")
     (file,) = save_images(cluster, file_sizes={"D0.fits": 1000})
     cluster.scheduler.advance_clock(5.0)
@@ -58,6 +59,7 @@ def test_two_active_ledgers_with_different_manifests_keep_a_copy(monkeypatch):
     ]
     cluster.network.add_filter(ManifestDelivery, destination=ledgers[0])
     cores[1].manifests.add_manifest(manifests[1])
+    assert manifests[0].sequence not in cores[1].manifests.sequences
     monkeypatch.setattr(
         ReplicaMonitor, "is_active", property(lambda self: True, lambda self, value: None), False
     )
