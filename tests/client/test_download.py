@@ -4,13 +4,16 @@ import contextlib
 import signal
 import subprocess
 import sys
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
+from aiohttp.test_utils import make_mocked_request
 
-from polaris_relay.client.download import _download_file, _Source
+from polaris_relay.client.download import _download_file, _Source, download_object
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.model.errors import ConflictError
+from polaris_relay.model.errors import ConflictError, NotFoundError
+from polaris_relay.node.relay_api import RelayApi
 from tests.storage.samples import SampleFile
 
 KILLED_DOWNLOAD = """
@@ -64,3 +67,29 @@ async def test_file_that_appears_during_the_download_is_compared_and_kept(
         with contextlib.nullcontext() if is_identical else pytest.raises(ConflictError):
             await _download_file(client, [_Source("summit-relay-0", False)], sample.key, path)
     assert path.read_bytes() == concurrent_content
+
+
+@pytest.mark.xfail(strict=True, reason="K298: only buckets of the client's configuration are tried")
+async def test_file_in_a_bucket_that_the_configuration_lacks_is_downloaded(config, serve_node, tmp_path):
+    async def get_file(request):
+        return web.Response(status=404) if "local" in request.query else web.Response(body=sample.content)
+
+    sample = SampleFile()
+    status = Mock(manifests=[], unsealed_files=[sample.key], missing_files=[], abandoned_files=[])
+    await serve_node("summit-relay-0", [web.get("/v1/files/{path:.*}", get_file)])
+    async with AsyncOperatorClient(config) as client:
+        client.get_object_status = AsyncMock(return_value=status)
+        await download_object(client, sample.key.object_key, tmp_path / "output", site="summit")
+    assert (tmp_path / "output" / sample.key.name).read_bytes() == sample.content
+
+
+@pytest.mark.xfail(strict=True, reason="K298: the relay answers 500")
+async def test_relay_lacks_a_file_that_is_released_during_the_request(tmp_path):
+    key, api = SampleFile().key, Mock()
+    api._store.get_path, api._driver.object_store = AsyncMock(return_value=tmp_path / "released"), None
+    match_info = {"kind": key.object_key.kind, "id": key.object_key.object_id, "name": key.name}
+    request = make_mocked_request(
+        "GET", f"/?size={key.size}&digest={key.digest.hex()}", match_info=match_info
+    )
+    with pytest.raises(NotFoundError, match="does not hold"):
+        await RelayApi._get_file(api, request)
