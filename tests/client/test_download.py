@@ -69,7 +69,6 @@ async def test_file_that_appears_during_the_download_is_compared_and_kept(
     assert path.read_bytes() == concurrent_content
 
 
-@pytest.mark.xfail(strict=True, reason="K298: only buckets of the client's configuration are tried")
 async def test_file_in_a_bucket_that_the_configuration_lacks_is_downloaded(config, serve_node, tmp_path):
     async def get_file(request):
         return web.Response(status=404) if "local" in request.query else web.Response(body=sample.content)
@@ -83,7 +82,6 @@ async def test_file_in_a_bucket_that_the_configuration_lacks_is_downloaded(confi
     assert (tmp_path / "output" / sample.key.name).read_bytes() == sample.content
 
 
-@pytest.mark.xfail(strict=True, reason="K298: the relay answers 500")
 async def test_relay_lacks_a_file_that_is_released_during_the_request(tmp_path):
     key, api = SampleFile().key, Mock()
     api._store.get_path, api._driver.object_store = AsyncMock(return_value=tmp_path / "released"), None

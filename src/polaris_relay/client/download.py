@@ -77,9 +77,9 @@ async def download_object(
     )
     relay_names = [relay for name in sites for relay in config.list_nodes(name, NodeRole.RELAY)]
     sources = [_Source(name, False) for name in relay_names]
-    sources += [
-        _Source(name, True) for name in relay_names if config.sites[config.nodes[name].site].object_store
-    ]
+    # A site may have a bucket that `config` lacks.
+    relay_names.sort(key=lambda name: config.sites[config.nodes[name].site].object_store is None)
+    sources += [_Source(name, True) for name in relay_names]
     output_directory.mkdir(parents=True, exist_ok=True)
     semaphore = asyncio.Semaphore(_CONCURRENT_DOWNLOADS)
 

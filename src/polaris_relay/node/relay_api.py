@@ -1,6 +1,7 @@
 """HTTP routes of a relay: uploads from the camera and downloads for operators."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import AsyncIterator, Callable
 
@@ -136,12 +137,13 @@ class RelayApi:
         size = int(get_query_number(request, "size", MAX_FILE_BYTES) or 0)
         digest = parse_digest(request.query.get("digest", ""))
         file = FileKey(get_object_key(request), request.match_info["name"], size, digest)
-        if (path := await self._store.get_path(file)) is None:
-            if self._driver.object_store is not None and "local" not in request.query:
-                return await self._driver.object_store.send_file(request, file)
-            raise NotFoundError(f"this relay does not hold {file}")
-        # web.FileResponse is unsuitable: it serves a sibling NAME.gz in place of NAME.
-        return web.Response(body=path.open("rb"), content_type="application/octet-stream")
+        if (path := await self._store.get_path(file)) is not None:
+            with contextlib.suppress(FileNotFoundError):  # The file may have just been released.
+                # web.FileResponse is unsuitable: it serves a sibling NAME.gz in place of NAME.
+                return web.Response(body=path.open("rb"), content_type="application/octet-stream")
+        if self._driver.object_store is not None and "local" not in request.query:
+            return await self._driver.object_store.send_file(request, file)
+        raise NotFoundError(f"this relay does not hold {file}")
 
 
 def _identify_file(ticket: Ticket, size: int, digest: str) -> FileKey:
