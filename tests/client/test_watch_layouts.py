@@ -308,3 +308,28 @@ def test_readout_time_is_the_start_of_a_continuous_write(watch, pause_s, readout
     path.write_bytes(content)
     assert watch.plan_changes() == {"a": ["a.fits"]}
     assert watch.declarations[0].exposure.readout_time == pytest.approx(start_time + readout_s, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, reason="K297")
+@pytest.mark.parametrize("idle_s", [0, 45])
+@pytest.mark.parametrize(
+    ("sidecar_format", "path_formats"),
+    [
+        ("night/E{}.json", ["night/E{}_D0.fits", "night/E{}_D1.fits"]),
+        ("night/E{}.json", ["night/E{}.fits"]),
+        ("night/E{}/meta.json", ["night/E{}/D0.fits", "night/E{}/D1.fits"]),
+    ],
+)
+def test_late_sidecar_joins_its_own_image_after_later_exposures(watch, sidecar_format, path_formats, idle_s):
+    watch.pending, expected = [], {}
+    watch.start(file_count=len(path_formats) + 1)
+    for second, number in [(0, 1), (20, 10), (40, 12)]:
+        expected[number] = [
+            watch.write(item.format(number), second, CCDNUM=index) for index, item in enumerate(path_formats)
+        ]
+        plan_and_hold(watch, 0, 2, idle_s if number == 12 else 45)
+    for numbers in ([10, 1], [12]):
+        for number in numbers:
+            expected[number].append(write_sidecar(watch, sidecar_format.format(number)))
+        plan_and_hold(watch, 0, 2)
+    assert list_submitted_paths(watch) == sorted(map(sorted, expected.values()))
