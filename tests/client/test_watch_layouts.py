@@ -310,7 +310,6 @@ def test_readout_time_is_the_start_of_a_continuous_write(watch, pause_s, readout
     assert watch.declarations[0].exposure.readout_time == pytest.approx(start_time + readout_s, abs=0.01)
 
 
-@pytest.mark.xfail(strict=True, reason="K297")
 @pytest.mark.parametrize("idle_s", [0, 45])
 @pytest.mark.parametrize(
     ("sidecar_format", "path_formats"),

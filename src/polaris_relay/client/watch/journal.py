@@ -333,7 +333,20 @@ class WatchJournal(IngestJournal):
             "ORDER BY coalesce(abs(time_s - ?), (time_cards != ?) * 1e18), "
             "watch_submissions.rowid DESC LIMIT 1"
         )
-        parameters = os.fsencode(source), header.time_s, header.time_cards
+        return self._find_image(image_query, (os.fsencode(source), header.time_s, header.time_cards))
+
+    def find_image_by_prefix(self, prefix: Path) -> SubmittedImage | None:
+        """Return the latest processed image with a FITS file whose path starts with the words of `prefix`."""
+        image_query = (
+            "SELECT image_id FROM fits_records CROSS JOIN watch_submissions USING (submission_id) "
+            "WHERE stem_path BETWEEN ? AND ? "
+            "AND hex(substr(stem_path, ?, 1)) IN ('', '2D', '2E', '2F', '5F') "
+            "AND is_processed ORDER BY +fits_records.rowid DESC LIMIT 1"
+        )  # Those bytes are "-", ".", "/" and "_". The backtick follows them.
+        key = os.fsencode(prefix)
+        return self._find_image(image_query, (key, key + b"`", len(key) + 1))
+
+    def _find_image(self, image_query: str, parameters: tuple[object, ...]) -> SubmittedImage | None:
         count_query = "SELECT submission_id, file_count FROM watch_submissions WHERE image_id = ?"
         record_query = "SELECT record FROM fits_records NATURAL JOIN watch_submissions WHERE image_id = ?"
         with self._open_transaction() as database:

@@ -9,6 +9,7 @@ Invariants:
 
 import logging
 import math
+import os
 import re
 import secrets
 import time
@@ -323,15 +324,22 @@ class ImagePlanner:
         if not any(file.is_final for file in members) or self._mark_unfinished_detectors(members):
             return
         source_path = self._directory / source
-        identities = {file: inspection.header for file, inspection in members.items()}
+        is_new = not is_version and not source.endswith((_TRUNCATED_SUFFIX, _REFUSED_SUFFIX))
+        owners = self._find_owners_of_late_sidecars(members) if is_new and not is_due else {}
+        identities = {file: inspection.header for file, inspection in members.items() if file not in owners}
         exposures = split_exposures(identities, self._get_reference_files)
         has_siblings = sum(bool(item.images) for item in exposures) > 1
-        is_new = not is_version and not source.endswith((_TRUNCATED_SUFFIX, _REFUSED_SUFFIX))
+        exposures += [
+            ExposureFiles({}, [file for file, image in owners.items() if image.image_id == image_id])
+            for image_id in {image.image_id for image in owners.values()}
+        ]
         source = source.removesuffix(_REFUSED_SUFFIX)
         exposures.reverse()  # The newest goes first.
         for exposure in sorted(exposures, key=lambda exposure: not exposure.images):
             nearest = self._journal.find_nearest_image(self._directory / source, exposure.first_header)
-            parent = self._find_parent(exposure, nearest, missing_files) if is_new else None
+            parent = owners.get(exposure.files[0])
+            if is_new and not parent:
+                parent = self._find_parent(exposure, nearest, missing_files)
             submitted_count, is_late = parent.file_count if parent else 0, parent is not None
             if parent:
                 exposure.sidecars = [file for file in exposure.sidecars if _may_be_late_sidecar(file, parent)]
@@ -377,6 +385,31 @@ class ImagePlanner:
             self._journal.add_image(image, source_path, exposure.first_header, records)
             self._spool.remove_files(set(exposure.files))
             yield image
+
+    def _find_owners_of_late_sidecars(
+        self, members: dict[WatchedFile, Inspection]
+    ) -> dict[WatchedFile, SubmittedImage]:
+        """Return the submitted image that each sidecar names by its stem or directory, if that awaits it."""
+        owners: dict[WatchedFile, SubmittedImage] = {}
+        sidecars = [file for file, item in members.items() if file.is_final and not item.header]
+        if self._options.file_count == 1 or not sidecars:
+            return owners
+        waiting_paths = (str(file.path) for file, item in members.items() if item.header)
+        waiting_prefixes = {
+            path[: end.start()] for path in waiting_paths for end in re.finditer("[-./_]|$", path)
+        }
+        for file in sidecars:
+            prefixes = [file.path.parent / get_stem(file.path.name)]
+            if self._directory not in (file.path.parent, file.path.parent.parent):
+                prefixes.append(file.path.parent)
+            for prefix in prefixes:
+                if str(prefix) in waiting_prefixes:
+                    break
+                if image := self._journal.find_image_by_prefix(prefix):
+                    if self._awaits_sidecars(image, [file], next(iter(_list_submitted_headers(image)))):
+                        owners[file] = image
+                    break
+        return owners
 
     def _spool_exposure(
         self, source: str, exposure: ExposureFiles, members: dict[WatchedFile, Inspection], now: float
@@ -549,6 +582,7 @@ class ImagePlanner:
         is_own = all(
             re.fullmatch(rf"{re.escape(create_image_id(file.source))}(\+\d+)?", image.image_id)
             or first.path.name.startswith(get_stem(file.path.name))
+            or image.image_id == create_image_id(os.path.relpath(file.path.parent, self._directory))
             for file in sidecars
         )
         is_own = is_own and all(
