@@ -223,3 +223,14 @@ def test_small_patch_of_padding_at_the_sky_level_is_masked(tmp_path):
     pixels = create_frames(STARS, 15)[1]
     pixels[60:80, 160:164] = 200.3
     assert np.isnan(read_masked_pixels(tmp_path, compress_pixels(pixels))[60:80, 160:164]).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: flattened")
+def test_sky_that_hcompress_has_flattened_is_not_masked_silently(tmp_path):
+    frames = create_frames(STARS, np.where(np.hypot(X - 128, X.T - 128) < 110, 1, 10))
+    paths = write_pair(tmp_path, *np.subtract(frames, 200))
+    compress_pixels(frames[1] - 200, **HCOMPRESS).writeto(paths[1], overwrite=True)
+    warnings = []
+    with open_file_pair(create_task(*paths), *paths) as files:
+        pixels = files.read_images(0, warnings.append)[1].pixels
+    assert np.isfinite(pixels).all() or any("no sensitivity" in warning for warning in warnings)
