@@ -10,7 +10,8 @@ so its error was taken as zero. HCOMPRESS with a scale changes the padding near 
 
 **Fix.** Dither is uniform and uncorrelated, and a quiet amplifier (K178) is Gaussian. The quietest segments of 32 pixels are tested for that,
 give the value and each row's error, and the existing search for quantized padding does the rest. A narrow band near the padding's value, between
-a mask and a sharp step to sky that is over 4 sigma away, is masked too.
+a mask and a sharp step to sky that is over 4 sigma away, is masked too. An HCOMPRESS scale can flatten quiet sky, which was masked silently; such
+a file now counts as not dithered, so a region with a source is searched, and the batch names a masked one.
 
 **Result.** Both pairs give their 4 transients and no other alert. The masks of the real sample files and of every unpadded image of the earlier
 testers are unchanged, as are those of 23 difficult skies in 4 encodings.

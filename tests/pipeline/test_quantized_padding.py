@@ -225,7 +225,6 @@ def test_small_patch_of_padding_at_the_sky_level_is_masked(tmp_path):
     assert np.isnan(read_masked_pixels(tmp_path, compress_pixels(pixels))[60:80, 160:164]).all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: flattened")
 def test_sky_that_hcompress_has_flattened_is_not_masked_silently(tmp_path):
     frames = create_frames(STARS, np.where(np.hypot(X - 128, X.T - 128) < 110, 1, 10))
     paths = write_pair(tmp_path, *np.subtract(frames, 200))

@@ -251,8 +251,12 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
     _mask_overscan(image.pixels, image.header)
     errors = np.zeros_like(image.pixels[:1]) if quantization_errors is None else quantization_errors
     is_dithered = "SUBTRACTIVE" in (image.header.get_text("ZQUANTIZ") or "")
-    warnings = _mask_padding(image.pixels, errors, is_dithered)
-    if image.header.get_text("ZCMPTYPE") == "HCOMPRESS_1" and image.header.get_number("ZVAL1"):
+    is_smoothed = image.header.get_text("ZCMPTYPE") == "HCOMPRESS_1" and bool(
+        image.header.get_number("ZVAL1")
+    )
+    # HCOMPRESS with a scale removes the outliers by which dithered sky differs from padding.
+    warnings = _mask_padding(image.pixels, errors, is_dithered and not is_smoothed)
+    if is_smoothed:
         # A narrow gap may have no run left.
         mask_padding_fringe(image.pixels, [0.0], needs_adjacent_mask=False)
     elif quantization_errors is None:
