@@ -21,11 +21,12 @@ left M13 unmasked, whose steps follow the stars. Adding the HCOMPRESS scale to e
 of one value too.
 
 **Cost.** 0.5 ms of CPU time for an image of 256 x 256 pixels and 16 ms for one of 16 megapixels. With padding the latter takes 0.25 s in all,
-and 1.3 s if it was decompressed. Such padding gets a warning, unless it is zero and far from the sky.
+and 1.3 s if it was decompressed. Such padding can get a warning, as can padding with an HCOMPRESS scale. There, more of the padding that is not zero
+stays unmasked and is named.
 
 **Test.** `tests/pipeline/test_quantized_padding.py`: `test_padding_with_an_unknown_compression_error_gives_no_alert` and `..._is_masked`;
 `test_decompressed_sky_is_not_padding` and `test_sky_near_the_value_of_adjacent_padding_is_not_its_fringe` are the controls.
 
 **Open.** HCOMPRESS with a scale mixes padding at the sky's level with the sky, in about two columns at its edge and in most of a narrow gap. It also
-spreads the dither of padding that is not zero beyond any run; the batch then usually names the image
+spreads the dither of padding that is not zero beyond any run; the batch usually names both
 (`test_padding_that_hcompress_mixes_with_sky_or_dither_gives_no_alert`, which is expected to fail).
