@@ -3,7 +3,9 @@
 import pytest
 
 from polaris_relay.model.partner import Partner
+from polaris_relay.protocol.publication_messages import BatchAdvertisement
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
+from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, RecordingCluster
 from tests.publication.test_replication import list_false_claims
 
@@ -132,3 +134,36 @@ def test_gateway_stays_current_in_an_ocean_outage_with_one_new_summit_host_of_th
             cluster.scheduler.advance_clock(0.01)
             assert cluster.gateways[BASE_GATEWAY].machine.is_current
     assert len(cluster.checker.published) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K296")
+@pytest.mark.parametrize(("partner", "site"), [(Partner.STANDBY, "base"), (Partner.PRIMARY, "main")])
+@pytest.mark.parametrize("is_summit_restarted", [False, True])
+def test_gateway_is_not_current_while_only_a_dead_proposer_knows_a_commit(partner, site, is_summit_restarted):
+    cluster = RecordingCluster(has_bypass=True)
+    (other_site,), (proposer,) = GATEWAYS.keys() - {site}, cluster.config.list_ledgers(site)
+    for destination in (SUMMIT, f"{other_site}-ledger", "archive-ledger", GATEWAYS[other_site]):
+        cluster.network.add_filter(
+            *COMMIT_ANNOUNCEMENTS, BatchAdvertisement, source=proposer, destination=destination
+        )
+    cluster.submit_image_once(partner)
+    cluster.wait_until(lambda: cluster.gateways[GATEWAYS[site]].batches.sequences, "the batch")
+    stop_sites(cluster, site)
+    if is_summit_restarted:
+        cluster.restart_ledger(SUMMIT)
+        assert_never_current(cluster, GATEWAYS[other_site])
+        cluster.network.filters.clear()
+        start_sites(cluster, site)
+    assert not list_false_claims(cluster, GATEWAYS[other_site], 12.0)
+
+
+@pytest.mark.parametrize(("partner", "absent_sites"), [(Partner.PRIMARY, ()), (Partner.STANDBY, ("base",))])
+def test_commit_in_progress_leaves_a_gateway_current(partner, absent_sites):
+    cluster = RecordingCluster(has_bypass=True)
+    stop_sites(cluster, *absent_sites)
+    cluster.submit_image_once(partner)
+    gateways = [cluster.gateways[name] for site, name in GATEWAYS.items() if site not in absent_sites]
+    for _ in range(1000):
+        cluster.scheduler.advance_clock(0.01)
+        assert all(gateway.machine.is_current for gateway in gateways)
+    assert cluster.checker.published
