@@ -136,7 +136,6 @@ def test_gateway_stays_current_in_an_ocean_outage_with_one_new_summit_host_of_th
     assert len(cluster.checker.published) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K296")
 @pytest.mark.parametrize(("partner", "site"), [(Partner.STANDBY, "base"), (Partner.PRIMARY, "main")])
 @pytest.mark.parametrize("is_summit_restarted", [False, True])
 def test_gateway_is_not_current_while_only_a_dead_proposer_knows_a_commit(partner, site, is_summit_restarted):

@@ -312,7 +312,7 @@ class BatchAdvertisement(Message, frozen=True):
     is_serving: bool = True
     """False from a gateway none of whose stream workers responds."""
     lost: SequenceSet | None = EMPTY_SEQUENCES
-    """From a voter, the batches that a disk loss may have removed from its set. None if it cannot tell."""
+    """From a voter, the batches that it has voted on and may lack. None if it cannot tell."""
 
     @property
     def is_heartbeat(self) -> bool:

@@ -14,10 +14,11 @@ from collections.abc import Mapping
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.records import decode_record, encode_record
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
+from polaris_relay.storage.register_store import RegisterStore
 
 _RETRY_INTERVAL_S = 5.0
 
@@ -29,13 +30,18 @@ class BatchRecord:
         node_name: str,
         records: MembershipRecords,
         catch_ups: Mapping[str, CatchUp],
+        registers: RegisterStore,
         batches: BatchStore,
     ) -> None:
         node, summit_site = config.nodes[node_name], config.get_site(SiteRole.SOURCE)
         self._records = records
         self._name = node_name, f"votes-{node.generation}-batches"
         self._catch_ups = [item for site, item in catch_ups.items() if summit_site in (site, node.site)]
+        self._site = node.site
+        self._registers = registers
         self._batches = batches
+        self._acceptances: set[tuple[str, str, SequenceNumber]] = set()
+        """The (image ID, proposing site, sequence) of each value accepted for an image without a batch."""
         self._sequences: SequenceSet | None = None
         with contextlib.suppress(CorruptDataError):
             self._sequences = decode_record(records.load_record(*self._name), SequenceSet)
@@ -52,7 +58,16 @@ class BatchRecord:
             return EMPTY_SEQUENCES
         return None if self._sequences is None else self._sequences - self._batches.sequences
 
+    def find_unreported_batches(self, site: str) -> SequenceSet:
+        """Return the accepted values whose commit only a site other than this one and `site` may know."""
+        return SequenceSet.from_numbers(
+            sequence
+            for _, proposing_site, sequence in self._acceptances
+            if proposing_site not in (self._site, site)
+        )
+
     def handle_tick(self, now: float) -> None:
+        self._update_acceptances()
         if not self._has_recovered and all(catch_up.is_recovered for catch_up in self._catch_ups):
             self._has_recovered, self._sequences = True, EMPTY_SEQUENCES
             self.record_batches(now)
@@ -67,3 +82,13 @@ class BatchRecord:
         if not self._records.store_record(*self._name, encode_record(self._sequences)):
             self._records.store_record(*self._name, b"")  # An empty file needs no free block.
             self._retry_time = now + _RETRY_INTERVAL_S
+
+    def _update_acceptances(self) -> None:
+        """A later ballot replaces the register's proposal before it shows whether the earlier one won."""
+        registers, batches = self._registers.registers, self._batches
+        self._acceptances.update(
+            (image_id, accepted.ballot.site, accepted.header.sequence)
+            for image_id, register in registers.items()
+            if (accepted := register.accepted) and accepted.header.sequence not in batches.sequences
+        )
+        self._acceptances = {item for item in self._acceptances if not batches.find_header(item[0])}

@@ -104,7 +104,9 @@ class Publisher:
             )
         self._catch_ups = self._voter.catch_ups if self._voter else {}
         self._registers = registers
-        self._record = BatchRecord(config, node_name, generations.records, self._catch_ups, batches)
+        self._record = BatchRecord(
+            config, node_name, generations.records, self._catch_ups, registers, batches
+        )
         self._replicator.record = self._record if self._voter else None
 
     @property

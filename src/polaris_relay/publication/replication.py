@@ -376,14 +376,17 @@ class BatchReplicator:
         """Return `BatchAdvertisement.lost` for `peer_name`.
 
         A sibling gets this ledger's own losses. Another site gets those of a majority of this site, which
-        has a voter of every commit, until this ledger has recovered from the third site.
+        has a voter of every commit, until this ledger has recovered from the third site. It also gets the
+        values that the third site may have committed without reporting it.
         """
         if self.record is None or peer_name not in self._voters:
             return EMPTY_SEQUENCES
         if self._is_local(peer_name):
             return self.record.find_lost_batches()
-        if self.record.has_recovered_without(self._config.nodes[peer_name].site):
-            return EMPTY_SEQUENCES
+        site = self._config.nodes[peer_name].site
+        unreported = self.record.find_unreported_batches(site)
+        if self.record.has_recovered_without(site):
+            return unreported
         own_loss = self.record.find_lost_batches()
         recorded = [] if own_loss is None else [own_loss]
         for sibling in filter(None, map(self._peers.get, self._local_ledgers)):
@@ -392,7 +395,7 @@ class BatchReplicator:
                 recorded.append(sibling.sequences | advertisement.lost)
         if 2 * len(recorded) <= 1 + len(self._local_ledgers):
             return None
-        return reduce(or_, recorded) - self._batches.sequences - self.refused
+        return reduce(or_, recorded, unreported) - self._batches.sequences - self.refused
 
     def _list_recipients(self, now: float) -> list[str]:
         if self._is_gateway:
