@@ -8,8 +8,10 @@
 
 **Fix.** An exposure whose batch a peer advertises gets no rival image. `status` and `verify` still report the two batches.
 
-That alone left one rival image, which a ledger sealed 0.7 s after its start. A ledger therefore seals none in its first 4 s, which is the cost.
+That alone left one rival image, which a ledger sealed 0.7 s after its start. A delay of 4 s after the start did not cover a site that stays absent for longer. Two batches need
+different partners, or release 0.4. A ledger therefore seals the image of such a rival only once it has recovered from both other voting sites, and thus knows their batches.
+That covers every pair from before the ledger's upgrade. A later pair needs a summit without a current vote log ([K48](bug-k48-two-batches.md)).
 
 **Test.** `tests/simulation/test_inherited_split.py`.
 
-**Limit.** A site that has both manifests, and has heard from no holder of the other batch by then, cannot tell that exposure from an ordinary rival.
+**Cost.** If the ledger has restarted while a site is absent, such a rival's image waits for that site. It is a wait of [K63](bug-k63-absent-partner.md), and an expected failure in the same file.

@@ -31,6 +31,8 @@ after a restart votes on any other ID if it still has those decisions (`tests/pu
 | The image has no partner, and the summit has restarted during the absence. | The summit trusts its log, as for an image with a partner. | It ends the wait. But an image that is resubmitted to a restored host then gets two batches. Rejected. |
 | The image has no partner, and the reachable site has new hosts, or has lost a batch from before its first synchronization. | None is possible. | Only the absent site knows what the two committed under release 0.4. |
 
+A rival that names the absent site also waits if the reachable site has restarted, because it equals one that release 0.5.0 has committed there ([K228](bug-k228-inherited-batches-published-again.md)).
+
 The last two tests of `tests/publication/test_vote_log.py` fail with the rejected rules. Images also wait while most summit ledgers are down, but no path is up then.
 
 `polaris simulate --seed 20180` at 39d0d44 was the first of these waits. The summit promised `base` a ballot on `image-2+supp1` 0.2 s after the outage began, and lost

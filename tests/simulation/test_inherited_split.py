@@ -3,12 +3,12 @@
 import pytest
 
 from polaris_relay.model.partner import Partner, encode_token
-from polaris_relay.testbed.simulation.checker import SafetyChecker
+from polaris_relay.testbed.simulation.checker import PromiseViolationError, SafetyChecker
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 from tests.references.test_simulated_references import replace_disks
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links
-from tests.simulation.test_rival_sidecar import create_exposures
+from tests.simulation.test_rival_sidecar import create_exposures, empty_isolated_summit
 
 
 def commit_exposure(cluster, submission, partner, ledger):
@@ -20,9 +20,7 @@ def commit_exposure(cluster, submission, partner, ledger):
     assert cluster.ledgers[ledger].batches.sequences
 
 
-@pytest.mark.parametrize(
-    "isolation_s", [0.0, pytest.param(20.0, marks=pytest.mark.xfail(strict=True, reason="K228"))]
-)
+@pytest.mark.parametrize("isolation_s", [0.0, 20.0])
 def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch, isolation_s):
     """For `isolation_s`, `base` has both manifests and hears of no batch of `main`."""
     monkeypatch.setattr(SafetyChecker, "check_publication", lambda *arguments: None)
@@ -35,6 +33,8 @@ def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch, 
         cluster.ledgers[BASE].start_process()
         commit_exposure(cluster, second, Partner.STANDBY, BASE)
     if isolation_s:
+        for ledger in (BASE, MAIN):  # The upgrade.
+            cluster.restart_ledger(ledger)
         cut_links(cluster, [])
         cluster.scheduler.advance_clock(isolation_s)
         assert len(cluster.ledgers[BASE].machine.manifests.list_manifests(first.key)) == 2
@@ -44,3 +44,21 @@ def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch, 
     base_batches, main_batches = (cluster.ledgers[name].batches.sequences for name in (BASE, MAIN))
     assert base_batches != main_batches
     assert len(base_batches) == len(main_batches) == 1
+
+
+_WAIT = pytest.mark.xfail(
+    strict=True,
+    raises=PromiseViolationError,
+    reason="K63: main may have committed the rival under release 0.5",
+)
+
+
+@pytest.mark.parametrize("partner", [Partner.STANDBY, pytest.param(Partner.PRIMARY, marks=_WAIT)])
+def test_rival_image_commits_after_a_restart_of_base_in_an_ocean_outage(partner):
+    cluster, first, second = create_exposures()
+    commit_exposure(cluster, first, Partner.STANDBY, BASE)
+    empty_isolated_summit(cluster)
+    commit_exposure(cluster, second, partner, BASE)
+    cluster.restart_ledger(BASE)
+    cut_links(cluster, OCEAN_LINKS)
+    cluster.wait_until(lambda: len(cluster.checker.published) == 2, "the rival image", 20.0)

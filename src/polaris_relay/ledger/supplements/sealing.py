@@ -60,8 +60,6 @@ from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
 
-_START_DELAY_S = 4.0
-"""Lets the peers of a restarted ledger advertise their batches before it seals a rival image."""
 _SCAN_INTERVAL_S = 0.5
 _MANIFESTS_PER_SCAN = 8
 _SUMMARIES_PER_SCAN = 32
@@ -94,6 +92,12 @@ def _pair_with_parent(
     is_lone_image = has_lone_image([*coverage.attempted.values(), *entries], parent.missing_files)
     published = coverage.list_published_entries()
     return pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
+
+
+def _may_have_batch(rival: ObjectContents, winner: ImageManifest) -> bool:
+    """Whether an earlier release may have committed `rival` with another partner than that of `winner`."""
+    partners = {manifest.partner for manifest in rival.manifests if isinstance(manifest, ImageManifest)}
+    return winner.partner is None or not partners <= {None, winner.partner}
 
 
 class SupplementSealer:
@@ -255,7 +259,7 @@ class SupplementSealer:
             rivals := [item for item in winner.list_complete_rivals() if item.sequences[0] not in published]
         ):
             return False
-        if self._scan_time < self._context.start_time + _START_DELAY_S:
+        if not self._context.replicas.is_recovered and any(_may_have_batch(item, parent) for item in rivals):
             return True
         batches, numbers = list(chain.batches), itertools.count(1)
         while self._batches.find_sequence(rival_id := format_rival_id(parent.object_id, next(numbers))):
