@@ -365,3 +365,17 @@ def test_neither_of_two_sealed_cameras_is_refused_before_the_batch_decides():
     (winner,) = (item for item in rivals.values() if sorted(item.files.values()) == winning_files)
     plan = cluster.ledgers[SUMMIT].machine.ingest.declare_object(winner.declaration, cluster.scheduler.now)
     assert sorted(upload.stored for upload in plan.uploads) == winning_files
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K295")
+def test_plan_lists_a_full_relay_last():
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 2))
+    disk = cluster.relays[RELAY].disk
+    disk.capacity_bytes = sum(file.size for file in disk.blocks)
+    cluster.scheduler.advance_clock(2 * cluster.config.settings.link_timeout_s)
+    exposure = Exposure(cluster.ledgers[SUMMIT].get_wall_time())
+    declaration = Declaration(
+        ObjectKey(ObjectKind.IMAGE, "image"), exposure, list(map(DeclaredFile, FILE_SIZES))
+    )
+    plan = cluster.ledgers[SUMMIT].machine.ingest.declare_object(declaration, cluster.scheduler.now)
+    assert {tuple(upload.relays) for upload in plan.uploads} == {("summit-relay-1", RELAY)}
