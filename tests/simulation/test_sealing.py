@@ -367,7 +367,6 @@ def test_neither_of_two_sealed_cameras_is_refused_before_the_batch_decides():
     assert sorted(upload.stored for upload in plan.uploads) == winning_files
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K295")
 def test_plan_lists_a_full_relay_last():
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 2))
     disk = cluster.relays[RELAY].disk

@@ -672,11 +672,13 @@ class IngestCore:
             for relay in relays & open_object.files_by_relay.keys():
                 held_files |= open_object.files_by_relay[relay] - lost_files
         age_s = self._context.timeline.estimate_age(key, submission.exposure, now)
+        file_bytes = max(1, self._space_grants.file_bytes, *(file.size for file in submission.files.values()))
+        full_relays = {relay for relay in relays if self._holdings.reports[relay].free_bytes < file_bytes}
         uploads = []
         for name in names:
             assignment, stored = submission.assignments[name], submission.files.get(name)
             ranking = self._context.placement.rank_relays(self._context.site, assignment.placement_index)
-            ranking.sort(key=lambda relay: relay not in relays)
+            ranking.sort(key=lambda relay: (relay not in relays, relay in full_relays))
             ticket = Ticket(
                 *(
                     submission.storage_key,
