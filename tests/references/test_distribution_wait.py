@@ -9,13 +9,7 @@ from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 
 
-@pytest.mark.parametrize(
-    "kind",
-    [
-        ObjectKind.REFERENCE,
-        pytest.param(ObjectKind.IMAGE, marks=pytest.mark.xfail(strict=True, reason="K275")),
-    ],
-)
+@pytest.mark.parametrize("kind", [ObjectKind.REFERENCE, ObjectKind.IMAGE])
 def test_receipt_of_a_site_that_is_down_with_erased_disks_does_not_count(kind):
     cluster = RecordingCluster(Scope.SYSTEM, has_bypass=True)
     summit = cluster.ledgers[SUMMIT].machine

@@ -373,8 +373,9 @@ def _estimate_bytes(core: LedgerCore, sequences: SequenceSet) -> int:
 def _is_distributed(core: LedgerCore, sequence: SequenceNumber) -> bool:
     if sequence in core.manifests.references:
         return sequence in core.context.sets.distributed
+    sites = core.context.site, *core.inventories.current_sites
     return all(
-        sequence in core.inventories.get_inventory(site).receipts
+        site in sites and sequence in core.inventories.get_inventory(site).receipts
         for site in core.context.config.processing_sites
     )
 
