@@ -573,3 +573,12 @@ def test_camera_that_reaches_only_a_sibling_ledger_gets_the_last_free_space():
         declare_again(cluster, submission, sibling)
     cluster.scheduler.advance_clock(0.5)
     assert declare_again(cluster, submission, sibling).uploads
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K303: each image waits for an eviction")
+def test_burst_at_a_summit_with_space_for_one_image_meets_the_deadline():
+    cluster = create_cluster(deadline_s=10.0)
+    limit_capacity(cluster, "summit", 15_000_000)
+    submissions = [cluster.submit_object() for _ in range(9)]
+    cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
+    assert len(cluster.checker.published) == len(submissions)
