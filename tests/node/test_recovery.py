@@ -149,6 +149,11 @@ async def test_rolled_back_ledger_does_not_report_a_quarantined_file_as_held(sta
     observatory = await start_observatory()
     await observatory.ingest_image("image")
     await observatory.wait_for_copies("image")
+
+    async def has_second_copies():
+        return len(observatory.list_copies("archive", "image")) == 2 * len(observatory.paths)
+
+    await wait_until(has_second_copies)
     await observatory.set_links(["main-archive", "base-archive"], "down")
 
     async def has_relay_reports():
@@ -158,7 +163,8 @@ async def test_rolled_back_ledger_does_not_report_a_quarantined_file_as_held(sta
     async with observatory.stop_nodes("archive-ledger") as (directory,):
         shutil.copytree(directory, tmp_path / "snapshot")
     await wait_until(has_relay_reports)
-    corrupt_file(observatory.list_copies("archive", "image")[0])
+    for path in observatory.list_copies("archive", "image")[:2]:  # Both copies of the first file.
+        corrupt_file(path)
     await observatory.operator.verify_site("archive")
 
     async with observatory.stop_nodes("archive-ledger") as (directory,):
