@@ -149,3 +149,24 @@ def test_noisy_strip_of_8_columns_gives_no_alert(tmp_path):
 def test_starless_frame_with_a_very_noisy_strip_is_not_refused(tmp_path):
     frames = add_noise(np.zeros((2, SIDE, SIDE)), 0, np.where(X // 32 == 4, 25, 5))
     assert len(detect_in_arrays(tmp_path, *frames)) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="K300")
+def test_faint_transient_in_a_cluster_with_another_seeing_is_reported(tmp_path):
+    rng, source = np.random.default_rng(1), (128.3, 127.6, 6000)
+    stars = np.column_stack([rng.normal(128, 25, (1000, 2)), 10 ** rng.uniform(3.5, 4.5, 1000)])
+    stars = np.vstack([stars[np.hypot(*(stars[:, :2] - source[:2]).T) > 4], create_stars(1)])
+    frames = integrate_gaussians([*stars, source], 1.2), integrate_gaussians(np.add(stars, (0.3, 0, 0)), 0.8)
+    assert_detections_match(detect_in_arrays(tmp_path, *add_noise(frames, 0, 40)), [source])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K302: faint stars set the flux scale's error")
+def test_bright_variable_among_faint_stars_is_reported(tmp_path):
+    missed_seeds = []
+    for seed in range(8):
+        stars = [*create_faint_stars(seed, 8, 800) * (1, 1, 0) + (0, 0, 700), (200, 60, 1e5)]
+        frames = [render_gaussians(SIDE, [*stars, (*TRANSIENT[:2], flux)]) for flux in (144_000, 120_000)]
+        detections = detect_in_arrays(tmp_path, *add_noise(frames, seed))
+        if not (np.hypot(detections["x"] - TRANSIENT[0], detections["y"] - TRANSIENT[1]) < 1).any():
+            missed_seeds.append(seed)
+    assert missed_seeds == []

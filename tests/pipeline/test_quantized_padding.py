@@ -233,3 +233,19 @@ def test_sky_that_hcompress_has_flattened_is_not_masked_silently(tmp_path):
     with open_file_pair(create_task(*paths), *paths) as files:
         pixels = files.read_images(0, warnings.append)[1].pixels
     assert np.isfinite(pixels).all() or any("no sensitivity" in warning for warning in warnings)
+
+
+@pytest.mark.xfail(strict=True, reason="K301")
+@pytest.mark.parametrize(
+    ("level", "options"), [(30, None), (30, HCOMPRESS), (30, {"is_decompressed": True}), (0, None)]
+)
+def test_dim_sky_beside_padding_is_not_masked(tmp_path, level, options):
+    pixels = (create_frames(STARS, 10)[1] - np.where(X < 74, 200 - level, 100)).astype("f4") * (X >= 50)
+    hdu = fits.PrimaryHDU(pixels) if options is None else compress_pixels(pixels, **options)
+    assert np.isfinite(read_masked_pixels(tmp_path, hdu)[:, 54:]).all()
+
+
+@pytest.mark.xfail(strict=True, reason="K301")
+def test_dark_lane_is_not_masked_after_hcompress(tmp_path):
+    pixels = (create_frames(STARS, 10)[1] - 200 * (X // 24 == 3)).astype("f4")
+    assert np.isfinite(read_masked_pixels(tmp_path, compress_pixels(pixels, **HCOMPRESS))).all()
