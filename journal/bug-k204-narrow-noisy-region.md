@@ -10,6 +10,7 @@ that is one cell wide.
 
 **Fix.** Each peak below signal-to-noise 60 is compared with the noise of 15 x 15 unfiltered pixels around it, from second differences along both
 axes, which sources barely affect. That noise counts if it is over 1.5 times that of the image's typical window. Registration tests its sources in the same way.
+K300 exempts crowded windows; the table precedes it.
 
 | False alerts in 16 frames of each layout | Twice the noise, before | After | Five times, before | After |
 | --- | --- | --- | --- | --- |

@@ -27,6 +27,6 @@ stays unmasked and is named.
 **Test.** `tests/pipeline/test_quantized_padding.py`: `test_padding_with_an_unknown_compression_error_gives_no_alert` and `..._is_masked`;
 `test_decompressed_sky_is_not_padding` and `test_sky_near_the_value_of_adjacent_padding_is_not_its_fringe` are the controls.
 
-**Open.** HCOMPRESS with a scale mixes padding at the sky's level with the sky, in about two columns at its edge and in most of a narrow gap. It also
+**Open.** A narrow gap without a run resembles a dark lane, and stays unmasked without a warning (K301). HCOMPRESS with a scale mixes padding at the sky's level with the sky, in about two columns at its edge and in most of a narrow gap. It also
 spreads the dither of padding that is not zero beyond any run; the batch usually names both
 (`test_padding_that_hcompress_mixes_with_sky_or_dither_gives_no_alert`, which is expected to fail).

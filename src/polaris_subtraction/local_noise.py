@@ -26,6 +26,10 @@ _GRID_POINTS_PER_AXIS = 7
 _MIN_NOISE_RATIO = 1.5
 """Over the image's typical window. One window's estimate has an error of 12%."""
 _MAX_TESTED_SNR = 60
+_STAR_SEARCH_RADIUS = 10
+_STAR_QUANTILE = 0.6
+_MAX_TEMPLATE_CURVATURE = 1.2
+"""Over the score's noise. The noise of the template gives at most 0.75 at _STAR_QUANTILE."""
 _NO_MASK = np.zeros((0, 0), np.bool_)
 
 
@@ -112,13 +116,24 @@ def measure_difference_noise(
     science, reference = map(np.ascontiguousarray, (difference.science, difference.reference))
     is_undefined = _NO_MASK if difference.is_undefined is None else difference.is_undefined
     min_variance = difference.filter_variance + np.minimum(match.excess_variance, 0)
-    return _raise_noise(
+    noise = _raise_noise(
         lambda x, y: _measure_windows(science, reference, match.flux_scale, geometry, is_undefined, x, y),
         shape,
         peaks,
         lowest_noise,
         (4 * math.pi * math.sqrt(min_variance.prod())) ** -0.5,
     )
+    # The unfiltered images differ in seeing and position, so crowded stars would pass for noise.
+    for index in np.flatnonzero(noise > peaks[3]):
+        left, top = (max(round(center) - _STAR_SEARCH_RADIUS, 0) for center in peaks[:2, index].tolist())
+        side = 2 * _STAR_SEARCH_RADIUS + 1
+        curvatures = np.abs(np.diff(difference.template[top : top + side, left : left + side], 2))
+        if (
+            curvatures.size
+            and np.quantile(curvatures, _STAR_QUANTILE) > _MAX_TEMPLATE_CURVATURE * noise[index]
+        ):
+            noise[index] = peaks[3, index]
+    return noise
 
 
 def measure_image_noise(pixels: Pixels, peaks: Column, lowest_noise: float, filter_gain: float) -> Column:

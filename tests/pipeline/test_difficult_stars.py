@@ -151,10 +151,9 @@ def test_starless_frame_with_a_very_noisy_strip_is_not_refused(tmp_path):
     assert len(detect_in_arrays(tmp_path, *frames)) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="K300")
 def test_faint_transient_in_a_cluster_with_another_seeing_is_reported(tmp_path):
-    rng, source = np.random.default_rng(1), (128.3, 127.6, 6000)
-    stars = np.column_stack([rng.normal(128, 25, (1000, 2)), 10 ** rng.uniform(3.5, 4.5, 1000)])
+    rng, source = np.random.default_rng(1), (128.3, 127.6, 3500)
+    stars = np.column_stack([rng.normal(128, 25, (1000, 2)), 10 ** rng.uniform(3.5, 5, 1000)])
     stars = np.vstack([stars[np.hypot(*(stars[:, :2] - source[:2]).T) > 4], create_stars(1)])
     frames = integrate_gaussians([*stars, source], 1.2), integrate_gaussians(np.add(stars, (0.3, 0, 0)), 0.8)
     assert_detections_match(detect_in_arrays(tmp_path, *add_noise(frames, 0, 40)), [source])

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.morphology import Mask, dilate_mask, erode_mask, label_components, open_mask
+from polaris_relay.pipeline.morphology import Mask, dilate_mask, erode_mask, label_components
 from polaris_relay.pipeline.plugin import Pixels
 
 _SEGMENT_PIXELS = 32
@@ -31,6 +31,7 @@ _MIN_SKY_DISTANCE_SIGMA = 4
 _MAX_FRINGE_ERROR_SIGMA = 6
 _MIN_FRINGE_EXCESS = 3
 """The share of pixels in the fringe's range beside a mask, over that share in the whole image."""
+_MAX_FRINGE_BIAS_RATIO = 0.15
 _MAX_FRINGE_RADIUS = 16
 _EDGE_ERROR_FACTOR = 1.5
 _MAX_GRADUAL_EDGE_SHARE = 0.25
@@ -127,7 +128,6 @@ def mask_padding_fringe(
     pixels: Pixels,
     fill_values: list[float],
     *,
-    needs_adjacent_mask: bool = True,
     max_error_sigma: float = _MAX_FRINGE_ERROR_SIGMA,
 ) -> None:
     """Mask the narrow bands of pixels near one of `fill_values`, if that value is far from the sky."""
@@ -144,14 +144,12 @@ def mask_padding_fringe(
             continue
         error = float(min(abs(level - value) / 2, max_error_sigma * noise))
         is_in_range = _flag_range(pixels, value, error)
-        if needs_adjacent_mask:
-            is_adjacent = dilate_mask(np.isnan(pixels), 1) & np.isfinite(pixels)
-            is_seed = is_in_range & is_adjacent
-            chance_count = np.mean(np.abs(sample - value) <= error) * np.count_nonzero(is_adjacent)
-        else:
-            shape = 1, _SEGMENT_PIXELS
-            is_seed, chance_count = open_mask(is_in_range, shape) | open_mask(is_in_range, shape[::-1]), 0
+        is_adjacent = dilate_mask(np.isnan(pixels), 1) & np.isfinite(pixels)
+        is_seed = is_in_range & is_adjacent
+        chance_count = np.mean(np.abs(sample - value) <= error) * np.count_nonzero(is_adjacent)
         if np.count_nonzero(is_seed) <= _MIN_FRINGE_EXCESS * chance_count:
             continue
-        if (fringe := _find_fringe(pixels, value, error, is_seed)) is not None:
+        fringe = _find_fringe(pixels, value, error, is_seed)
+        # Compression errors scatter around the padding's value. Dim sky has a level of its own.
+        if fringe is not None and abs(np.median(pixels[fringe]) - value) < _MAX_FRINGE_BIAS_RATIO * error:
             pixels[fringe] = np.nan

@@ -209,7 +209,7 @@ def _mask_decompressed_padding(pixels: Pixels) -> list[str]:
     return list(dict.fromkeys(warnings))
 
 
-def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool) -> list[str]:
+def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool, is_smoothed: bool) -> list[str]:
     """Mask each connected region of one value that contains a run, in an image that otherwise has noise.
 
     `errors` has the shape of `pixels`, or one row that applies to all rows.
@@ -239,7 +239,8 @@ def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool) -> list[str
             quantized.mask_padding(float(low), float(high), starts[np.argsort(-lengths, kind="stable")])
         else:
             _fill_regions(pixels, starts, low)
-    mask_padding_fringe(pixels, fill_values)
+    if is_smoothed:
+        mask_padding_fringe(pixels, fill_values)
     return quantized.list_warnings() if quantized else []
 
 
@@ -255,10 +256,7 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
         image.header.get_number("ZVAL1")
     )
     # HCOMPRESS with a scale removes the outliers by which dithered sky differs from padding.
-    warnings = _mask_padding(image.pixels, errors, is_dithered and not is_smoothed)
-    if is_smoothed:
-        # A narrow gap may have no run left.
-        mask_padding_fringe(image.pixels, [0.0], needs_adjacent_mask=False)
-    elif quantization_errors is None:
+    warnings = _mask_padding(image.pixels, errors, is_dithered and not is_smoothed, is_smoothed)
+    if quantization_errors is None and not is_smoothed:
         warnings += _mask_decompressed_padding(image.pixels)
     return warnings
