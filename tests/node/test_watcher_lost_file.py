@@ -19,7 +19,7 @@ start_observatory = test_recovery.start_observatory
 
 
 @pytest.fixture
-async def damaged_image(start_observatory, tmp_path, monkeypatch):
+async def damaged_image(start_observatory, tmp_path, monkeypatch, request):
     """Yields the observatory, the name of the lost file, and the paths that are still without a notice."""
     monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 1.0)
     # The guard could upload the file to another relay before the camera changes it.
@@ -40,7 +40,8 @@ async def damaged_image(start_observatory, tmp_path, monkeypatch):
         await asyncio.wait_for(held_statuses.get(), test_recovery.TIMEOUT_S)
         lost_name = observatory.list_copies("summit-relay-1", "image")[0].name
         async with observatory.stop_nodes("summit-relay-1") as (data_directory,):
-            replace_by_gzip(directory / lost_name)
+            path = replace_by_gzip(directory / lost_name)
+            path.rename(path.with_name(getattr(request, "param", "") + path.name))
             unreported_paths.update(directory.iterdir())
             shutil.rmtree(data_directory)
         await observatory.set_links(["summit-base"], "up")
@@ -49,6 +50,11 @@ async def damaged_image(start_observatory, tmp_path, monkeypatch):
         await tasks.close()
 
 
+@pytest.mark.parametrize(
+    "damaged_image",
+    ["", pytest.param("renamed-", marks=pytest.mark.xfail(strict=True, reason="K299"))],
+    indirect=True,
+)
 async def test_every_file_in_the_directory_gets_a_notice(damaged_image):
     _, _, unreported_paths = damaged_image
     await wait_until(lambda: not unreported_paths, test_recovery.TIMEOUT_S)
