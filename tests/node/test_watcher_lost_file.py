@@ -50,11 +50,7 @@ async def damaged_image(start_observatory, tmp_path, monkeypatch, request):
         await tasks.close()
 
 
-@pytest.mark.parametrize(
-    "damaged_image",
-    ["", pytest.param("renamed-", marks=pytest.mark.xfail(strict=True, reason="K299"))],
-    indirect=True,
-)
+@pytest.mark.parametrize("damaged_image", ["", "renamed-"], indirect=True)
 async def test_every_file_in_the_directory_gets_a_notice(damaged_image):
     _, _, unreported_paths = damaged_image
     await wait_until(lambda: not unreported_paths, test_recovery.TIMEOUT_S)

@@ -518,6 +518,8 @@ class DirectoryWatcher:
             report_vanished_file(file.local_path)
         sealed_digests = {entry.file.digest for entry in _list_sealed_files(status).values()}
         image.has_lost_file |= any(file.digest in sealed_digests for file in lost_files)
+        if image.has_lost_file:  # A file that joined this image would never be saved either.
+            await asyncio.to_thread(self._journal.close_image, image.image_id)
         if not delivery.is_declared or (status and status.manifests and not has_same_time(image, status)):
             image.refused_names |= names  # An image with this ID at the summit is that of another exposure.
         if not delivery.is_declared and len(lost_files) < len(image.files):
