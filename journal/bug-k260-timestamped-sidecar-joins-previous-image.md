@@ -16,7 +16,7 @@ Every sidecar that joined an exposure then counted as one of its files.
 
 Undoing K242 was rejected. It would leave every image of such a camera partial, and the names with a `T` had this bug before.
 
-**Cost.** Of two sidecars of one exposure that differ only in their timestamps, and are named like its FITS files, one is archived separately.
+**Cost.** Of two sidecars of one exposure that differ only in their timestamps, and are named like its FITS files, one is archived separately (see K306).
 With a lower `--file-count` for a dead detector, a series such as `amp1.log` and `amp2.log` must be counted as one file. Without a reference, only
 the first rule applies.
 

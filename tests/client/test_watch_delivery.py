@@ -606,3 +606,21 @@ async def test_watched_link_is_followed_to_its_next_target(camera):
     paths.append(write_fits(camera.root / "E1.fits").rename(first_directory / "E1.fits"))
     await wait_until(lambda: all(map(camera.has_notice, paths)))
     assert camera.list_processed_files() == {"E1": ["E1.fits"], "E2": ["a.fits"]}
+
+
+async def test_exposure_that_waits_in_the_previous_target_of_a_link_is_submitted_after_a_restart(camera):
+    await camera.stop_watchers()
+    first_directory, camera.directory = camera.directory, camera.root / "tonight"
+    camera.directory.symlink_to(first_directory)
+    camera.start_watcher(file_count=2)
+    camera.write_exposure("E")
+    journal = WatchJournal(camera.summit.journal.path)
+    await wait_until(journal.list_snapshots)
+    journal.close()
+    await camera.stop_watchers()
+    (camera.root / "night2").mkdir()
+    camera.directory.unlink()
+    camera.directory.symlink_to("night2")
+    (first_directory / "E/meta.json").write_text("{}")
+    camera.start_watcher(file_count=2)
+    await wait_until(lambda: camera.has_notice(first_directory / "E/a.fits"))

@@ -332,3 +332,25 @@ def test_late_sidecar_joins_its_own_image_after_later_exposures(watch, sidecar_f
             expected[number].append(write_sidecar(watch, sidecar_format.format(number)))
         plan_and_hold(watch, 0, 2)
     assert list_submitted_paths(watch) == sorted(map(sorted, expected.values()))
+
+
+def test_sidecar_whose_timestamp_follows_its_submitted_files_does_not_join_the_next_exposure(watch):
+    watch.start()
+    for second in (0, 30):
+        paths = [
+            watch.write(f"night/17723340{second:02}_D{index}.fits", second, CCDNUM=index)
+            for index in range(2)
+        ]
+        assert list(watch.plan_changes().values()) == [[path.name for path in paths]]
+        sidecar = write_sidecar(watch, f"night/17723340{second + 5:02}.json")
+        assert list(watch.plan_changes().values()) == [[sidecar.name]]
+
+
+@pytest.mark.parametrize("detector_count", [2, 3])
+def test_second_timestamped_sidecar_joins_an_image_that_lacks_only_that_file(watch, detector_count):
+    paths = [watch.write(f"E/1772334000_D{index}.fits", 0, CCDNUM=index) for index in range(detector_count)]
+    sidecars = [write_sidecar(watch, f"E/{number}.json") for number in (1772334000, 1772334030)]
+    watch.start(NAMES, file_count=5)
+    assert watch.plan_after(45) == {
+        "E": sorted(path.name for path in [*paths, *sidecars[: detector_count - 1]])
+    }

@@ -38,6 +38,8 @@ ListReferenceFiles = Callable[[WatchedFile], Collection[str]]
 class ExposureFiles(msgspec.Struct):
     images: dict[WatchedFile, HeaderIdentity]
     sidecars: list[WatchedFile] = []
+    surplus_sidecars: list[WatchedFile] = []
+    """Those that differ from one of `sidecars` only in their timestamps."""
 
     @property
     def files(self) -> list[WatchedFile]:
@@ -223,7 +225,8 @@ def split_exposures(
     for file in sorted(identities.keys() - images.keys(), key=lambda file: file.path):
         (_find_owner(file.path, exposures) or unassigned).sidecars.append(file)
     for exposure in exposures:
-        unassigned.sidecars += _remove_surplus_sidecars(exposure)
+        exposure.surplus_sidecars = _remove_surplus_sidecars(exposure)
+        unassigned.sidecars += exposure.surplus_sidecars
     return [*exposures, unassigned] if unassigned.sidecars else exposures
 
 

@@ -427,7 +427,7 @@ class WatchJournal(IngestJournal):
             _insert_records(database, image.submission_id, records)
 
     def close_image(self, image_id: str) -> None:
-        """Let no late file join `image_id`, because it cannot be saved, or another exposure has won that ID."""
+        """Let no late file join `image_id`, because it cannot be saved or another exposure has its ID."""
         with self._open_transaction() as database:
             database.execute("REPLACE INTO closed_images VALUES (?)", (image_id,))
 

@@ -328,6 +328,7 @@ class ImagePlanner:
         owners = self._find_owners_of_late_sidecars(members) if is_new and not is_due else {}
         identities = {file: inspection.header for file, inspection in members.items() if file not in owners}
         exposures = split_exposures(identities, self._get_reference_files)
+        exposures = self._assign_counted_sidecars(exposures)
         has_siblings = sum(bool(item.images) for item in exposures) > 1
         exposures += [
             ExposureFiles({}, [file for file, image in owners.items() if image.image_id == image_id])
@@ -385,6 +386,17 @@ class ImagePlanner:
             self._journal.add_image(image, source_path, exposure.first_header, records)
             self._spool.remove_files(set(exposure.files))
             yield image
+
+    def _assign_counted_sidecars(self, exposures: list[ExposureFiles]) -> list[ExposureFiles]:
+        """Let an exposure with every detector keep its surplus sidecars if `file_count` needs just those."""
+        for exposure in exposures:
+            surplus = exposure.surplus_sidecars
+            if surplus and len(exposure.files) + len(surplus) == self._options.file_count:
+                detectors = self._get_reference_files(next(iter(exposure.images)))
+                if 0 < len(detectors) <= len(exposure.images):
+                    exposure.sidecars += surplus
+                    exposures[-1].sidecars = [file for file in exposures[-1].sidecars if file not in surplus]
+        return [exposure for exposure in exposures if exposure.files]
 
     def _find_owners_of_late_sidecars(
         self, members: dict[WatchedFile, Inspection]
@@ -526,8 +538,15 @@ class ImagePlanner:
         submitted_paths = nearest.fits_paths if nearest else []
         waiting_paths = [file.path for file, inspection in members.items() if inspection.header]
         fits_names = [path.name for path in submitted_paths + waiting_paths]
+        # After an image without sidecars, a later timestamp may be that of its own.
+        may_be_late = (
+            self._options.file_count == 1 and nearest and not (nearest.has_sidecars or waiting_paths)
+        )
         is_numbered = any(
-            has_later_number(file.path.name, fits_names)
+            (
+                has_later_number(file.path.name, fits_names)
+                and not (may_be_late and has_other_timestamp(file.path.name, fits_names))
+            )
             or any(belongs_to_other_exposure(file.path, paths) for paths in (submitted_paths, waiting_paths))
             for file in exposure.sidecars
         )

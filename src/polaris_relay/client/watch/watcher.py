@@ -213,8 +213,8 @@ class DirectoryWatcher:
         planners: dict[Path, ImagePlanner] = {}
         """By directory, the current one last. A link's previous target may have unsubmitted files."""
 
-        def update_planners() -> None:
-            directory = Path(os.path.realpath(self._given_directory))
+        def update_planners(target: Path) -> None:
+            directory = Path(os.path.realpath(target))
             if planners and (directory == self._directory or not os.path.isdir(directory)):
                 return
             if planners:
@@ -229,7 +229,12 @@ class DirectoryWatcher:
             for earlier_directory in list(planners)[:-2]:
                 del planners[earlier_directory]
 
-        update_planners()
+        if self._directory != Path(os.path.abspath(self._given_directory)):
+            # The link may have changed while an exposure waited in its previous target.
+            targets = [directory for directory, _ in journal.list_snapshots() if directory != self._directory]
+            for target in targets[-1:]:
+                update_planners(target)
+        update_planners(self._given_directory)
 
         def start_deliveries(images: list[PendingImage], *, is_declared: bool) -> None:
             for image in sorted(images, key=get_upload_order):
@@ -241,7 +246,7 @@ class DirectoryWatcher:
             pending: list[PendingImage], held_ids: set[str], published_ids: set[str]
         ) -> tuple[list[PendingImage], float]:
             start_time = time.thread_time()
-            update_planners()
+            update_planners(self._given_directory)
             images: list[PendingImage] = []
             for planner in reversed(planners.values()):
                 images += planner.plan_images([*pending, *images], held_ids, time.monotonic(), published_ids)

@@ -1,0 +1,13 @@
+# K306: An image with two timestamped sidecars stayed partial
+
+**Found by.** An independent tester.
+
+**Symptom.** Each exposure had `20260301_030000.json` and `20260301_030030.json`, and `--file-count` included both. No image was saved.
+
+**Cause.** The fix of K260 kept one sidecar of each timestamped series.
+
+**Fix.** An exposure keeps the others if it has every detector of its reference, and they complete `--file-count` exactly.
+
+**Cost.** Without a reference, or with a dropped detector, the second sidecar stays out, and the image stays partial. It may be the next exposure's, and must not stand for a detector.
+
+**Test.** `tests/client/test_watch_layouts.py::test_second_timestamped_sidecar_joins_an_image_that_lacks_only_that_file`.
