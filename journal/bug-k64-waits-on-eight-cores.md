@@ -8,6 +8,7 @@
 
 **Fix.** None of its own. At commit 1eed537, seeds 904 and 921 each ran once on 8 cores that other processes also used, at a load average of 71 to 78 on 32.
 The longest waits were 31 and 53 s. Seed 904 passed every check. In seed 921, every batch was delivered, but the first comparison of the copies had not ended 150 s after the
-last readout. On all cores at 2c0c43f, seed 27461 failed P2, P4 (96 s) and Recovery at a load average of 125, and passed at 89. None has run on an idle machine.
+last readout. On all cores at 2c0c43f, seed 27461 failed P2, P4 (96 s) and Recovery at a load average of 125, and passed at 89. At 9cb0340, seed 921 ran on 8 cores that it shared, at a load average of 143. It had not
+drained after 150 s, images waited up to 314 s, and every check that needs a drained cluster failed. None has run on an idle machine.
 
 **Test.** No test in the suite shows it. `taskset -c 0-7 benchmarks/promise_audit.py DIRECTORY --ledgers-per-site 3` did.

@@ -20,45 +20,41 @@ A lead that reproduced has a bug ID and a file of its own. K252 to K255 are unus
 
 ## Unexplained
 
-All of these come from a machine with a load average of 50 to 180 on 32 cores.
+All of these come from a machine with a load average of 50 to 260 on 32 cores.
 
-- The histories with relays of 8 MB gave K165, K199, K200 and K212. With those fixes, `verify` passed in all six runs, and the last run without
-  faults passed every check. Runs with faults still fail two checks:
-  - "Held" within 1.4 s of an eviction's deletion, 11 times in the last run: 7 at a ledger that was cut off from the site, and 4 in requests
-    that began before the deletion.
-  - Waits over 60 s, 4 in the last run. The traced ones were refused for lack of space, because references and partial images took over half of
-    the summit's 16 MB. One run without faults, at a load average of 150, had 15.
+- In the histories with relays of 8 MB and faults, images wait over 60 s: 22 after K265's fix and 14 before it, in one concurrent pair of runs. The traced
+  ones were refused for lack of space (K303). Those two runs flagged nine "held" statuses. Eight requests overlapped the release, and one came about 4 s
+  after the driver began to kill the site.
 - One history had three late deliveries with `late=false`. Under overload, another run of release 0.5.0 had 393 that were 1 to 3 s late without the flag.
-- `reference add` once returned while `base` was down with erased disks, and the three other sites held the reference.
-- `--resubmit` once joined another camera's declaration, and kept waiting for that camera's sidecar.
-- After a catalog loss, a summit once held 152 images, where its `capacity_gb` allows 108.
-- Files that a watcher of release 0.5.0 had saved, and that then moved, got no notice in two of two runs.
-- A watched mosaic once became no image when every detector had been previewed first.
 - After a refused reference, `reference add` of the confirmed files by release 0.5.0 once exited with 75.
-- While a rival waited, `status ID` once combined its readout time with the winner's batch.
+- A small `base` that refills another site from its bucket seems to release restored files before it has sent them. One image stalled for over 80 s.
+- `base` evicted some images three or four times, until 160 s after the faults had ended.
+- `object_count` was 0 at relays that held files of an unsealed reference, after its seal timeout.
+- An image with a file named " .." never reached MinIO.
 
 ## Seen outside a cluster
 
-- At 39d0d44, one of 1,000 whole-system schedules fails P4 (`polaris simulate --seed 20180`). Most ledgers of `base` are down, a summit host was
-  replaced, and the summit has restarted. The last prepare requests of `main` get no reply from it. Whether this is a wait of K63 was not determined.
-- Undersampled, shifted stars (sigma 0.35) gave 37 false alerts without a warning, mostly of low reliability.
-- Seeing that varies over a frame biased fluxes by 25%. Faint stars biased a zero point by 0.3 magnitudes, with a warning.
-- A column `Right Ascension (h)` is read as degrees, with a warning.
-- Poisson sky of 0.02 to 0.3 counts gave up to 5 false alerts in 400 by 400 pixels. Moffat stars can get a false "may be too bright" warning.
+- Seeing that varies over a frame biased fluxes by 25%.
+- Poisson sky of 0.02 to 0.1 counts gave up to 5 false alerts in 400 by 400 pixels. Gaussian noise of 0.2 counts, rounded to integers, gave 30.
+- HCOMPRESS with a scale and 1% of NaN pixels gave 9 to 11 false alerts without a warning.
 - A padded pair of 85 megapixels at `-q 1` takes 13 s of CPU time to read and mask, of the 18 s that its compressed size allows.
+
+## Examined, and left as they are
+
+- Simulator seeds 20180, 40566 and 40670 were K63's first wait, on a supplementary ID. Seed 40265 is K303.
+- An image whose first result has crashes at an age of 50 to 60 s can be late, and is flagged. The alternative is a batch without those alerts (K195).
+- `verify` does not read the batches of a ledger that is down, as the manual says. Its siblings have the site's verified copy.
+- A reader whom a restored `deployment/` lacks must be added again before `revoke-reader`, which fails clearly until then. The manual has that step.
+- A watched mosaic whose every detector was previewed first becomes no image. Each detector has its alerts once, in its preview.
+- A file that a watcher of release 0.5.0 saved gets no further notice when it moves, because that journal has no digest to verify.
 
 ## From reading the code, not yet tried
 
-- A late file that reaches a rival image just before its copy under another ID is sealed may get alerts twice.
-- A wait that names only an ID may succeed at a summit ledger that is cut off from the only one that knows a loser without uploads.
-- A summit that rebuilds from its bucket, or a new ledger that has never listed its bucket, may answer 404 for an image that is only there.
-- Watched exposures that are under 5 s apart may mix after a dropped detector.
-- A spooled exposure may lose the non-constant frame of a stuck detector to the next exposure (K241).
-- A watched mosaic may get no alerts under a reused path, if its first image repeats and no other has a usable sample (K232).
-- The wait of at least 10 s for the other site's result may make an image of 50 to 60 s late (K195).
-- Two declarations at different summit ledgers within milliseconds may both get the last free space (K249).
-- The sidecar of a saved exposure whose directory is renamed may join a new exposure that arrives there.
-- `verify` may ignore an unreachable sibling ledger.
-- A reader who was added after a restored backup of `deployment/` may have to be added again before `revoke-reader` accepts the name.
-- Quantized padding at the sky's level that is under about 56 pixels wide may stay unmasked without a warning.
-- Wide defocused rings without any paired source may still be registered by their hot pixels.
+- Two summit ledgers that cannot reach each other may seal a rival's late file and its copy, and so publish its alerts twice (K261).
+- An abandoned file that is uploaded with an old ticket to an isolated summit host may be reported as saved by the other two (K282).
+- A rival image refuses to abandon a lost sealed file, and a bucket gets neither the first manifest nor the batch of an image that has abandoned one (K229).
+- Files of another field that an emptied, isolated summit takes with `--resubmit` may join an earlier partial manifest of the ID (K263).
+- K296 covers the values that the summit's active ledger has accepted, and not one that only its two siblings have. A batch record in a read-only
+  `credentials/membership/` stays stale (K250).
+- A watcher with a new journal may take an undated, quantized exposure of a crowded field for the previous one under its path (K280, K26).
+- Two bands with distinct detector cards in one watched subdirectory become one image, and one of them loses its alerts, with a stated reason.
