@@ -10,7 +10,8 @@
 
 **Cost.** A watcher whose journal was restored from an older copy does not recognize the later images once they are tile-compressed.
 
-**Open.** A watcher with a new journal can still confuse its backlog with the images of a camera that has the same times, names, band and field. A mosaic's camera ID has no room for a signature of
+**Open.** After the loss of a journal, a quantized file whose band or field was corrected looks like another channel's, and is published again
+(`test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_band`). A watcher with a new journal can still confuse its backlog with the images of a camera that has the same times, names, band and field. A mosaic's camera ID has no room for a signature of
 the pixel values, and without this key every tile-compressed file would repeat its alerts after the loss of a journal.
 
 **Test.** `tests/client/test_watch_delivery.py::test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version`, with an expected failure.

@@ -624,3 +624,13 @@ async def test_exposure_that_waits_in_the_previous_target_of_a_link_is_submitted
     (first_directory / "E/meta.json").write_text("{}")
     camera.start_watcher(file_count=2)
     await wait_until(lambda: camera.has_notice(first_directory / "E/a.fits"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: it looks like another channel's")
+async def test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_band(camera):
+    def correct_band(path):
+        fits.setval(path, "FILTER", value="r")
+        return replace_by_tiles(path)
+
+    await change_files_without_journal(camera, TIME_CARDS | {"FILTER": "g"}, correct_band)
+    assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}

@@ -354,3 +354,11 @@ def test_second_timestamped_sidecar_joins_an_image_that_lacks_only_that_file(wat
     assert watch.plan_after(45) == {
         "E": sorted(path.name for path in [*paths, *sidecars[: detector_count - 1]])
     }
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K308: the directory may be one for sidecars")
+def test_sidecar_in_an_unnumbered_sibling_directory_waits_for_its_exposure(watch):
+    watch.write("night/A/a.fits", 0)
+    write_sidecar(watch, "night/B/meta.json")
+    watch.start(file_count=2)
+    assert watch.plan_after(45) == {"night": ["a.fits"]}

@@ -9,7 +9,7 @@ import pytest
 from astropy.io import fits
 from blake3 import blake3
 
-from polaris_relay.client.watch import spool
+from polaris_relay.client.watch import scanner, spool
 from tests.client import test_watch_delivery, test_watch_planner
 from tests.client.fits_files import PIXELS, write_fits
 from tests.client.test_watch_delivery import replace_by_gzip, wait_until
@@ -330,3 +330,17 @@ def test_exposures_under_five_seconds_apart_do_not_mix_in_reused_paths(watch):
         write_exposure(watch, 4, names)
         watch.plan_changes()
     assert list_submitted_digests(watch)[0] == expected
+
+
+def test_exposure_whose_sidecar_is_45_seconds_early_is_spooled(watch, monkeypatch):
+    monkeypatch.setattr(scanner.DirectoryScanner, "_estimate_readout", lambda *_: scanner.time.time())
+    watch.pending = []
+    watch.start(NAMES)
+    (path := watch.directory / "E/meta.json").parent.mkdir()
+    path.write_text("first")
+    assert watch.plan_changes() == watch.plan_after(45) == {}
+    expected = write_exposure(watch, 0) | hash_files([path])
+    assert watch.plan_changes() == {}
+    write_exposure(watch, 20, NAMES)
+    watch.plan_changes()
+    assert list_submitted_digests(watch) == [expected]

@@ -50,6 +50,11 @@ class ExposureFiles(msgspec.Struct):
         return [file.path.name for file in self.images]
 
     @property
+    def readout_time(self) -> float:
+        """That of the first FITS file, if there is one. A sidecar may appear when the shutter opens."""
+        return min(file.readout_time for file in self.images or self.sidecars)
+
+    @property
     def first_header(self) -> HeaderIdentity:
         return min(self.images.values(), key=_get_time_key, default=HeaderIdentity("", ()))
 

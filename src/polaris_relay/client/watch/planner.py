@@ -432,7 +432,7 @@ class ImagePlanner:
             for file in exposure.files
             if members[file].record or (file.is_final and file not in exposure.images)
         }
-        age_s = time.time() - min(file.readout_time for file in exposure.files)
+        age_s = time.time() - exposure.readout_time
         is_paused = all(file.is_checked for file in exposure.images)
         if age_s > self._exposure_timeout_s or not is_paused or files.keys().isdisjoint(exposure.images):
             return True
@@ -687,7 +687,8 @@ class ImagePlanner:
                 expected_count = min(expected_count, max(self._recent_file_counts.values()))
             missing_count = max(missing_count, expected_count - present_count)
         age_s = time.time() - min(file.readout_time for file in final_files)
-        can_be_spooled = submitted_count is not None and age_s < self._exposure_timeout_s
+        is_fresh = time.time() - exposure.readout_time < self._exposure_timeout_s
+        can_be_spooled = submitted_count is not None and is_fresh
         may_grow = self._options.settle_s > 0 and any(
             members[file].lacks_extensions for file in exposure.images
         )
