@@ -7,6 +7,9 @@ from msgspec.structs import replace
 
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.protocol.network import Envelope, Outbox
+from polaris_relay.protocol.publication_messages import BatchRequest
+from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.publication.samples import create_batch
@@ -69,3 +72,32 @@ def test_arrival_time_is_never_too_early(tmp_path):
     for index, arrival_time in enumerate(arrival_times):
         assert arrival_time <= store.get_latest_arrival_time(SequenceNumber(1, index)) < stop_time
     store.close()
+
+
+@pytest.mark.parametrize(
+    ("elapsed_s", "clock_step_s", "expected_age_s"),
+    [
+        (20, 0, None),
+        (70, 0, None),
+        (20, None, None),
+        *(
+            pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason="K137: the transfer has no age"))
+            for case in [(20, -120, 25), (70, -120, 60), (70, None, 60)]
+        ),
+    ],
+)
+def test_restarted_ledger_sends_an_age_that_the_cameras_clock_would_understate(
+    tmp_path, elapsed_s, clock_step_s, expected_age_s
+):
+    """Without `clock_step_s`, the ledger has no sample of the camera's clock."""
+    batch, store, outbox = create_batch(), FileBatchStore(tmp_path), Outbox()
+    readout_time = batch.manifest.exposure.readout_time
+    store.put_batch(batch, readout_time + 5)
+    now = store.get_latest_arrival_time(batch.manifest.sequence) + elapsed_s
+    replicator = BatchReplicator(plan_cluster(ClusterOptions()).config, "base-ledger", store, outbox)
+    if clock_step_s is not None:
+        replicator.camera_clock.set_time(readout_time + 5 + elapsed_s + clock_step_s, now)
+    replicator.handle_message(Envelope(NAME, BatchRequest([batch.manifest.sequence]), now), now)
+    store.close()
+    (outgoing,) = outbox.take_messages()
+    assert outgoing.message.age_s == pytest.approx(expected_age_s)
