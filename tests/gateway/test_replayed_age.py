@@ -80,10 +80,9 @@ def test_arrival_time_is_never_too_early(tmp_path):
         (20, 0, None),
         (70, 0, None),
         (20, None, None),
-        *(
-            pytest.param(*case, marks=pytest.mark.xfail(strict=True, reason="K137: the transfer has no age"))
-            for case in [(20, -120, 25), (70, -120, 60), (70, None, 60)]
-        ),
+        (20, -120, 25),
+        (70, -120, 60),
+        (70, None, 60),
     ],
 )
 def test_restarted_ledger_sends_an_age_that_the_cameras_clock_would_understate(

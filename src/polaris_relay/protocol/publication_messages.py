@@ -326,5 +326,5 @@ class BatchRequest(Message, frozen=True):
 class BatchTransfer(Message, frozen=True):
     batch: CommittedBatch
     age_s: float | None
-    """None when the sender has no monotonic age, as after a restart."""
+    """None when the sender has no monotonic age, as after a restart, and the camera's clock gives it."""
     commit_time: float | None = None

@@ -65,6 +65,7 @@ _FETCH_BATCH_COUNT = 8
 _MAX_TIMEOUT_DOUBLINGS = 3
 _GATEWAY_OVERDUE_MARGIN_S = 0.1
 """Subscribers wait for this, and a needless copy costs only one batch on a link."""
+_MIN_CLOCK_STEP_S = 1.0
 _FINGERPRINT_BYTES = 16
 _UNKNOWN_FINGERPRINT = b"?"
 """Matches no set, so a peer answers its acknowledgement with the whole set."""
@@ -330,9 +331,24 @@ class BatchReplicator:
         return False
 
     def _send_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
-        age_s = self.get_age_s(batch.manifest.sequence, now)
-        transfer = BatchTransfer(batch, age_s, self._batches.get_commit_time(batch.manifest.object_id))
+        commit_time = self._batches.get_commit_time(batch.manifest.object_id)
+        if (age_s := self.get_age_s(batch.manifest.sequence, now)) is None:
+            age_s = self._find_understated_age(batch, commit_time, now)
+        transfer = BatchTransfer(batch, age_s, commit_time)
         self._outbox.send(peer_name, transfer, select_priority(self._config, age_s))
+
+    def _find_understated_age(
+        self, batch: CommittedBatch, commit_time: float | None, now: float
+    ) -> float | None:
+        """Return the minimum age by the batch's arrival, if the camera's clock may give a lower one."""
+        readout_time, deadline_s = batch.manifest.exposure.readout_time, self._config.settings.deadline_s
+        latency_s = (commit_time or readout_time) - readout_time
+        age_s = min(
+            now - self._batches.get_latest_arrival_time(batch.manifest.sequence) + latency_s, deadline_s
+        )
+        if (readout := self.camera_clock.convert_time(readout_time)) is None:
+            return age_s if age_s == deadline_s else None
+        return age_s if age_s > max(now - readout, 0) + _MIN_CLOCK_STEP_S else None
 
     def _handle_request(self, source: str, request: BatchRequest, now: float) -> None:
         push_deadlines = self._peers[source].push_deadlines if source in self._peers else {}

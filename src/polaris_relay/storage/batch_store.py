@@ -109,6 +109,10 @@ class BatchStore(Protocol):
     def get_commit_time(self, image_id: str) -> float | None:
         return summary.commit_time if (summary := self.get_summary(image_id)) else None
 
+    def get_latest_arrival_time(self, sequence: SequenceNumber) -> float:
+        """Return a monotonic time by which the store had the batch. A reboot only makes it too late."""
+        return math.inf
+
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
         """Return the batches read out in [`since`, `until`), newest first, with their commit times."""
 
@@ -164,7 +168,6 @@ class FileBatchStore(BatchStore):
                 del self._arrival_times[next(iter(self._arrival_times))]
 
     def get_latest_arrival_time(self, sequence: SequenceNumber) -> float:
-        """Return a monotonic time by which the store had the batch. A reboot only makes it too late."""
         return self._arrival_times.get(sequence, next(iter(self._arrival_times.values()), math.inf))
 
     def put_decisions(self, headers: list[BatchHeader]) -> None:
