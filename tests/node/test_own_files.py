@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from unittest.mock import AsyncMock
 
 import pytest
 from blake3 import blake3
@@ -215,6 +216,27 @@ async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_clus
             await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
             with pytest.raises(ConflictError, match="is_calibration=False"):
                 await camera.ingest_image(paths, image_id, is_calibration=True)
+
+
+@pytest.mark.xfail(strict=True, reason="K311")
+async def test_wait_after_an_unanswered_declaration_is_not_told_saved(tiny_cluster, tmp_path, monkeypatch):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        key, files = create_key("image"), [DeclaredFile(path.name) for path in paths]
+        first, second = (
+            Declaration(key, Exposure(time.time() + offset_s), files, camera_id="camera")
+            for offset_s in (-1, 0)
+        )
+        await camera.upload_files(await camera.declare_object(first), paths)
+        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        for method in ("_request_plan", "_fetch_token"):
+            async with AsyncIngestClient(tiny_cluster.config, tmp_path / "journal") as restarted:
+                with monkeypatch.context() as patch, pytest.raises(RetryableError):
+                    patch.setattr(restarted, method, AsyncMock(side_effect=RetryableError("no reply")))
+                    await restarted.declare_object(second, timeout_s=0.2)
+                with pytest.raises(ConflictError):
+                    await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+                await restarted.declare_object(first)
+                await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
 async def test_readout_host_of_the_losing_camera_is_not_told_saved(tiny_cluster, tmp_path):

@@ -1,13 +1,17 @@
 """A sealed file of which no site has a copy can be abandoned by name. All times are virtual."""
 
+from unittest.mock import AsyncMock, Mock
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.status import get_site_status
-from polaris_relay.model.api import Abandonment, CopyState
+from polaris_relay.model.api import Abandonment, CopyState, ObjectStatus
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.supplements import ReprocessRequest
+from polaris_relay.node import ledger_api
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_declarations import NAMES
@@ -25,8 +29,8 @@ from tests.simulation.test_sealing import (
 LOST_NAME = NAMES[0]
 
 
-def lose_sealed_file(stalled=()):
-    """Destroy the only copy of LOST_NAME in an outage, and end the outage."""
+def lose_sealed_file(stalled=(), lost_names=(LOST_NAME,)):
+    """Destroy the only copy of `lost_names` in an outage, and end the outage."""
     options = SimulationOptions(
         Scope.SYSTEM, gateways_per_site=0, tick_interval_s=0.1, settings=Settings(deadline_s=12.0)
     )
@@ -36,8 +40,9 @@ def lose_sealed_file(stalled=()):
     image = upload_once(cluster, stalled=stalled)
     wait_for_manifest(cluster, image)
     cluster.scheduler.advance_clock(6.0)
-    cluster.relays[RELAY].corrupt_file(image.files[LOST_NAME])
-    cluster.checker.failing_files.add(image.files[LOST_NAME])
+    for name in lost_names:
+        cluster.relays[RELAY].corrupt_file(image.files[name])
+        cluster.checker.failing_files.add(image.files[name])
     cut_links(cluster, [])
     return cluster, image
 
@@ -104,3 +109,18 @@ def test_lost_file_that_arrives_after_its_abandonment_gets_its_alerts_once(has_o
     supplements = [batches.get_batch(batches.find_sequence(item)) for item in status.supplement_ids]
     processed_files = sorted(entry.file for batch in supplements for entry in batch.manifest.batch_entries)
     assert processed_files == [image.files[LOST_NAME], image.files[NAMES[-1]]]
+
+
+@pytest.mark.xfail(strict=True, reason="K312")
+async def test_reply_to_an_abandonment_names_the_other_lost_file(monkeypatch):
+    async def call_core(function, is_write=False):
+        return function(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now)
+
+    cluster, image = lose_sealed_file(lost_names=NAMES[:2])
+    wait_for_loss(cluster, image)
+    assert get_status(cluster, image).lost_files == NAMES[:2]
+    monkeypatch.setattr(ledger_api, "read_json_body", AsyncMock(return_value=Abandonment(NAMES[:1])))
+    api = ledger_api.LedgerApi(Mock(call_core=call_core), None, None)
+    response = await api._abandon_files(Mock(match_info={"id": image.key.object_id}))
+    status = msgspec.json.decode(response.body, type=ObjectStatus)
+    assert (status.abandoned_files, status.lost_files) == (NAMES[:1], NAMES[1:2])

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.ledger.eviction import EVICTION_SPACE_MULTIPLE
 from polaris_relay.ledger.object_store.offloading import Offloader
+from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.shares import NO_CLAIMS
@@ -123,6 +124,29 @@ def test_summit_with_free_space_keeps_an_image_until_it_has_a_batch(create_bucke
     cut_links(cluster, [])
     cluster.wait_for_commit()
     cluster.wait_until(lambda: not count_files(cluster, "summit", files), "the release", 10.0)
+
+
+@pytest.mark.xfail(strict=True, reason="K294")
+@pytest.mark.parametrize("is_reference", [True, False], ids=["reference", "late file"])
+def test_summit_with_free_space_keeps_the_files_that_no_processing_site_holds(
+    create_bucket_cluster, is_reference
+):
+    cluster = create_bucket_cluster("summit", retention_s=0.0, seal_timeout_s=2.0)
+    if is_reference:
+        cut_links(cluster, ["summit-base"])
+        files = list(cluster.submit_object(ObjectKind.REFERENCE).files.values())
+    else:
+        cluster.camera.stalled_names = {"D1.fits"}
+        files = [cluster.submit_object().files["D1.fits"]]
+        cluster.wait_for_commit()
+        cut_links(cluster, ["summit-base"])
+        cluster.camera.stalled_names = set()
+    bucket = cluster.ledgers[SUMMIT].machine.bucket
+    cluster.wait_until(lambda: len(bucket.stored) >= 3 - is_reference, "the upload")
+    cluster.scheduler.advance_clock(10.0)
+    assert count_files(cluster, "summit", files) == len(files)
+    cut_links(cluster, [])
+    cluster.wait_until(lambda: not count_files(cluster, "summit", files), "the release", 30.0)
 
 
 def test_fresh_image_is_restored_from_the_bucket_of_the_summit(create_bucket_cluster):
