@@ -6,7 +6,7 @@ Found by a review, when a check that the fix of K193 had removed from a test was
 
 **Cause.** The client remembered only declarations that the summit had accepted, so the wait checked the earlier one, or none.
 
-**Fix.** The client remembers a declaration before it sends it, and the wait repeats that one.
+**Fix.** The wait first repeats a declaration that has failed (K311).
 
 **Test.** `tests/node/test_own_files.py::test_coordinator_that_reuses_an_id_at_once_is_not_told_saved`, with and without an explicit `camera_id`.
 

@@ -30,6 +30,10 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 - A small `base` that refills another site from its bucket seems to release restored files before it has sent them. One image stalled for over 80 s.
 - `base` evicted some images three or four times, until 160 s after the faults had ended.
 - `object_count` was 0 at relays that held files of an unsealed reference, after its seal timeout.
+- After every file of an image has been lost and abandoned, it is "saved (0 files)", and `fetch` exits with 75.
+- Under summit faults, a watched dead detector's file in a reused path was once split from its image. In that run, an image without files stayed overdue
+  after its `ID+2` was saved.
+- `status` once said "the disk is full" with 69 GB free, after the summit's disks were erased.
 - An image with a file named " .." never reached MinIO.
 
 ## Seen outside a cluster
@@ -43,6 +47,7 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 
 - Simulator seeds 20180, 40566 and 40670 were K63's first wait, on a supplementary ID. Seed 40265 is K303.
 - An image whose first result has crashes at an age of 50 to 60 s can be late, and is flagged. The alternative is a batch without those alerts (K195).
+- A partial image that is declared after its deadline waits `seal_timeout_s` for a named file, as in release 0.5.0 and in the manual. It is late in any case.
 - `verify` does not read the batches of a ledger that is down, as the manual says. Its siblings have the site's verified copy.
 - A reader whom a restored `deployment/` lacks must be added again before `revoke-reader`, which fails clearly until then. The manual has that step.
 - A watched mosaic whose every detector was previewed first becomes no image. Each detector has its alerts once, in its preview.

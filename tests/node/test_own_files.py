@@ -218,7 +218,6 @@ async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_clus
                 await camera.ingest_image(paths, image_id, is_calibration=True)
 
 
-@pytest.mark.xfail(strict=True, reason="K311")
 async def test_wait_after_an_unanswered_declaration_is_not_told_saved(tiny_cluster, tmp_path, monkeypatch):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         key, files = create_key("image"), [DeclaredFile(path.name) for path in paths]

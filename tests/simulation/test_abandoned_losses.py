@@ -111,7 +111,6 @@ def test_lost_file_that_arrives_after_its_abandonment_gets_its_alerts_once(has_o
     assert processed_files == [image.files[LOST_NAME], image.files[NAMES[-1]]]
 
 
-@pytest.mark.xfail(strict=True, reason="K312")
 async def test_reply_to_an_abandonment_names_the_other_lost_file(monkeypatch):
     async def call_core(function, is_write=False):
         return function(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now)

@@ -126,7 +126,6 @@ def test_summit_with_free_space_keeps_an_image_until_it_has_a_batch(create_bucke
     cluster.wait_until(lambda: not count_files(cluster, "summit", files), "the release", 10.0)
 
 
-@pytest.mark.xfail(strict=True, reason="K294")
 @pytest.mark.parametrize("is_reference", [True, False], ids=["reference", "late file"])
 def test_summit_with_free_space_keeps_the_files_that_no_processing_site_holds(
     create_bucket_cluster, is_reference

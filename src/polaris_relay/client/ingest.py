@@ -165,6 +165,10 @@ class AsyncIngestClient(AsyncClient):
             self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED), self.get_object_status
         )
         self._own_files: FIFOCache[ObjectKey, OwnFiles] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
+        self._unconfirmed: FIFOCache[ObjectKey, tuple[Declaration, bool]] = FIFOCache(
+            _MAX_REMEMBERED_DECLARATIONS
+        )
+        """The declaration and `resubmit` of each `declare_object` that has not succeeded."""
         """What `declare_object` and `upload_files` have sent, which `wait_for_milestone` checks."""
 
     async def finish_background_work(self) -> None:
@@ -253,21 +257,27 @@ class AsyncIngestClient(AsyncClient):
     ) -> Declaration:
         """Announce the files. Returns `declaration` with its token, for each host's `upload_files`."""
         exposure = declaration.exposure
+        self._unconfirmed[declaration.object_key] = declaration, resubmit
         own = self._own_files.get(declaration.object_key)
         declaration, is_retake = await asyncio.to_thread(self._identify_exposure, declaration, own, resubmit)
 
         async def attempt_declaration() -> Declaration:
             token, clocks = await self._fetch_token(declaration.object_key, resubmit)
             journaled = msgspec.structs.replace(declaration, token=token, clocks=clocks)
-            # If the summit refuses it, a later wait must not succeed for another exposure.
-            self._own_files[journaled.object_key] = OwnFiles(journaled, exposure)
             plan = await self._request_plan(journaled)
             await self._record_declaration(journaled, is_retake)
             stored_files = {upload.stored for upload in plan.uploads if upload.stored}
             self._own_files[journaled.object_key] = OwnFiles(journaled, exposure, stored_files)
+            self._unconfirmed.pop(journaled.object_key, None)
             return journaled
 
         return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
+
+    async def _confirm_own_files(self, object_key: ObjectKey) -> OwnFiles | None:
+        """Repeat a declaration that has failed, so that no request applies to an earlier exposure."""
+        if unconfirmed := self._unconfirmed.get(object_key):
+            await self.declare_object(unconfirmed[0], resubmit=unconfirmed[1])
+        return self._own_files.get(object_key)
 
     def _identify_exposure(
         self, declaration: Declaration, own: OwnFiles | None, resubmit: bool
@@ -341,6 +351,7 @@ class AsyncIngestClient(AsyncClient):
         own = self._own_files.get(declaration.object_key)
         if own is None or own.declaration != declaration:
             own = self._own_files[declaration.object_key] = OwnFiles(declaration, declaration.exposure)
+        self._unconfirmed.pop(declaration.object_key, None)
         own.uploaded_files |= uploader.list_file_keys()
 
     async def wait_for_milestone(
@@ -359,7 +370,7 @@ class AsyncIngestClient(AsyncClient):
         """
 
         async def attempt_wait() -> ObjectStatus:
-            if (own := self._own_files.get(object_key)) is None:
+            if (own := await self._confirm_own_files(object_key)) is None:
                 status = await self._poll_milestone(object_key, milestone)
                 if status.has_other_exposures and not force:
                     raise ConflictError(
@@ -403,17 +414,18 @@ class AsyncIngestClient(AsyncClient):
         An ID with several exposures needs `force`, unless this client has declared or uploaded the image.
         """
         object_key = ObjectKey(ObjectKind.IMAGE, image_id)
-        own = self._own_files.get(object_key)
-        abandonment = Abandonment(
-            None if file_names is None else list(file_names), own.declaration if own else None, force
-        )
-        request = Request.with_json("POST", f"/v1/objects/{object_key}/abandonment", abandonment)
-        status = await _retry_operation(
-            lambda: self._request_json(request, ObjectStatus), object_key, timeout_s
-        )
-        if own:
-            names = set(status.abandoned_files).intersection(abandonment.file_names or ())
-            own.uploaded_files = {file for file in own.uploaded_files if file.name not in names}
+        names = None if file_names is None else list(file_names)
+
+        async def attempt_abandonment() -> ObjectStatus:
+            own = await self._confirm_own_files(object_key)
+            abandonment = Abandonment(names, own.declaration if own else None, force)
+            request = Request.with_json("POST", f"/v1/objects/{object_key}/abandonment", abandonment)
+            return await self._request_json(request, ObjectStatus)
+
+        status = await _retry_operation(attempt_abandonment, object_key, timeout_s)
+        if own := self._own_files.get(object_key):
+            abandoned = set(status.abandoned_files).intersection(names or ())
+            own.uploaded_files = {file for file in own.uploaded_files if file.name not in abandoned}
         return status
 
     async def get_object_status(
@@ -493,6 +505,7 @@ class AsyncIngestClient(AsyncClient):
                 raise _MilestonePendingError(f"no manifest lists the file {min(unsealed)!r} yet")
             if resubmit:
                 _warn_of_unknown_declaration(status)
+            self._unconfirmed.pop(object_key, None)
             return status
 
         with contextlib.closing(self._create_uploader(declaration, files, on_progress)) as uploader:

@@ -138,12 +138,19 @@ class LedgerApi:
     async def _abandon_files(self, request: web.Request) -> web.Response:
         key = ObjectKey(ObjectKind.IMAGE, request.match_info["id"])
         abandonment = await read_json_body(request, Abandonment)
-        await self._driver.call_core(
-            lambda core, now: _require_ingest(core).abandon_files(key, abandonment, now), is_write=True
-        )
+
+        def abandon_files(core: LedgerCore, now: float) -> set[str]:
+            """Return the names that were lost before. Those of a new manifest would need a new search."""
+            ingest = _require_ingest(core)
+            lost_files = ingest.find_abandonable_files(core.contents.get_contents(key))
+            ingest.abandon_files(key, abandonment, now)
+            return {file.name for file in lost_files}
+
+        lost_names = await self._driver.call_core(abandon_files, is_write=True)
         status = await self._driver.call_core(
             lambda core, now: ledger_status.get_object_status(core, key, now)
         )
+        status.lost_files = sorted(lost_names.difference(status.abandoned_files).union(status.lost_files))
         return create_json_response(status)
 
     async def _get_object(self, request: web.Request) -> web.Response:

@@ -185,6 +185,9 @@ class Offloader:
         running = SequenceSet.from_numbers(self._releases)
         candidates = (self._holdings.stored & self._find_releasable()) - self._failed - running
         if self._context.role is SiteRole.SOURCE and self._holdings.has_free_space(PRESSURE_SPACE_MULTIPLE):
+            # Alerts must not depend on this bucket, whether they need an image, a late file or a reference.
+            inventories = map(self._inventories.get_inventory, self._context.config.processing_sites)
+            candidates &= join_sequences(item.receipts | item.evicted for item in inventories)
             candidates -= self._images.without_known_batch
         due = self._list_due_manifests(candidates, now)
         for manifest in itertools.islice(due, RELEASE_WINDOW_OBJECTS - len(self._releases)):
