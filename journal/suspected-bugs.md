@@ -33,7 +33,6 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 - After every file of an image has been lost and abandoned, it is "saved (0 files)", and `fetch` exits with 75.
 - Under summit faults, a watched dead detector's file in a reused path was once split from its image. In that run, an image without files stayed overdue
   after its `ID+2` was saved.
-- `status` once said "the disk is full" with 69 GB free, after the summit's disks were erased.
 - An image with a file named " .." never reached MinIO.
 
 ## Seen outside a cluster

@@ -91,7 +91,6 @@ def test_image_whose_files_fit_no_relay_does_not_block_smaller_ones(summit):
     assert summit.list_granted([1], 5000, now=REQUEST_TIMEOUT_S + 1) == [1]
 
 
-@pytest.mark.xfail(strict=True, reason="K314")
 def test_object_whose_grant_ended_unused_waits_for_space_only_after_a_refusal(summit):
     key, now = ObjectKey(ObjectKind.IMAGE, "0"), REQUEST_TIMEOUT_S + 1
     assert summit.list_granted([0], 1500) == [0]

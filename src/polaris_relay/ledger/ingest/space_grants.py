@@ -107,7 +107,8 @@ class SpaceGrants:
     def is_waiting(self, key: ObjectKey, relay_free_bytes: Collection[int], now: float) -> bool:
         """Whether the object is queued for a grant, or its missing files exceed the free space."""
         entry = self._entries.get(key)
-        if entry and not entry.is_granted and now <= entry.activity_time + REQUEST_TIMEOUT_S:
+        is_refused = entry and not entry.is_granted and entry.activity_time > entry.expiry_time
+        if entry and is_refused and now <= entry.activity_time + REQUEST_TIMEOUT_S:
             return True
         file_bytes = entry.file_bytes if entry else self.file_bytes
         if not file_bytes or not relay_free_bytes:
