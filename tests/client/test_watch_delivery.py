@@ -1,6 +1,7 @@
 """What a running watcher uploads to an in-memory summit, and which files it reports as saved."""
 
 import asyncio
+import contextlib
 import gzip
 import json
 import os
@@ -633,4 +634,32 @@ async def test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_ban
         return replace_by_tiles(path)
 
     await change_files_without_journal(camera, TIME_CARDS | {"FILTER": "g"}, correct_band)
+    assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
+
+
+@pytest.mark.parametrize(
+    "cards",
+    [
+        pytest.param(
+            TIME_CARDS,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: it follows start_time"),
+        ),
+        pytest.param(
+            {},
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K281: the path keys are not queried"
+            ),
+        ),
+    ],
+)
+async def test_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles(camera, cards):
+    await camera.wait_for_scans()
+    await camera.stop_watchers()
+    with (
+        contextlib.closing(sqlite3.connect(camera.summit.journal.path)) as database,
+        contextlib.closing(sqlite3.connect(camera.root / "other.sqlite")) as backup,
+    ):
+        database.backup(backup)
+    camera.start_watcher()
+    await change_files_without_journal(camera, cards, replace_by_tiles)
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}

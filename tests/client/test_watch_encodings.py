@@ -289,3 +289,33 @@ def test_undated_tiles_that_are_quantized_twice_between_two_scans_are_only_archi
             frame = fits.getdata(path)
         assert watch.plan_changes()
     assert watch.archive_only_ids == {"a+2"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K280: the samples quantize to equal values")
+def test_exposure_whose_noise_is_far_below_the_quantization_step_is_processed(watch):
+    level = 40_000 * watch.generator.normal(1, 0.04, (20, 300))
+    watch.start()
+    for minute in range(4):
+        frame = watch.generator.normal(level, 0.1).astype(np.float32)
+        write_tiles(path := watch.directory / "a.fits.fz", [frame], minute, quantize_level=16, dither_seed=1)
+        os.utime(path, (minute, minute))
+        assert watch.plan_changes()
+    assert not watch.archive_only_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K313: it joins as a late detector")
+@pytest.mark.parametrize("cards", [{}, {"DATE-OBS": "2027-01-08"}, {"CCDNAME": "A"}])
+@pytest.mark.parametrize("names", [("a.fits", "a.fits.fz"), ("a.fits.gz", "a.fits")])
+@pytest.mark.parametrize(("prefix", "image_id"), [("", "a"), ("E/", "E")])
+def test_next_undated_exposure_with_another_suffix_is_not_a_late_detector(
+    watch, prefix, image_id, names, cards
+):
+    watch.start()
+    path = watch.write(prefix + names[0], **cards)
+    assert watch.plan_changes() == {image_id: [names[0]]}
+    path.unlink()
+    watch.write(prefix + names[1], **cards)
+    ((next_id, next_names),) = watch.plan_changes().items()
+    assert next_id != image_id
+    assert next_names == [names[1]]
+    assert not watch.archive_only_ids

@@ -362,3 +362,11 @@ def test_sidecar_in_an_unnumbered_sibling_directory_waits_for_its_exposure(watch
     write_sidecar(watch, "night/B/meta.json")
     watch.start(file_count=2)
     assert watch.plan_after(45) == {"night": ["a.fits"]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K306: it may stand for a dropped detector")
+def test_second_timestamped_sidecar_joins_an_image_without_a_reference(watch):
+    paths = [watch.write(f"E/1772334000_D{index}.fits", 0, CCDNUM=index) for index in range(3)]
+    paths += [write_sidecar(watch, f"E/{number}.json") for number in (1772334000, 1772334030)]
+    watch.start(file_count=5)
+    assert watch.plan_after(45) == {"E": sorted(path.name for path in paths)}
