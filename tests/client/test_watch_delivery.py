@@ -640,10 +640,7 @@ async def test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_ban
 @pytest.mark.parametrize(
     "cards",
     [
-        pytest.param(
-            TIME_CARDS,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: it follows start_time"),
-        ),
+        TIME_CARDS,
         pytest.param(
             {},
             marks=pytest.mark.xfail(

@@ -303,7 +303,6 @@ def test_exposure_whose_noise_is_far_below_the_quantization_step_is_processed(wa
     assert not watch.archive_only_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K313: it joins as a late detector")
 @pytest.mark.parametrize("cards", [{}, {"DATE-OBS": "2027-01-08"}, {"CCDNAME": "A"}])
 @pytest.mark.parametrize("names", [("a.fits", "a.fits.fz"), ("a.fits.gz", "a.fits")])
 @pytest.mark.parametrize(("prefix", "image_id"), [("", "a"), ("E/", "E")])

@@ -12,12 +12,14 @@ import math
 import os
 import re
 import secrets
+import socket
 import time
 from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 from typing import TypeVar
 
 import msgspec
+from blake3 import blake3
 from cachetools import FIFOCache, TTLCache
 
 from polaris_relay.client.watch.exposures import (
@@ -79,6 +81,7 @@ _REFUSED_SUFFIX = "/refused"
 """Separates the late files that their image has refused from the rest of their source."""
 _REFERENCE_CACHE_S = 10.0
 _LOOKUP_RETRY_DELAY_S = 1.0
+_SUBMISSION_ID_PREFIX_BYTES, _SUBMISSION_ID_RANDOM_BYTES = 4, 12
 _PROBE_KEY = ObjectKey(ObjectKind.IMAGE, "watched-file")
 
 _Argument = TypeVar("_Argument")
@@ -164,6 +167,9 @@ class ImagePlanner:
             message = f"invalid image ID pattern {options.image_id_pattern!r}: {error}"
             raise InvalidInputError(message) from error
         self._config, self._directory, self._options, self._journal = config, directory, options, journal
+        watcher_identity = os.fsencode(f"{journal.start_time}:{socket.gethostname()}:{directory}")
+        self._submission_id_prefix = blake3(watcher_identity).hexdigest(_SUBMISSION_ID_PREFIX_BYTES)
+        """Equal for every copy of `journal` that this host uses for `directory`."""
         self._describe_files = describe_files
         self._list_reference_files = list_reference_files
         self._exposure_timeout_s = DEADLINE_FRACTION * config.settings.deadline_s
@@ -481,12 +487,13 @@ class ImagePlanner:
             submission_id, declared_keys = parse_camera_id(get_provenance(status).camera_id)
             is_match = keys.matches(declared_keys) if declared_keys else has_identical_files(status, files)
             if not is_match and keys.matches_samples(declared_keys):
-                # Only an image from before this journal can be that of a lost one, and not another camera's.
+                # An image of a lost journal predates this one, and one of a newer copy has its prefix.
+                # Any other image is another camera's.
                 earlier = status.summary.exposure
                 own = self._declare_files(_PROBE_KEY, list(files), earlier.readout_time).exposure
-                is_match = earlier.readout_time < self._journal.start_time and not own.has_other_labels(
-                    earlier
-                )
+                has_own_prefix = submission_id.startswith(self._submission_id_prefix)
+                may_be_own = has_own_prefix or earlier.readout_time < self._journal.start_time
+                is_match = may_be_own and not own.has_other_labels(earlier)
             if is_match and not any(
                 map(self._journal.has_submission, (submission_id, get_submission_id(status)))
             ):
@@ -631,7 +638,16 @@ class ImagePlanner:
         earlier = _list_submitted_headers(image)
         earlier_names, earlier_paths = {file.path.name for file in earlier}, set(image.fits_paths)
         earlier_detectors = {header.detector_names for header in earlier.values()}
-        for file in (file for file in exposure.files if file.path.name in earlier_names):
+        # Without a time of day, an earlier path with another FITS suffix may be the next exposure.
+        earlier_stem_paths = set(map(get_stem_path, earlier_paths))
+        same_stem_files = {
+            file
+            for file, header in exposure.images.items()
+            if file.is_final and not header.has_time_of_day and get_stem_path(file.path) in earlier_stem_paths
+        }
+        for file in exposure.files:
+            if file.path.name not in earlier_names and file not in same_stem_files:
+                continue
             detector_names = exposure.images[file].detector_names if file in exposure.images else ()
             if file.path in earlier_paths or not any(detector_names) or detector_names in earlier_detectors:
                 return False
@@ -802,7 +818,7 @@ class ImagePlanner:
                 self._recent_file_counts[image_id] = len(exposure.images)
         elif adds_files and image_id in self._recent_file_counts:
             self._recent_file_counts[image_id] += len(exposure.images)
-        submission_id = secrets.token_hex(16)
+        submission_id = self._submission_id_prefix + secrets.token_hex(_SUBMISSION_ID_RANDOM_BYTES)
         declaration = msgspec.structs.replace(
             declaration,
             files=declared_files,
