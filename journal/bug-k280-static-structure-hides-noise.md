@@ -17,4 +17,5 @@ A match remains possible if the noise is under about a tenth of the step, and th
 **Tests.** In `tests/client/test_watch_encodings.py`, `test_exposures_whose_static_structure_sets_the_quantization_step_are_processed`,
 `test_next_exposure_with_the_same_static_structure_does_not_replace_a_spooled_one` and
 `test_undated_file_that_is_quantized_twice_is_only_archived`. `tests/client/test_pixel_samples.py` compares the dither with astropy's.
-`test_undated_tiles_that_are_quantized_twice_between_two_scans_are_only_archived` is expected to fail.
+`test_undated_tiles_that_are_quantized_twice_between_two_scans_are_only_archived` and
+`test_exposure_whose_noise_is_far_below_the_quantization_step_is_processed` are expected to fail.

@@ -11,3 +11,4 @@
 **Cost.** Without a reference, or with a dropped detector, the second sidecar stays out, and the image stays partial. It may be the next exposure's, and must not stand for a detector.
 
 **Test.** `tests/client/test_watch_layouts.py::test_second_timestamped_sidecar_joins_an_image_that_lacks_only_that_file`.
+`test_second_timestamped_sidecar_joins_an_image_without_a_reference` is expected to fail.

@@ -6,6 +6,10 @@
 
 **Cause.** The fix of K213 separates sibling directories only if their names differ in numbers, because `E/control/meta.json` belongs to `E/host1/`.
 
-**Open.** No fix has been attempted. One would exclude a sidecar whose directory has had FITS files of another image.
+**Failed attempts.** Excluding every sidecar in a sibling directory passes the test, but no image of a camera with `raw/` and `meta/` then gets its sidecar or is saved.
+Excluding it only if its directory has had FITS files of another image misses the first exposure, because `B/` has had none yet. It also excludes every sidecar of `meta/` once one FITS file has been there.
+
+**Open.** When the image is submitted, `A/a.fits` with `B/meta.json` cannot be told from `raw/a.fits` with `meta/weather.json`.
 
 **Test.** `tests/client/test_watch_layouts.py::test_sidecar_in_an_unnumbered_sibling_directory_waits_for_its_exposure`, which is expected to fail.
+Both attempts fail `test_sidecar_in_a_directory_for_sidecars_joins_its_exposure`.

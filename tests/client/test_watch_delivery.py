@@ -558,6 +558,13 @@ async def test_watcher_without_its_journal_does_not_process_undated_tiles_again(
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
 
 
+def write_field_exposure(camera, directory, band):
+    pixels = camera.generator.normal(1000, 10, (20, 300)).astype(np.float32)
+    pixels[10, 100:102] = 0, 5000  # The extremes of the sample are those of the field.
+    write_fits(camera.root / "staging/image.fits.fz", pixels, FILTER=band, **TIME_CARDS)
+    return (camera.root / "staging").rename(directory) / "image.fits.fz"
+
+
 @pytest.mark.parametrize(
     ("band", "is_started_late"),
     [
@@ -574,19 +581,13 @@ async def test_watcher_without_its_journal_does_not_process_undated_tiles_again(
 async def test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version(
     camera, band, is_started_late
 ):
-    def write_exposure(directory, band):
-        pixels = camera.generator.normal(1000, 10, (20, 300)).astype(np.float32)
-        pixels[10, 100:102] = 0, 5000  # The extremes of the sample are those of the field.
-        write_fits(camera.root / "staging/image.fits.fz", pixels, FILTER=band, **TIME_CARDS)
-        return (camera.root / "staging").rename(directory) / "image.fits.fz"
-
     other_directory, other_journal_path = camera.root / "other", camera.root / "other.sqlite"
     other_directory.mkdir()
     if not is_started_late:
         WatchJournal(other_journal_path).close()
-    path = write_exposure(camera.directory / "first", "g")
+    path = write_field_exposure(camera, camera.directory / "first", "g")
     await wait_until(lambda: camera.has_notice(path))
-    path = write_exposure(other_directory / "second", band)
+    path = write_field_exposure(camera, other_directory / "second", band)
     camera.directory, camera.summit.journal.path = other_directory, other_journal_path
     camera.start_watcher()
     await wait_until(lambda: camera.has_notice(path))
@@ -637,6 +638,17 @@ async def test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_ban
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
 
 
+async def copy_journal(camera, backup_path):
+    await camera.wait_for_scans()
+    await camera.stop_watchers()
+    with (
+        contextlib.closing(sqlite3.connect(camera.summit.journal.path)) as database,
+        contextlib.closing(sqlite3.connect(backup_path)) as backup,
+    ):
+        database.backup(backup)
+    camera.start_watcher()
+
+
 @pytest.mark.parametrize(
     "cards",
     [
@@ -650,13 +662,18 @@ async def test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_ban
     ],
 )
 async def test_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles(camera, cards):
-    await camera.wait_for_scans()
-    await camera.stop_watchers()
-    with (
-        contextlib.closing(sqlite3.connect(camera.summit.journal.path)) as database,
-        contextlib.closing(sqlite3.connect(camera.root / "other.sqlite")) as backup,
-    ):
-        database.backup(backup)
-    camera.start_watcher()
+    await copy_journal(camera, camera.root / "other.sqlite")  # The restarted watcher opens this path.
     await change_files_without_journal(camera, cards, replace_by_tiles)
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
+
+
+async def test_simultaneous_exposure_of_a_watcher_with_a_cloned_journal_is_processed(camera):
+    await copy_journal(camera, camera.root / "other.sqlite")
+    path = write_field_exposure(camera, camera.directory / "first", "g")
+    await wait_until(lambda: camera.has_notice(path))
+    camera.directory, camera.summit.journal.path = camera.root / "other", camera.root / "other.sqlite"
+    camera.directory.mkdir()
+    path = write_field_exposure(camera, camera.directory / "second", "g")
+    camera.start_watcher()
+    await wait_until(lambda: camera.has_notice(path))
+    assert camera.list_processed_files() == {"first": ["image.fits.fz"], "second": ["image.fits.fz"]}

@@ -370,3 +370,15 @@ def test_second_timestamped_sidecar_joins_an_image_without_a_reference(watch):
     paths += [write_sidecar(watch, f"E/{number}.json") for number in (1772334000, 1772334030)]
     watch.start(file_count=5)
     assert watch.plan_after(45) == {"E": sorted(path.name for path in paths)}
+
+
+@pytest.mark.parametrize("has_earlier_fits_file", [False, True])
+def test_sidecar_in_a_directory_for_sidecars_joins_its_exposure(watch, has_earlier_fits_file):
+    watch.start(file_count=2)
+    if has_earlier_fits_file:
+        watch.write("night/meta/guider.fits", 0)
+        write_sidecar(watch, "night/meta/guider.json")
+        assert watch.plan_changes() == {"night": ["guider.fits", "guider.json"]}
+    watch.write("night/raw/a.fits", 50)
+    write_sidecar(watch, "night/meta/weather.json")
+    assert list(watch.plan_changes().values()) == [["a.fits", "weather.json"]]
