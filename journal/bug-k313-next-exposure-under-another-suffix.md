@@ -2,7 +2,7 @@
 
 **Found by.** An independent tester, with an edited file. A review showed that it affects new exposures too.
 
-**Symptom.** After `a.fits` was submitted, an undated `a.fits.fz` with other pixels joined that image as a late detector. In the tester's run, its supplementary image had no alerts ("no file pairs").
+**Symptom.** After `a.fits` was submitted, an undated `a.fits.fz` with other pixels joined that image as a late detector. On a real cluster, its supplementary image had no alerts ("no file pairs").
 
 **Cause.** The planner refused a late file with the name of a submitted one, but compared the names with their suffixes.
 
