@@ -351,6 +351,7 @@ def read_first_row(path, header, row, **options):
         *((name, "hourangle") for name in ("target_ra_h", "objRAh", "RA (hour angle)", "RA [hh.hhh]")),
         *((name, "hourangle") for name in ("X (h)", "RA (h) host", "RA_hours_host")),
         *((name, "deg") for name in ("target_ra_d", "targetRAd", "host_RAd")),
+        *((name, "hourangle") for name in ("RAJ2000.0h", "RA J2000.0 h", "RA_J2000.0_hr")),
         ("RA (radians) host", "rad"),
     ],
 )
@@ -361,7 +362,9 @@ def test_unit_in_the_name_of_the_right_ascension_is_applied(tmp_path, caplog, na
     assert not caplog.records
 
 
-@pytest.mark.parametrize("name", ["RA_2MAS", "ra_conrad", "ra_host_h"])
+@pytest.mark.parametrize(
+    "name", ["RA_2MAS", "ra_conrad", "ra_host_h", "RA_HRS_fiber", "RA_mas_corr", "RA_RAD_fit"]
+)
 def test_name_that_may_end_in_a_unit_is_refused(tmp_path, name):
     with pytest.raises(InvalidInputError, match="unit"):
         read_first_row(tmp_path / "list.csv", f"{name},dec", "1.5,0.5", radius_arcsec=1, columns={"ra": name})
@@ -377,3 +380,9 @@ def test_prefix_of_a_radius_unit_is_applied(tmp_path, unit, arcsec):
     header, columns = f"ra,dec,error_{unit}", {"radius": f"error_{unit}"}
     _, _, radius = read_first_row(tmp_path / "list.csv", header, "150,2,500", columns=columns)
     assert radius == pytest.approx(arcsec / 3600)
+
+
+@pytest.mark.parametrize("name", ["radius_mdeg", "radius_marcsec", "radius (milli deg)", "radius_udeg"])
+def test_unknown_prefix_of_a_radius_unit_is_refused(tmp_path, name):
+    with pytest.raises(InvalidInputError, match="unit"):
+        read_first_row(tmp_path / "list.csv", f"ra,dec,{name}", "150,2,5", columns={"radius": name})

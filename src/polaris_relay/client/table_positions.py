@@ -35,6 +35,12 @@ _SEXAGESIMAL_UNITS = {"hms": "hourangle", "dms": "deg"}
 UNIT_PATTERN = "|".join(_UNITS)
 _FALSE_RADIUS_UNIT = re.compile(r"(?i)(?!.*radius).*(rad|[a-z]mas)")
 """A name whose end is a part of a word, or abbreviates "radius"."""
+_UNKNOWN_PREFIXED_UNIT = re.compile(
+    r"(?i)(?:(?<![^\W_])|(?<=radius))[mnu\N{MICRO SIGN}](?:deg|arcsec|arcmin)"
+    r"|(?:milli|micro)[\W_]?(?:deg|arcmin)"
+)
+_AMBIGUOUS_UNITS = ("hrs", "mas", "rad")
+"""Inside a name, these can also abbreviate an instrument, a survey or "radius"."""
 FRAME_PATTERN = "j?2000(?:0)?|icrs|mean"
 EQUINOX_PATTERN = r"[bj]?1[89]\d\d0?"
 RA_PATTERN, DEC_PATTERN = "ra|rightascension", "dec?|decl|declination"
@@ -104,6 +110,7 @@ def _remove_frames(name: str) -> str:
 
 
 def _list_words(name: str) -> list[str]:
+    name = re.sub(r"(?<=\d{4})\.0(?!\d)", "", name)  # The dot of J2000.0 separates no words.
     return list(filter(None, map(_remove_frames, re.split(r"[\W_]+|(?<=[a-z])(?=[A-Z])", name))))
 
 
@@ -111,6 +118,10 @@ def _find_unit_in_name(name: str, is_radius: bool) -> str | None:
     """Return the unit's spelling. It follows the quantity, is in brackets, or has three letters or more."""
     if is_radius and _FALSE_RADIUS_UNIT.fullmatch(name):
         return None
+    if match := _UNKNOWN_PREFIXED_UNIT.search(name):
+        raise InvalidInputError(
+            f"column {name!r} has the unit {match[0]!r}: expected deg, arcmin, arcsec or mas"
+        )
     words, stem = _list_words(remove_repetition(name)), _remove_frames(remove_repetition(name))
     if len(words) > 1 and re.search(r"(?<![A-Z])(rad|Rad|RAD)[\W_]*$", name):
         words[-1] = "radians" if words[-1] == "rad" else words[-1]  # This is no "RAd".
@@ -123,9 +134,17 @@ def _find_unit_in_name(name: str, is_radius: bool) -> str | None:
                 f"the end of column {name!r} could be the unit {match[1]}: rename it to a name such as ra_deg"
             )
         return match[1]
+    if is_radius:
+        return None
     candidates = [_remove_frames(text) for text in re.findall(r"[(\[](.*?)[)\]]", name)]
-    candidates += [word for word in words[1:] if re.fullmatch(_LONG_UNIT, word)]
-    return None if is_radius else next(filter(re.compile(UNIT_PATTERN).fullmatch, candidates), None)
+    if unit := next(filter(re.compile(UNIT_PATTERN).fullmatch, candidates), None):
+        return unit
+    unit = next(filter(re.compile(_LONG_UNIT).fullmatch, words[1:]), None)
+    if unit in _AMBIGUOUS_UNITS:
+        raise InvalidInputError(
+            f"the word {unit} in column {name!r} could be a unit: rename it to a name such as ra_deg"
+        )
+    return unit
 
 
 def get_unit(table: Table, name: str, *, is_radius: bool = False) -> str | None:
