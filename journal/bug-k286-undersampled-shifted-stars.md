@@ -8,7 +8,7 @@
 and their residuals, which calibrate the tolerance, were a third of the others'. The bound for this existed only for a resampled reference. The interpolation of
 a peak also raised a dipole by up to 1.8 along each axis.
 
-**Fix.** The tolerance is at least four times the stars' amplitude at the sampling frequency, times the sine of the shift's phase. The interpolation gains at most
+**Fix.** On a point source (K309), the tolerance is at least four times the stars' amplitude at the sampling frequency, times the sine of the shift's phase. The interpolation gains at most
 1.15, which the narrowest filtered source needs. None of the 20 frames has a false alert.
 
 **Failed attempt.** The tolerance alone, at three times the amplitude, left 109 of 124 false alerts in one frame.

@@ -1,4 +1,4 @@
-# K288: Stars with wings got a false warning about their fluxes
+# K288: Stars with wings got a false warning about their fluxes (open)
 
 **Found by.** An independent tester, as a lead.
 
@@ -7,8 +7,6 @@
 **Cause.** A profile with wings has a sharper core than its Gaussian. Since K234, the correction compared an alert with the profile's own sources, but the warning
 still compared it with the Gaussian.
 
-**Fix.** Both use the same comparison.
+**Failed attempt.** Using the same comparison for both also removed true warnings (K315), so it was undone.
 
-**Cost.** None.
-
-**Test.** `tests/pipeline/test_known_limits.py::test_vanished_moffat_star_has_no_flux_warning`.
+**Test.** `tests/pipeline/test_known_limits.py::test_vanished_moffat_star_has_no_flux_warning`, which is expected to fail.

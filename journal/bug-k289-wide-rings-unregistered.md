@@ -12,7 +12,8 @@ fields, 31 are refused, against none. All 16 pairs on one pixel grid are still p
 
 **Failed attempt.** Comparing whenever no stars were measured refused a sparse rotated field and an integer image with little noise.
 
-**Cost.** These frames fail with a reason; they are not registered (K103).
+**Cost.** These frames fail with a reason; they are not registered (K103). So does a large, bright galaxy with at most three stars, if it is shifted by
+6 pixels and has no WCS: 10 of 108 galaxy and nebula pairs, which before gave false alerts with a warning. None with a shift of 0 or 0.4 pixels is refused.
 
 **Test.** `tests/pipeline/test_difficult_stars.py::test_wide_rings_that_cannot_be_registered_are_refused`; `test_wide_rings_on_one_pixel_grid_give_no_alert` is the control.
 

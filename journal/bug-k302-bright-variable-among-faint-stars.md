@@ -1,12 +1,30 @@
-# K302: A bright star's change is missed if the other stars are faint (open)
+# K302: A bright star's change was missed if the other stars were faint
 
 **Found by.** An independent tester.
 
 **Symptom.** With one constant bright star and 4 to 40 faint ones, a bright star's change of 20 to 35% had no alert and no warning in 40 of 120 pairs, and in 34
 before the fix of K287.
 
-**Cause.** From reading: the flux scale's error comes from the median star, which is faint, and the tolerance is four times that error.
+**Cause.** The flux scale and its error were medians over mostly faint stars, and the tolerance is four times that error. Two bright stars that differed by up to 50%
+both counted as constant, so the variable calibrated its own tolerance. With twelve stars, the fit of a varying flux scale absorbed the change.
 
-**Attempts.** None.
+**Fix.** In `scale_stars.py`, bright stars that agree give the flux scale, offset and seeing. If the only two disagree, the faint stars choose one of them, with a
+preference for a scale of 1. Unless two bright stars agree, the batch names the size of the changes that it can miss. In the fit of a varying scale, no star
+weighs more than the sixth best. A single star again gives the scale only within 10% of 1.
 
-**Test.** `tests/pipeline/test_difficult_stars.py::test_bright_variable_among_faint_stars_is_reported`, which is expected to fail.
+| Changes of 20 to 30% | Pairs | Missed without a warning, before | After |
+| --- | --- | --- | --- |
+| One constant bright star | 240 | 157 | 0 |
+| Two or four | 120 | 3 | 0 |
+| None | 60 | 55 | 3 |
+| Fluxes from a power law | 60 | 10 | 0 |
+
+**Failed attempt.** Choosing only among the stars that passed for constant left over 50 of the first row's misses.
+
+**Cost.** Of two bright stars that disagree, the constant one can get the alert, always with the warning: in up to 13 of 20 pairs if extinction cancels the change and the seeing differs.
+The warning also appears without a change, as in 7 of 432 frames of the `tiny` sky. One of 320 pairs without a change gained a false alert without a warning.
+
+**Limit.** One star cannot show its own change. In the 3 remaining pairs, no other star was usable and extinction cancelled the change to within 4%.
+
+**Test.** `tests/pipeline/test_difficult_stars.py`: `test_bright_variable_among_faint_stars_is_reported`, `test_two_bright_stars_among_faint_stars_determine_the_flux_scale`
+and `test_undetermined_flux_scale_of_bright_stars_is_named`.

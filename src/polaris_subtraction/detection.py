@@ -26,7 +26,7 @@ from polaris_subtraction.profile_check import check_profile
 from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.registration.transforms import measure_pixel_size
 from polaris_subtraction.reliability import rate_peaks
-from polaris_subtraction.residuals import predict_residuals
+from polaris_subtraction.residuals import describe_scale_uncertainty, predict_residuals
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.sensitivity import SensitivityProbes
 from polaris_subtraction.stars import (
@@ -257,6 +257,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
             f"aperture_correction={aperture_correction:g} is at its limit"
         )
     warning = warning or _describe_small_changes(difference, match, near_peaks, cell_noise.min(), settings)
+    scale_warning = describe_scale_uncertainty(match, settings.min_relative_change)
     columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])[:, is_change]
     columns[2:] /= flux_biases
     if not match.is_measured or match.psf_variance.min() < _MIN_TRUSTED_PSF_VARIANCE:
@@ -265,7 +266,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     detections = replace(
         _create_detections(difference, match, *columns),
         reliability=reliability,
-        warning="; ".join(filter(None, (warning, flux_warning))) or None,
+        warning="; ".join(filter(None, (warning, scale_warning, flux_warning))) or None,
     )
     # Zero points refer to total fluxes, whose ratio differs from the Gaussian one if the wings differ.
     match = replace(match, flux_scale=match.flux_scale * aperture_correction / reference_correction)

@@ -11,6 +11,13 @@ from numpy.typing import NDArray
 
 from polaris_relay.pipeline.plugin import Image
 from polaris_subtraction.background import SkyLevel, compute_median, measure_sky_level
+from polaris_subtraction.scale_stars import (
+    FLUX_RATIO_SIGMA,
+    FLUX_RATIO_TOLERANCE,
+    Indexes,
+    estimate_scale_error,
+    select_scale_stars,
+)
 from polaris_subtraction.stars import (
     FLUX,
     MIN_RESOLVED_VARIANCE,
@@ -36,8 +43,6 @@ _MIN_UNANIMOUS_STARS = 3
 """Enough if the reference has no other, and none of them can be a hot pixel."""
 STAR_COUNT = 40
 _DEFAULT_PSF_VARIANCE = 1.5**2
-_FLUX_RATIO_TOLERANCE = 0.1
-_FLUX_RATIO_SIGMA = 3.0
 _MAX_FLUX_RATIO_TOLERANCE = 0.5
 """A fit to noise has an error that would admit any ratio."""
 _MIN_SHAPE_CHANGE = 0.4
@@ -67,6 +72,8 @@ class Match:
     """Science (x, y) of the stars that did not change, brightest first."""
     flux_scale_error: float = 0.0
     """Relative standard deviation of `flux_scale` from the sky noise."""
+    unconfirmed_scale_error: float = 0.0
+    """Error of the fainter stars' flux scale, if they alone show whether a bright star changed. Else 0."""
     is_uniform: bool = False
     """Whether enough stars show that `offset` and `flux_scale` hold all over the image."""
     flux_variation: Surface | None = None
@@ -119,18 +126,20 @@ def _select_constant(log_ratios: NDArray[np.float64], errors: NDArray[np.float64
     weights = np.linspace(1.0, 0.5, len(log_ratios)) ** min(len(log_ratios) / 10, 3)
     # If even the best stars are faint, a fixed tolerance would select a few that agree by chance.
     error = np.sort(errors[np.isfinite(errors)])[:_MIN_POINT_SOURCE_COUNT].max(initial=0)
-    tolerance = min(max(_FLUX_RATIO_TOLERANCE, _FLUX_RATIO_SIGMA * error), _MAX_FLUX_RATIO_TOLERANCE)
+    tolerance = min(max(FLUX_RATIO_TOLERANCE, FLUX_RATIO_SIGMA * error), _MAX_FLUX_RATIO_TOLERANCE)
     density = np.fmax(1 - 2 * distances / tolerance, 0) @ weights
     agrees = distances < tolerance
     # One star alone cannot show that the flux scale changed.
     density[1:][agrees[1:].sum(axis=1) < 2] = -1
-    return np.asarray(agrees[density.argmax()])
+    if agrees[best := density.argmax()].sum() < 2:
+        return np.asarray(distances[best] < FLUX_RATIO_TOLERANCE)
+    return np.asarray(agrees[best])
 
 
 def _pair_constant_stars(
     skies: tuple[SkyLevel, SkyLevel], science_stars: Stars, reference_stars: Stars
-) -> tuple[Stars, Stars]:
-    """Return the science and reference rows of the stars that agree on the flux scale."""
+) -> Indexes:
+    """Return the indexes of the stars that agree on the flux scale."""
     errors = _estimate_ratio_errors(skies, science_stars, reference_stars)
     is_constant = _select_constant(np.log(science_stars[:, FLUX] / reference_stars[:, FLUX]), errors)
     if is_constant.sum() < 2:
@@ -138,7 +147,7 @@ def _pair_constant_stars(
         shape_changes = np.abs(science_stars - reference_stars)[:, :FLUX].max(axis=1)
         if (has_changed := shape_changes > _MIN_SHAPE_CHANGE).sum() >= 2:
             is_constant = has_changed
-    return science_stars[is_constant], reference_stars[is_constant]
+    return np.flatnonzero(is_constant)
 
 
 def _vote_on_offset(science_stars: Stars, reference_stars: Stars) -> Vector | None:
@@ -177,32 +186,37 @@ def _count_point_sources(stars: Stars, psf_variance: Vector) -> int:
     return max(int(np.count_nonzero(is_similar.all(axis=1))), min(len(stars), 1))
 
 
-def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars) -> Match:
-    star_count = int(
-        np.count_nonzero(np.minimum(after, before)[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE)
-    )
-    ratio_errors = _estimate_ratio_errors(skies, after, before)
-    point_sources = after[_select_point_sources(after, before, ratio_errors)]
+def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars, constant: Indexes) -> Match:
+    is_resolved = np.minimum(after, before)[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE
+    star_count = int(np.count_nonzero(is_resolved[constant]))
+    ratios, ratio_errors = after[:, FLUX] / before[:, FLUX], _estimate_ratio_errors(skies, after, before)
+    point_sources = after[constant][
+        _select_point_sources(after[constant], before[constant], ratio_errors[constant])
+    ]
     # The brighter half has the smaller measurement errors.
-    count = max(len(after) // 2, 9)
-    after, before = after[:count], before[:count]
-    change = compute_median((after - before).T)
-    ratio_error = compute_median(ratio_errors[:count])
+    count = max(len(constant) // 2, 9)
+    brighter, star_errors = constant[:count], np.where(is_resolved, ratio_errors, np.nan)
+    star_errors[constant] = ratio_errors[constant]
+    rows, unconfirmed_scale_error = select_scale_stars(np.log(ratios), star_errors, brighter)
+    if star_count < 2:
+        rows = brighter
+    change = compute_median((after - before)[rows].T)
     psf_variance = compute_median(point_sources[:count, VARIANCE].T)
     return Match(
         *skies,
-        flux_scale=float(compute_median(after[:, FLUX] / before[:, FLUX])),
+        flux_scale=float(compute_median(ratios[rows])),
         offset=change[POSITION],
         psf_variance=psf_variance,
-        source_variance=compute_median(after[:, VARIANCE].T),
+        source_variance=compute_median(after[brighter, VARIANCE].T),
         excess_variance=change[VARIANCE],
-        star_positions=after[:, POSITION],
-        flux_scale_error=float(ratio_error / len(after) ** 0.5),
+        star_positions=after[rows, POSITION],
+        flux_scale_error=estimate_scale_error(ratio_errors[rows]),
+        unconfirmed_scale_error=unconfirmed_scale_error,
         point_source_positions=point_sources[:, POSITION],
         point_source_count=_count_point_sources(point_sources, psf_variance),
         star_count=star_count,
         # A rotation displaces the corners twice as far as the median star.
-        offset_variation=2 * float(compute_median(np.abs(get_points(after - before - change)))),
+        offset_variation=2 * float(compute_median(np.abs(get_points((after - before - change)[brighter])))),
     )
 
 
@@ -227,18 +241,18 @@ def match_images(science: Image, reference: Image) -> Match:
     )
     reference_stars = _find_stars(reference, reference_sky)
     counterparts = _measure_image(science, science_sky, reference_stars[:, POSITION].copy())
-    after, before = _pair_constant_stars(skies, counterparts, reference_stars)
-    if 3 * len(after) <= len(reference_stars):
+    constant = _pair_constant_stars(skies, counterparts, reference_stars)
+    if 3 * len(constant) <= len(reference_stars):
         science_stars = _find_stars(science, science_sky)
         if (offset := _vote_on_offset(science_stars, reference_stars)) is not None:
             counterparts = _measure_image(science, science_sky, reference_stars[:, POSITION] + offset)
-            after, before = _pair_constant_stars(skies, counterparts, reference_stars)
-        if len(after) == 0:
+            constant = _pair_constant_stars(skies, counterparts, reference_stars)
+        if len(constant) == 0:
             variances = science_stars[:, VARIANCE].T
             psf_variance = compute_median(variances) if variances.size else np.full(2, _DEFAULT_PSF_VARIANCE)
             match = _create_default_match(skies, psf_variance, np.zeros(2))
             return replace(match, point_source_count=_count_point_sources(science_stars, psf_variance))
-    match = _create_match(skies, after, before)
+    match = _create_match(skies, counterparts, reference_stars, constant)
     # Hot pixels are aligned wherever the telescope points.
     is_uniform = match.is_measured and _is_uniform(counterparts, reference_stars, match.offset)
     return replace(match, is_uniform=is_uniform)
@@ -257,11 +271,13 @@ def match_known_stars(
     ratio_errors = _estimate_ratio_errors(skies, after, before)
     if variation := fit_flux_variation(after, before, ratio_errors, science.pixels.shape):
         before[:, FLUX] *= variation(get_points(after))
-    constant_stars = _pair_constant_stars(skies, after[:STAR_COUNT], before[:STAR_COUNT])
-    if len(constant_stars[0]) == 0:
+    constant = _pair_constant_stars(skies, after[:STAR_COUNT], before[:STAR_COUNT])
+    if len(constant) == 0:
         match = _create_default_match(skies, previous.psf_variance, offset)
         return replace(match, point_source_count=previous.point_source_count)
-    match = replace(_create_match(skies, *constant_stars), flux_variation=variation)
+    match = replace(
+        _create_match(skies, after[:STAR_COUNT], before[:STAR_COUNT], constant), flux_variation=variation
+    )
     # All of the brightest stars may bleed. The fainter ones then give the point sources.
     sizes = after[:, VARIANCE].max(axis=1)
     if match.psf_variance.max() > (size_limit := _MAX_POINT_SOURCE_RATIO * compute_median(sizes)):

@@ -93,15 +93,16 @@ def _measure_profile_ratio(difference: Difference, match: Match, is_science: boo
     return max(float(np.median(ratios)), 1.0) if ratios else 1.0
 
 
-def _measure_biases(difference: Difference, match: Match, peaks: Column, profile_ratios: Column) -> Column:
+def _measure_biases(difference: Difference, match: Match, peaks: Column) -> Column:
     """Return the factor by which the profile overstates each peak's flux, or 1 unless it alone shows that."""
     biases, ratio_error = np.ones(peaks.shape[1]), _estimate_ratio_error(difference)
     # The narrower of the two images' filters bounds the noise of a curvature.
     min_variance = difference.filter_variance + np.minimum(match.excess_variance, 0)
     ratio_error *= math.sqrt((difference.filter_variance / min_variance).prod())
     snrs = np.abs(peaks[2]) / peaks[3]
+    profile_ratios = [_measure_profile_ratio(difference, match, is_science) for is_science in (False, True)]
     for index, peak in enumerate(peaks[:3].T.tolist()):
-        ratio = _measure_flux_ratio(difference, match, *peak) / profile_ratios[int(peak[2] > 0)]
+        ratio = _measure_flux_ratio(difference, match, *peak) / profile_ratios[peak[2] > 0]
         limit = 1 + math.hypot(_MEAN_BIAS_LIMIT[1], _SINGLE_BIAS_LIMIT[0] * ratio_error / snrs[index])
         if ratio > limit and _is_resolved(difference, *peak):
             biases[index] = ratio
@@ -124,12 +125,6 @@ def check_profile(
     for index in np.flatnonzero(ratios > 1 + _MAX_FLUX_BIAS):
         if not _is_resolved(difference, *peaks[:3, index].tolist()):
             ratios[index] = math.nan
-    profile_ratios = np.ones(2)
-    if (ratios > 1 + _MAX_FLUX_BIAS).any():
-        profile_ratios[:] = [
-            _measure_profile_ratio(difference, match, is_science) for is_science in (False, True)
-        ]
-        ratios /= profile_ratios[(peaks[2] > 0).astype(int)]
     is_measured = np.isfinite(ratios)
     ratios, snrs = ratios[is_measured], (np.abs(peaks[2]) / peaks[3])[is_measured]
     if ratios.size:
@@ -138,7 +133,7 @@ def check_profile(
         estimates += [(ratio, snr, _SINGLE_BIAS_LIMIT) for ratio, snr in zip(ratios, snrs, strict=True)]
         for ratio, snr, (sigma, allowance) in estimates:
             if ratio > 1 + math.hypot(allowance, sigma * ratio_error / snr):
-                biases = _measure_biases(difference, match, all_peaks, profile_ratios)
+                biases = _measure_biases(difference, match, all_peaks)
                 return biases, (
                     f"psfFlux and magnitude may be too bright, by a factor of about {ratio:.2f}: alerts "
                     "are narrower than the sources that gave the point-source profile, which may be galaxies"

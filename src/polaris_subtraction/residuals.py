@@ -6,6 +6,7 @@ of the reference around it. The fraction is calibrated on the stars that did not
 """
 
 import math
+import sys
 from typing import Any
 
 import numpy as np
@@ -17,6 +18,7 @@ from polaris_subtraction.background import compute_median
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
 from polaris_subtraction.saturation import Column
+from polaris_subtraction.stars import VARIANCE, measure_stars
 
 _UNRELIABLE_TOLERANCE = 0.9
 """Applies near saturated pixels. Below 1, so that a star that vanishes is still reported."""
@@ -34,6 +36,11 @@ _MIN_CALIBRATION_STARS = 2
 _FLUX_SCALE_SIGMA = 4.0
 _PIXEL_VARIANCE = 1 / 12
 _ERROR_PER_ALIASED_AMPLITUDE = 4.0
+_MAX_ALIASED_EXCESS_VARIANCE = 1.0
+"""Over a point source, in square pixels. A wider source is well sampled in both images."""
+_SPIKE_RADIUS = 3
+_MIN_SPIKE_SHARE = 0.9
+"""Share of a window's range that lies above its median. Noise and a galaxy's slope give about 0.5."""
 
 
 @compile_loop
@@ -160,6 +167,29 @@ def _bound_aliasing_error(match: Match) -> float:
     return _ERROR_PER_ALIASED_AMPLITUDE * amplitude * float(np.abs(np.sin(math.pi * match.offset)).max())
 
 
+def _flag_point_sources(difference: Difference, match: Match, x: Column, y: Column) -> NDArray[np.bool_]:
+    """Flag the positions of `difference` that lie on a point source of the reference, and not on a galaxy."""
+    positions = np.column_stack([x, y]) + difference.reference_origin
+    sources = measure_stars(difference.reference, math.inf, sys.maxsize, positions, len(x))
+    excess = sources[:, VARIANCE] - (match.psf_variance - match.excess_variance)
+    is_point_source: NDArray[np.bool_] = excess.min(axis=1) < _MAX_ALIASED_EXCESS_VARIANCE
+    # The fit fails for a blended star, whose light is still concentrated in a few pixels.
+    for index in np.flatnonzero(np.isnan(excess[:, 0])):
+        window = _get_window(difference.reference, positions[index, 0], positions[index, 1], _SPIKE_RADIUS)
+        is_point_source[index] = window.max() - np.median(window) > _MIN_SPIKE_SHARE * np.ptp(window)
+    return is_point_source
+
+
+def describe_scale_uncertainty(match: Match, min_tolerance: float) -> str | None:
+    """Name the changes of bright stars, above `min_tolerance`, that the flux scale's error can hide."""
+    if (tolerance := _FLUX_SCALE_SIGMA * match.unconfirmed_scale_error) <= min_tolerance:
+        return None
+    return (
+        f"changes of bright stars below about {min(tolerance, _UNRELIABLE_TOLERANCE):.0%} may have no alert, "
+        "or an alert on another star: fewer than 2 bright stars agree on the flux scale"
+    )
+
+
 def predict_residuals(
     difference: Difference,
     match: Match,
@@ -171,8 +201,9 @@ def predict_residuals(
 ) -> Column:
     """Return the largest score that an unchanged sky explains at each position of `difference`."""
     floor = max(min_tolerance, _FLUX_SCALE_SIGMA * match.flux_scale_error, match.resampling_error)
-    floor = max(floor, _bound_aliasing_error(match))
     tolerances = np.full(x.size, max(floor, _calibrate_tolerance(difference, match, noise)))
+    if (aliasing_error := _bound_aliasing_error(match)) > floor:
+        tolerances = np.maximum(tolerances, aliasing_error * _flag_point_sources(difference, match, x, y))
     # At the border, the filters lack the pixels that an offset or a change of seeing moves into the image.
     subpixel_shift = np.abs(match.offset - np.rint(match.offset)).max() + match.offset_variation
     mismatch = subpixel_shift + np.abs(match.excess_variance).max()

@@ -41,6 +41,8 @@ def fit_flux_variation(
     if len(after) < _MIN_STAR_COUNT:
         return None
     points, uncertainties = get_points(after), np.hypot(ratio_errors, _MIN_RATIO_UNCERTAINTY)
+    # A few bright stars must not outweigh the rest, or the fit absorbs their real changes.
+    uncertainties = np.maximum(uncertainties, np.sort(uncertainties)[_MIN_STAR_COUNT // 2 - 1])
     surface = fit_surface(points, np.log(after[:, FLUX] / before[:, FLUX]), uncertainties, shape)
     if _measure_deviation(fitted := surface(points)) < _MIN_VARIATION:
         return None

@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from scipy import signal
+from scipy import ndimage, signal
 from scipy.special import erf
 
 from polaris_relay.model.alert_values import get_column
@@ -12,6 +12,7 @@ from tests.pipeline.frames import (
     assert_detections_match,
     create_stars,
     detect_in_arrays,
+    get_detections,
     process_files,
     render_gaussians,
     write_pair,
@@ -159,7 +160,6 @@ def test_faint_transient_in_a_cluster_with_another_seeing_is_reported(tmp_path):
     assert_detections_match(detect_in_arrays(tmp_path, *add_noise(frames, 0, 40)), [source])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K302: faint stars set the flux scale's error")
 def test_bright_variable_among_faint_stars_is_reported(tmp_path):
     missed_seeds = []
     for seed in range(8):
@@ -169,3 +169,54 @@ def test_bright_variable_among_faint_stars_is_reported(tmp_path):
         if not (np.hypot(detections["x"] - TRANSIENT[0], detections["y"] - TRANSIENT[1]) < 1).any():
             missed_seeds.append(seed)
     assert missed_seeds == []
+
+
+def process_bright_variable(directory, seed, constant_count, change, transparency=1.0):
+    stars = [*create_faint_stars(seed, 12, 800) * (1, 1, 0) + (0, 0, 700)]
+    stars += [(200, 60, 1e5), (40, 210, 6e4)][:constant_count]
+    science, reference = (
+        render_gaussians(SIDE, [*stars, (*TRANSIENT[:2], 1.2e5 * factor)]) for factor in (1 + change, 1)
+    )
+    return process_files(*write_pair(directory, *add_noise([transparency * science, reference], seed)))
+
+
+def has_scale_warning(reply):
+    return any("changes of bright stars below" in problem.reason for problem in reply.result.problems)
+
+
+def test_two_bright_stars_among_faint_stars_determine_the_flux_scale(tmp_path):
+    for seed in range(6):
+        reply = process_bright_variable(tmp_path, seed, 2, 0.12, transparency=0.8)
+        assert_detections_match(get_detections(reply), [TRANSIENT])
+        assert not has_scale_warning(reply)
+
+
+@pytest.mark.parametrize(("constant_count", "transparency"), [(0, 1.0), (1, 1.0), (1, 1 / 1.2), (1, 0.7)])
+def test_undetermined_flux_scale_of_bright_stars_is_named(tmp_path, constant_count, transparency):
+    for seed in range(4):
+        reply = process_bright_variable(tmp_path, seed, constant_count, 0.2, transparency)
+        assert has_scale_warning(reply)
+
+
+@pytest.mark.parametrize(("sigmas", "distance"), [((1.5, 0.4), 1), ((0.4, 1.5), 1), ((0.4, 1.5), 5)])
+def test_transient_on_a_galaxy_among_undersampled_stars_is_reported(tmp_path, sigmas, distance):
+    stars, host = create_faint_stars(0, 80, 60_000), (TRANSIENT[0] - distance, TRANSIENT[1], 1.2e5)
+    frames = [
+        integrate_gaussians(np.add(stars, shift), sigma)
+        + integrate_gaussians(np.add(host, shift), np.hypot(sigma, 3))
+        for sigma, shift in zip(sigmas, (0, (0.5, -0.25, 0)), strict=True)
+    ]
+    frames[0] += integrate_gaussians(TRANSIENT, sigmas[0])
+    detections = detect_in_arrays(tmp_path, *add_noise(frames, 0))
+    assert (np.hypot(detections["x"] - TRANSIENT[0], detections["y"] - TRANSIENT[1]) < 1).any()
+
+
+def test_flux_bias_from_the_knots_of_a_nebula_is_named(tmp_path):
+    rng = np.random.default_rng(0)
+    field = ndimage.gaussian_filter(rng.standard_normal((400, 400)), 12)
+    nebula = 200 + 1500 * np.maximum(field / field.std(), 0)
+    sources = [(310.3, 90.6, 2e4), (200.2, 200.7, 2e4), (250.5, 320.1, 2e4), (90, 250, 2e4)]
+    frames = rng.poisson([nebula + render_gaussians(400, sources), nebula]).astype("f4")
+    reply = process_files(*write_pair(tmp_path, *frames))
+    is_named = any("may be too bright" in problem.reason for problem in reply.result.problems)
+    assert is_named or get_detections(reply)["psfFlux"] == pytest.approx([2e4] * 4, rel=0.15)

@@ -118,6 +118,7 @@ def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
     assert detections["psfFlux"] == pytest.approx([-50_000], rel=0.1)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K288: wings make the core sharper")
 @pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
 def test_vanished_moffat_star_has_no_flux_warning(tmp_path, fwhms):
     problems = process_vanished_moffat_star(tmp_path, fwhms).result.problems
