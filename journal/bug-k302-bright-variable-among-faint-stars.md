@@ -9,7 +9,7 @@ before the fix of K287.
 both counted as constant, so the variable calibrated its own tolerance. With twelve stars, the fit of a varying flux scale absorbed the change.
 
 **Fix.** In `scale_stars.py`, bright stars that agree give the flux scale, offset and seeing. If the only two disagree, the faint stars choose one of them, with a
-preference for a scale of 1. Unless two bright stars agree, the batch names the size of the changes that it can miss. In the fit of a varying scale, no star
+preference for a scale of 1. Unless two bright stars agree, the batch names the size of the changes that it can miss, if that exceeds three times `min_relative_change`. In the fit of a varying scale, no star
 weighs more than the sixth best. A single star again gives the scale only within 10% of 1.
 
 | Changes of 20 to 30% | Pairs | Missed without a warning, before | After |
@@ -17,14 +17,16 @@ weighs more than the sixth best. A single star again gives the scale only within
 | One constant bright star | 240 | 157 | 0 |
 | Two or four | 120 | 3 | 0 |
 | None | 60 | 55 | 3 |
-| Fluxes from a power law | 60 | 10 | 0 |
+| Fluxes from a power law | 60 | 10 | 2 |
 
-**Failed attempt.** Choosing only among the stars that passed for constant left over 50 of the first row's misses.
+**Failed attempt.** Choosing only among the stars that passed for constant left over 50 of the first row's misses. A warning from `min_relative_change` upward
+appeared in 20 of 400 ordinary exposures of the `tiny` sky, and five cluster tests that require batches without warnings failed.
 
-**Cost.** Of two bright stars that disagree, the constant one can get the alert, always with the warning: in up to 13 of 20 pairs if extinction cancels the change and the seeing differs.
-The warning also appears without a change, as in 7 of 432 frames of the `tiny` sky. One of 320 pairs without a change gained a false alert without a warning.
+**Cost.** Of two bright stars that disagree, the constant one can get the alert, with the warning: in up to 13 of 20 pairs if extinction cancels the change and the seeing differs.
+The warning also appears without a change. One of 320 pairs without a change gained a false alert without a warning.
 
-**Limit.** One star cannot show its own change. In the 3 remaining pairs, no other star was usable and extinction cancelled the change to within 4%.
+**Open.** A lone bright star's change of 5 to about 15% can still have no alert and no warning (`test_small_change_of_the_only_bright_star_is_reported_or_named`).
+One star cannot show its own change. In the 3 remaining pairs without a constant bright star, no other star was usable and extinction cancelled the change to within 4%.
 
 **Test.** `tests/pipeline/test_difficult_stars.py`: `test_bright_variable_among_faint_stars_is_reported`, `test_two_bright_stars_among_faint_stars_determine_the_flux_scale`
 and `test_undetermined_flux_scale_of_bright_stars_is_named`.

@@ -34,6 +34,8 @@ _TOLERANCE_PER_MEDIAN_RESIDUAL = 5.0
 _EXPECTED_NOISE_PEAK_SIGMA = 2.5
 _MIN_CALIBRATION_STARS = 2
 _FLUX_SCALE_SIGMA = 4.0
+_MIN_NAMED_TOLERANCE_RATIO = 3.0
+"""Over `min_relative_change`. Ordinary fields of 15 stars reach 2.5 in poor seeing."""
 _PIXEL_VARIANCE = 1 / 12
 _ERROR_PER_ALIASED_AMPLITUDE = 4.0
 _MAX_ALIASED_EXCESS_VARIANCE = 1.0
@@ -181,8 +183,10 @@ def _flag_point_sources(difference: Difference, match: Match, x: Column, y: Colu
 
 
 def describe_scale_uncertainty(match: Match, min_tolerance: float) -> str | None:
-    """Name the changes of bright stars, above `min_tolerance`, that the flux scale's error can hide."""
-    if (tolerance := _FLUX_SCALE_SIGMA * match.unconfirmed_scale_error) <= min_tolerance:
+    """Name the changes of bright stars that the flux scale's error can hide, if far above `min_tolerance`."""
+    if (
+        tolerance := _FLUX_SCALE_SIGMA * match.unconfirmed_scale_error
+    ) <= _MIN_NAMED_TOLERANCE_RATIO * min_tolerance:
         return None
     return (
         f"changes of bright stars below about {min(tolerance, _UNRELIABLE_TOLERANCE):.0%} may have no alert, "

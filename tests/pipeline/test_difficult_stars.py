@@ -220,3 +220,14 @@ def test_flux_bias_from_the_knots_of_a_nebula_is_named(tmp_path):
     reply = process_files(*write_pair(tmp_path, *frames))
     is_named = any("may be too bright" in problem.reason for problem in reply.result.problems)
     assert is_named or get_detections(reply)["psfFlux"] == pytest.approx([2e4] * 4, rel=0.15)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K302: a tolerance below 15% is not named")
+def test_small_change_of_the_only_bright_star_is_reported_or_named(tmp_path):
+    stars = [*create_faint_stars(0, 12, 800) * (1, 1, 0) + (0, 0, 1800)]
+    frames = [render_gaussians(SIDE, [*stars, (*TRANSIENT[:2], flux)]) for flux in (130_000, 120_000)]
+    for seed in range(4):
+        reply = process_files(*write_pair(tmp_path, *add_noise(frames, seed)))
+        assert len(get_detections(reply)) or any(
+            "changes of" in item.reason for item in reply.result.problems
+        )
