@@ -263,6 +263,20 @@ async def test_stream_is_not_current_while_the_gateway_fails_to_fetch_its_batch(
     assert await read_is_current(1, 2)
 
 
+@pytest.mark.xfail(strict=True, reason="K316")
+async def test_stream_with_partial_evidence_can_be_followed_and_never_ends(worker):
+    await worker.add_batch("image", is_fresh=False)
+    state = replace(worker.worker_state.state, evidence_expiry_time=0, partial_evidence_expiry_time=math.inf)
+    await worker.worker_state.apply_update(state, [])
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await wait_until(lambda: "image" in worker.list_event_names())
+    heartbeat, status = StreamDecoder().decode_events(worker.output)[0], worker.worker_state.create_status()
+    assert (heartbeat.is_current, heartbeat.pending_count) == (True, 2)
+    assert worker.list_events()[-1].pending_count == 1
+    assert (status.is_current, status.pending_count) == (True, 1)
+    assert not worker.worker_state.state.is_current
+
+
 async def test_batch_whose_cutouts_have_timed_out_precedes_a_fresh_one_that_waits(worker, advance_clock):
     worker.failing_image_ids.update(("first", "second"))
     await worker.add_batch("first", is_fresh=False, alert_count=130)

@@ -6,7 +6,7 @@ from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.publication_messages import BatchAdvertisement
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
-from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, RecordingCluster
+from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.test_replication import list_false_claims
 
 GATEWAYS = {"base": BASE_GATEWAY, "main": MAIN_GATEWAY}
@@ -166,3 +166,61 @@ def test_commit_in_progress_leaves_a_gateway_current(partner, absent_sites):
         cluster.scheduler.advance_clock(0.01)
         assert all(gateway.machine.is_current for gateway in gateways)
     assert cluster.checker.published
+
+
+@pytest.mark.xfail(strict=True, reason="K317")
+@pytest.mark.parametrize("are_siblings_emptied", [False, True])
+def test_ledger_that_was_paused_during_a_commit_does_not_speak_for_its_siblings(are_siblings_emptied):
+    cluster = RecordingCluster(ledger_count=3)
+    siblings = cluster.config.list_ledgers("base")[1:]
+    stop_sites(cluster, "main", "archive")
+    cluster.ledgers[BASE].pause_process()
+    for source in cluster.config.nodes:
+        cluster.network.add_filter(source=source, destination=BASE)
+    publish_with_partner(cluster, "base")
+    stop_sites(cluster, "summit")
+    for process in (*map(cluster.ledgers.get, siblings), cluster.gateways[BASE_GATEWAY]):
+        process.crash_process()
+    cluster.network.filters.clear()
+    for name in siblings if are_siblings_emptied else ():
+        cluster.lose_disk(name)
+    cluster.ledgers[BASE].resume_process()
+    start_sites(cluster, "main")
+    assert_never_current(cluster, MAIN_GATEWAY)
+
+
+@pytest.mark.parametrize(
+    "is_writable_again",
+    [
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="K250")),
+        pytest.param(
+            True, marks=pytest.mark.xfail(strict=True, reason="K250: no disk shows the failed write")
+        ),
+    ],
+)
+def test_record_in_a_read_only_directory_is_not_trusted(monkeypatch, is_writable_again):
+    cluster = RecordingCluster()
+    monkeypatch.setattr(cluster.ledgers[BASE].membership_records, "store_record", lambda *_: False)
+    publish_with_partner(cluster, "base")
+    stop_sites(cluster, "summit", "base")
+    if is_writable_again:
+        monkeypatch.undo()
+    cluster.lose_disk(BASE)
+    start_sites(cluster, "main")
+    assert_never_current(cluster, MAIN_GATEWAY)
+
+
+@pytest.mark.xfail(strict=True, reason="K316")
+def test_only_the_gateway_that_gets_new_batches_has_partial_evidence():
+    cluster = RecordingCluster()
+    cluster.cut_links(*OCEAN_LINKS, "public-internet")
+    cluster.ledgers[SUMMIT].membership_records.records.clear()
+    cluster.restart_ledger(SUMMIT)
+    cluster.scheduler.advance_clock(5.0)
+    assert_never_current(cluster, BASE_GATEWAY)
+    cluster.publish_image([BASE_GATEWAY])
+    base, main = (cluster.gateways[name].machine for name in (BASE_GATEWAY, MAIN_GATEWAY))
+    assert base.partial_evidence_expiry_time > cluster.scheduler.now > main.partial_evidence_expiry_time
+    stop_sites(cluster, "summit")
+    cluster.scheduler.advance_clock(1.0)
+    assert base.partial_evidence_expiry_time < cluster.scheduler.now
