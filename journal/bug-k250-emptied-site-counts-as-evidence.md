@@ -24,3 +24,8 @@ site lacks. A site with three ledgers needs the records of two, so a ledger that
 an upgrade, new hosts or a restart with a full disk, and the third site is absent, searches have a warning until it returns. Streams continue.
 
 **Limit.** A record that is restored with its host equals a current one, like the [vote log](bug-k48-two-batches.md). The command that deletes the log deletes it too.
+
+**Open.** An independent tester showed that a read-only `credentials/membership/` can neither update nor erase the record. A ledger now ignores a record in a
+directory that it cannot write at its start. If the directory is writable again by then, no disk shows the failed write
+(`test_record_in_a_read_only_directory_is_not_trusted[True]`, an expected failure, and the tester's script). What is left to try is a ledger that abstains
+while it cannot write there, as at the summit. One read-only directory would then stop the alerts of a single-ledger `base` in an ocean outage.

@@ -263,7 +263,6 @@ async def test_stream_is_not_current_while_the_gateway_fails_to_fetch_its_batch(
     assert await read_is_current(1, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="K316")
 async def test_stream_with_partial_evidence_can_be_followed_and_never_ends(worker):
     await worker.add_batch("image", is_fresh=False)
     state = replace(worker.worker_state.state, evidence_expiry_time=0, partial_evidence_expiry_time=math.inf)

@@ -168,7 +168,6 @@ def test_commit_in_progress_leaves_a_gateway_current(partner, absent_sites):
     assert cluster.checker.published
 
 
-@pytest.mark.xfail(strict=True, reason="K317")
 @pytest.mark.parametrize("are_siblings_emptied", [False, True])
 def test_ledger_that_was_paused_during_a_commit_does_not_speak_for_its_siblings(are_siblings_emptied):
     cluster = RecordingCluster(ledger_count=3)
@@ -181,18 +180,20 @@ def test_ledger_that_was_paused_during_a_commit_does_not_speak_for_its_siblings(
     stop_sites(cluster, "summit")
     for process in (*map(cluster.ledgers.get, siblings), cluster.gateways[BASE_GATEWAY]):
         process.crash_process()
+    cluster.scheduler.advance_clock(3.0)
     cluster.network.filters.clear()
     for name in siblings if are_siblings_emptied else ():
         cluster.lose_disk(name)
     cluster.ledgers[BASE].resume_process()
     start_sites(cluster, "main")
     assert_never_current(cluster, MAIN_GATEWAY)
+    assert not cluster.gateways[MAIN_GATEWAY].machine.committed_sequences
 
 
 @pytest.mark.parametrize(
     "is_writable_again",
     [
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="K250")),
+        False,
         pytest.param(
             True, marks=pytest.mark.xfail(strict=True, reason="K250: no disk shows the failed write")
         ),
@@ -210,7 +211,6 @@ def test_record_in_a_read_only_directory_is_not_trusted(monkeypatch, is_writable
     assert_never_current(cluster, MAIN_GATEWAY)
 
 
-@pytest.mark.xfail(strict=True, reason="K316")
 def test_only_the_gateway_that_gets_new_batches_has_partial_evidence():
     cluster = RecordingCluster()
     cluster.cut_links(*OCEAN_LINKS, "public-internet")

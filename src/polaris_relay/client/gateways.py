@@ -222,7 +222,7 @@ class GatewayPool:
         """Return the first of `urls` that reports itself current, with its status."""
 
         async def fetch_current_status(url: str) -> Heartbeat:
-            if not (status := await self.fetch_status(url)).is_current:
+            if not (status := await self.fetch_status(url)).is_current or status.pending_count:
                 raise RetryableError(f"{url}: the gateway is not current")
             return status
 

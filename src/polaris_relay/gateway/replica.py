@@ -127,11 +127,21 @@ class BatchReplica:
         fresh_batches = self._take_fresh_batches(now)
         self._needs_commit = self._store.has_uncommitted_changes
         held, fresh = self._store.sequences, tuple(sorted(self._deadlines))
-        expiry_time = -math.inf
-        if replicator.is_current and replicator.evidence_expiry_time > now:
+        expiry_time, partial_expiry_time = (
             # Without the rounding, each advertisement would send the state to every worker.
-            expiry_time = replicator.evidence_expiry_time // _EXPIRY_RESOLUTION_S * _EXPIRY_RESOLUTION_S
-        state = GatewayState(held, replicator.committed_sequences, fresh, evidence_expiry_time=expiry_time)
+            value // _EXPIRY_RESOLUTION_S * _EXPIRY_RESOLUTION_S if value > now else -math.inf
+            for value in (
+                replicator.evidence_expiry_time if replicator.is_current else -math.inf,
+                replicator.partial_evidence_expiry_time,
+            )
+        )
+        state = GatewayState(
+            held,
+            replicator.committed_sequences,
+            fresh,
+            evidence_expiry_time=expiry_time,
+            partial_evidence_expiry_time=partial_expiry_time,
+        )
         return state, fresh_batches
 
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:

@@ -65,6 +65,7 @@ class GatewayState(msgspec.Struct, frozen=True):
     revoked_token_ids: frozenset[str] = frozenset()
     evidence_expiry_time: float = -math.inf
     """On this host's monotonic clock. The state of a paused or blocked process thus expires by itself."""
+    partial_evidence_expiry_time: float = -math.inf
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
 
@@ -72,6 +73,11 @@ class GatewayState(msgspec.Struct, frozen=True):
     def is_current(self) -> bool:
         """Whether `known` has every committed batch, except for those of the last few seconds."""
         return time.monotonic() < self.evidence_expiry_time
+
+    @property
+    def is_receiving(self) -> bool:
+        """Whether new batches arrive. Unless `is_current`, an earlier one may be unknown."""
+        return time.monotonic() < max(self.evidence_expiry_time, self.partial_evidence_expiry_time)
 
 
 class StoreSnapshot(msgspec.Struct, frozen=True):

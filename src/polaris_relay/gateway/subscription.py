@@ -149,7 +149,11 @@ class Subscription:
         if sequence != self._oldest_unfetched:
             self._oldest_unfetched = sequence
             self._fetch_deadline = math.inf if sequence is None else now + _FETCH_TIMEOUT_S
-        return self._worker.state.is_current and now < self._fetch_deadline
+        return self._worker.state.is_receiving and now < self._fetch_deadline
+
+    def _count_unknown_batches(self) -> int:
+        """Return 1 if the client could otherwise conclude that it has had every batch."""
+        return int(bool(self._reported_is_current) and not self._worker.state.is_current)
 
     def _encode_heartbeat(self, now: float, delay_s: float | None = None) -> bytes:
         worker, cursor = self._worker, self._cursor
@@ -158,7 +162,7 @@ class Subscription:
         return worker.encode_heartbeat(
             self._format,
             text,
-            worker.cursors.get_backlog(cursor).batch_count,
+            worker.cursors.get_backlog(cursor).batch_count + self._count_unknown_batches(),
             self._reported_is_current,
             now,
             delay_s,
@@ -319,7 +323,7 @@ class Subscription:
         self._worker.check_claims(self._claims)
         cursors = self._worker.cursors
         cursor = cursors.advance_cursor(self._cursor, delivery.key.sequence)
-        pending_count = cursors.get_backlog(cursor).batch_count
+        pending_count = cursors.get_backlog(cursor).batch_count + self._count_unknown_batches()
         checkpoint = encode_checkpoint(
             self._format, Checkpoint(cursor.text, pending_count, delivery.deadline_monotonic)
         )

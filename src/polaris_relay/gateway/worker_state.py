@@ -104,7 +104,7 @@ class WorkerState:
             self._delivery_delays_s.append(time.monotonic() - batch.load_monotonic)
         if state is not None:
             self._set_state(state)
-        if self.state.is_current != self._reported_is_current:
+        if self.state.is_receiving != self._reported_is_current:
             self._tick_listeners()
         self.counters["over_budget_slices"], self.scheduler.over_budget_count = (
             self.scheduler.over_budget_count,
@@ -136,7 +136,7 @@ class WorkerState:
 
     def _tick_listeners(self) -> None:
         now = time.monotonic()
-        self._reported_is_current = self.state.is_current
+        self._reported_is_current = self.state.is_receiving
         self.announcer.set_status(self._reported_is_current, round(max(self._delivery_delays_s), 2))
         for listener in self.listeners:
             listener.handle_tick(now)
@@ -169,7 +169,9 @@ class WorkerState:
 
     def create_status(self) -> Heartbeat:
         cursor, delay_s = self.cursors.get_latest_cursor().text, round(max(self._delivery_delays_s), 2)
-        return self._create_heartbeat(cursor, 0, self.state.is_current, None, delay_s)
+        is_receiving = self.state.is_receiving
+        pending_count = int(is_receiving and not self.state.is_current)
+        return self._create_heartbeat(cursor, pending_count, is_receiving, None, delay_s)
 
     def _create_heartbeat(
         self,

@@ -109,7 +109,10 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
     cursor: str
     pending_count: int
-    """Committed batches that the gateway has yet to send on this stream, or to fetch first."""
+    """Committed batches that the gateway has yet to send on this stream, or to fetch first.
+
+    It is at least 1 while a gateway that receives new batches may not know of an earlier one.
+    """
     deadline_monotonic: float | None = None
     """The deadline of the batch on the clock of `Heartbeat.monotonic_time`.
 

@@ -313,6 +313,8 @@ class BatchAdvertisement(Message, frozen=True):
     """False from a gateway none of whose stream workers responds."""
     lost: SequenceSet | None = EMPTY_SEQUENCES
     """From a voter, the batches that it has voted on and may lack. None if it cannot tell."""
+    partial_evidence_age_s: float | None = None
+    """From a voter, the age of its newest advertisement that is no evidence only because of losses."""
 
     @property
     def is_heartbeat(self) -> bool:

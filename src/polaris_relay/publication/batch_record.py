@@ -5,7 +5,7 @@ The record is outside the data directory. Only the completeness of answers depen
 Invariants:
 - It is created only when the ledger has recovered from each site with which its own site forms a quorum.
 - It lists each batch on which the ledger has voted before the ledger passes that batch on.
-- A record that cannot be updated is erased.
+- A record that cannot be updated is erased. One in a read-only directory is ignored.
 """
 
 import contextlib
@@ -44,9 +44,15 @@ class BatchRecord:
         """The (image ID, proposing site, sequence) of each value accepted for an image without a batch."""
         self._sequences: SequenceSet | None = None
         with contextlib.suppress(CorruptDataError):
-            self._sequences = decode_record(records.load_record(*self._name), SequenceSet)
+            sequences = decode_record(records.load_record(*self._name), SequenceSet)
+            if records.store_record(node_name, f"votes-{node.generation}-probe", b""):
+                self._sequences = sequences
         self._has_recovered = False
         self._retry_time: float | None = None
+
+    def has_quorum_without(self, site: str) -> bool:
+        """Return whether this ledger's site is in a quorum that does not include `site`."""
+        return any(catch_up.site != site for catch_up in self._catch_ups)
 
     def has_recovered_without(self, site: str) -> bool:
         """Return whether the ledger has recovered from its site's quorums that do not include `site`."""

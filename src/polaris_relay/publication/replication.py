@@ -93,6 +93,9 @@ class _Peer(msgspec.Struct):
     unfetched: SequenceSet = EMPTY_SEQUENCES
     evidence_time: float = -math.inf
     """Each batch that was committed before it is in `sequences`, in `unfetched` or in this node's store."""
+    partial_evidence_time: float = -math.inf
+    """Since it, new commits reach this node through the peer, but an earlier batch may be unknown."""
+    advertisement_time: float = -math.inf
     clock_offset_s: float | None = None
     """The peer's monotonic clock minus this node's."""
 
@@ -185,6 +188,11 @@ class BatchReplicator:
     def evidence_expiry_time(self) -> float:
         """The monotonic time at which this node stops being current, unless new evidence arrives."""
         return self._evidence_time + _EVIDENCE_LINK_TIMEOUTS * self._config.settings.link_timeout_s
+
+    @property
+    def partial_evidence_expiry_time(self) -> float:
+        """Until this monotonic time the node learns of new commits, even if it is not current."""
+        return self._partial_evidence_time + _EVIDENCE_LINK_TIMEOUTS * self._config.settings.link_timeout_s
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
@@ -293,6 +301,10 @@ class BatchReplicator:
     def _evidence_time(self) -> float:
         return max((peer.evidence_time for peer in self._peers.values()), default=-math.inf)
 
+    @property
+    def _partial_evidence_time(self) -> float:
+        return max((peer.partial_evidence_time for peer in self._list_ledger_peers()), default=-math.inf)
+
     def _list_ledger_peers(self) -> list[_Peer]:
         return [self._peers[name] for name in self._ledgers if name in self._peers]
 
@@ -377,23 +389,28 @@ class BatchReplicator:
             # After a long pause, the transport takes the messages that waited in a socket for new ones.
             # `receiver_time` lags by the one-way delay, which is below the link timeout.
             sent_time = min(sent_time, advertisement.receiver_time + self._config.settings.link_timeout_s)
-        peer.unfetched, peer.evidence_time = EMPTY_SEQUENCES, -math.inf
+        peer.unfetched, peer.advertisement_time = EMPTY_SEQUENCES, sent_time
+        peer.evidence_time = peer.partial_evidence_time = -math.inf
+        if self._is_gateway and advertisement.partial_evidence_age_s is not None:
+            peer.partial_evidence_time = sent_time - advertisement.partial_evidence_age_s
         if self._is_voter and source in self._voters and not self._is_local(source):
             # Any two voting sites include a site of every quorum.
-            losses = advertisement.lost, self._find_lost_batches(source)
+            losses = advertisement.lost, self._find_lost_batches(source, sent_time)
             if all(lost is not None and not (lost and lost - self.known_sequences) for lost in losses):
                 peer.evidence_time = sent_time
+            else:
+                peer.partial_evidence_time = sent_time
         elif self._is_gateway or self._is_source_of_commits(source):
             peer.unfetched = advertisement.unfetched
             if advertisement.is_current:
                 peer.evidence_time = sent_time - advertisement.evidence_age_s
 
-    def _find_lost_batches(self, peer_name: str) -> SequenceSet | None:
+    def _find_lost_batches(self, peer_name: str, now: float) -> SequenceSet | None:
         """Return `BatchAdvertisement.lost` for `peer_name`.
 
         A sibling gets this ledger's own losses. Another site gets those of a majority of this site, which
-        has a voter of every commit, until this ledger has recovered from the third site. It also gets the
-        values that the third site may have committed without reporting it.
+        has a voter of every commit with the third site. It also gets the values that the third site may have
+        committed without reporting it.
         """
         if self.record is None or peer_name not in self._voters:
             return EMPTY_SEQUENCES
@@ -401,14 +418,16 @@ class BatchReplicator:
             return self.record.find_lost_batches()
         site = self._config.nodes[peer_name].site
         unreported = self.record.find_unreported_batches(site)
-        if self.record.has_recovered_without(site):
+        if not self.record.has_quorum_without(site):
             return unreported
-        own_loss = self.record.find_lost_batches()
+        is_recovered = self.record.has_recovered_without(site)
+        own_loss = EMPTY_SEQUENCES if is_recovered else self.record.find_lost_batches()
         recorded = [] if own_loss is None else [own_loss]
         for sibling in filter(None, map(self._peers.get, self._local_ledgers)):
-            advertisement = sibling.advertisement
-            if advertisement.lost is not None and sibling.fingerprint == advertisement.fingerprint:
-                recorded.append(sibling.sequences | advertisement.lost)
+            # Its siblings may have committed without this ledger since their last advertisement.
+            is_recent = now < sibling.advertisement_time + self._config.settings.link_timeout_s
+            if is_recent and sibling.advertisement.lost is not None:
+                recorded.append(sibling.sequences | sibling.advertisement.lost)
         if 2 * len(recorded) <= 1 + len(self._local_ledgers):
             return None
         return reduce(or_, recorded, unreported) - self._batches.sequences - self.refused
@@ -446,7 +465,10 @@ class BatchReplicator:
             receiver_time=None if peer is None or peer.clock_offset_s is None else now + peer.clock_offset_s,
             is_writable=self._batches.is_writable,
             is_serving=self._is_serving,
-            lost=self._find_lost_batches(peer_name),
+            lost=self._find_lost_batches(peer_name, now),
+            partial_evidence_age_s=now - self._partial_evidence_time
+            if self._is_voter and now < self.partial_evidence_expiry_time
+            else None,
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:
