@@ -41,6 +41,8 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 - Seeing that varies over a frame biased fluxes by 25%.
 - Poisson sky of 0.02 to 0.1 counts gave up to 5 false alerts in 400 by 400 pixels. Gaussian noise of 0.2 counts, rounded to integers, gave 30.
 - HCOMPRESS with a scale and 1% of NaN pixels gave 9 to 11 false alerts without a warning.
+- With stars of sigma 0.4 in both images and a shift, the tolerance of 30% hides transients on bright galaxies without a warning.
+- In a nebula with a peak of 30,000 counts, 3 of 4 transients of 20,000 counts had no alert and no warning. The cause was not examined.
 - A padded pair of 85 megapixels at `-q 1` takes 13 s of CPU time to read and mask, of the 18 s that its compressed size allows.
 
 ## Examined, and left as they are
