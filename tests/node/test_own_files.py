@@ -238,6 +238,39 @@ async def test_wait_after_an_unanswered_declaration_is_not_told_saved(tiny_clust
                 await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
+@pytest.mark.xfail(strict=True, reason="K318")
+async def test_wait_after_a_failed_submission_is_not_told_saved(tiny_cluster, tmp_path, monkeypatch):
+    async def fail_call(client, method, call):
+        with monkeypatch.context() as patch, pytest.raises(RetryableError):
+            patch.setattr(client, method, AsyncMock(side_effect=RetryableError("no reply")))
+            await call()
+
+    async def assert_conflict(client):
+        with pytest.raises(ConflictError):
+            await client.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        key, other_paths = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths
+        # A call that fails only in its own wait has stored its files.
+        await fail_call(camera, "_poll_milestone", lambda: camera.ingest_image(paths, "image", timeout_s=5))
+        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        await fail_call(
+            camera, "_request_plan", lambda: camera.ingest_image(other_paths, "image", timeout_s=0.2)
+        )
+        await assert_conflict(camera)
+        await camera.ingest_image(paths, "image")
+        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        with pytest.raises(ConflictError):
+            await camera.ingest_image(other_paths, "image")
+        await assert_conflict(camera)
+        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "host-journal") as host:
+            retake = create_declaration(key, other_paths)
+            await fail_call(
+                host, "_request_plan", lambda: host.upload_files(retake, other_paths, timeout_s=0.2)
+            )
+            await assert_conflict(host)
+
+
 async def test_readout_host_of_the_losing_camera_is_not_told_saved(tiny_cluster, tmp_path):
     async with (
         open_camera(tiny_cluster, tmp_path) as (camera, paths),

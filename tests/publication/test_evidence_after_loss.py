@@ -3,7 +3,7 @@
 import pytest
 
 from polaris_relay.model.partner import Partner
-from polaris_relay.protocol.publication_messages import BatchAdvertisement
+from polaris_relay.protocol.publication_messages import BatchAdvertisement, VoteRequest
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
@@ -224,3 +224,23 @@ def test_only_the_gateway_that_gets_new_batches_has_partial_evidence():
     stop_sites(cluster, "summit")
     cluster.scheduler.advance_clock(1.0)
     assert base.partial_evidence_expiry_time < cluster.scheduler.now
+
+
+@pytest.mark.xfail(strict=True, reason="K296")
+def test_active_ledger_reports_a_value_that_only_its_siblings_have_accepted():
+    cluster = RecordingCluster(ledger_count=3, has_bypass=True)
+    names = [name for name, node in cluster.config.nodes.items() if node.site != "main"]
+    for source in cluster.config.list_ledgers("main"):
+        for name in names:
+            cluster.network.add_filter(
+                *COMMIT_ANNOUNCEMENTS, BatchAdvertisement, source=source, destination=name
+            )
+    for name in names:
+        cluster.network.add_filter(source=MAIN_GATEWAY, destination=name)
+    requests = cluster.network.add_filter(VoteRequest, destination=SUMMIT)
+    cluster.submit_image_once(Partner.PRIMARY)
+    cluster.wait_until(lambda: cluster.gateways[MAIN_GATEWAY].batches.sequences, "the batch")
+    assert not cluster.ledgers[SUMMIT]._stores[0].registers
+    cluster.network.filters.remove(requests)
+    stop_sites(cluster, "main")
+    assert not list_false_claims(cluster, BASE_GATEWAY, 15.0)
