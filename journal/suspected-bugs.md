@@ -34,6 +34,8 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 - Under summit faults, a watched dead detector's file in a reused path was once split from its image. In that run, an image without files stayed overdue
   after its `ID+2` was saved.
 - `verify` exited with 1 in four of six polls during a rolling upgrade under load. Images in transit count as missing, but that was not confirmed as the cause.
+- With both gateways incomplete, `polaris alerts` once used the reply of the cut-off one, with a warning, although the other had six newer batches.
+- The case of a deleted second copy (O8) passed `verify` in one of four runs at b134a68. The files may have been found and copied again before it read them.
 - An image with a file named " .." never reached MinIO.
 
 ## Seen outside a cluster
@@ -61,6 +63,6 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 - An abandoned file that is uploaded with an old ticket to an isolated summit host may be reported as saved by the other two (K282).
 - A rival image refuses to abandon a lost sealed file, and a bucket gets neither the first manifest nor the batch of an image that has abandoned one (K229).
 - Files of another field that an emptied, isolated summit takes with `--resubmit` may join an earlier partial manifest of the ID (K263).
-- K296 covers the values that the summit's active ledger has accepted, and not one that only its two siblings have. It keeps superseded ones only in memory.
+- K296 keeps an accepted value that a later ballot has replaced only in memory.
 - A watcher with a new journal may take an undated, quantized exposure of a crowded field for the previous one under its path (K280, K26).
 - Two bands with distinct detector cards in one watched subdirectory become one image, and one of them loses its alerts, with a stated reason.

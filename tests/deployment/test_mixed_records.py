@@ -62,7 +62,9 @@ def test_release_0_5_ignores_only_the_losses_of_an_advertisement(run_release_0_5
     sequences = SequenceSet.from_numbers([SequenceNumber(1, 2)])
     expected = BatchAdvertisement(b"own", sequences, b"peer", is_current=True, is_following=False)
     for lost in (None, sequences):
-        data = encode_message(replace(expected, lost=lost, partial_evidence_age_s=1.0))
+        data = encode_message(
+            replace(expected, lost=lost, unreported={"base": sequences}, partial_evidence_age_s=1.0)
+        )
         assert decode_message(run_release_0_5(ECHO_PROGRAM, data)) == expected
 
 

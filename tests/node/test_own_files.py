@@ -238,7 +238,6 @@ async def test_wait_after_an_unanswered_declaration_is_not_told_saved(tiny_clust
                 await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
-@pytest.mark.xfail(strict=True, reason="K318")
 async def test_wait_after_a_failed_submission_is_not_told_saved(tiny_cluster, tmp_path, monkeypatch):
     async def fail_call(client, method, call):
         with monkeypatch.context() as patch, pytest.raises(RetryableError):

@@ -226,7 +226,6 @@ def test_only_the_gateway_that_gets_new_batches_has_partial_evidence():
     assert base.partial_evidence_expiry_time < cluster.scheduler.now
 
 
-@pytest.mark.xfail(strict=True, reason="K296")
 def test_active_ledger_reports_a_value_that_only_its_siblings_have_accepted():
     cluster = RecordingCluster(ledger_count=3, has_bypass=True)
     names = [name for name, node in cluster.config.nodes.items() if node.site != "main"]

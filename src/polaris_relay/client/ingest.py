@@ -168,7 +168,9 @@ class AsyncIngestClient(AsyncClient):
         self._unconfirmed: FIFOCache[ObjectKey, tuple[Declaration, bool]] = FIFOCache(
             _MAX_REMEMBERED_DECLARATIONS
         )
-        """The declaration and `resubmit` of each `declare_object` that has not succeeded."""
+        """The declaration and `resubmit` of each `declare_object` or first `upload_files` that has failed."""
+        self._failed_keys: FIFOCache[ObjectKey, None] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
+        """The objects whose last submission has failed without storing its files under their ID."""
         """What `declare_object` and `upload_files` have sent, which `wait_for_milestone` checks."""
 
     async def finish_background_work(self) -> None:
@@ -269,6 +271,7 @@ class AsyncIngestClient(AsyncClient):
             stored_files = {upload.stored for upload in plan.uploads if upload.stored}
             self._own_files[journaled.object_key] = OwnFiles(journaled, exposure, stored_files)
             self._unconfirmed.pop(journaled.object_key, None)
+            self._failed_keys.pop(journaled.object_key, None)
             return journaled
 
         return await _retry_operation(attempt_declaration, declaration.object_key, timeout_s)
@@ -345,13 +348,18 @@ class AsyncIngestClient(AsyncClient):
                 await asyncio.sleep(delay_s)  # The relay's report has not reached this ledger yet.
                 delay_s *= 2
 
+        unconfirmed, own = self._unconfirmed.get(key := declaration.object_key), self._own_files.get(key)
+        if not unconfirmed and (own is None or own.declaration != declaration):
+            unconfirmed = self._unconfirmed[key] = declaration, False
         with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
             uploader.require_digests(digests or {})
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s, uploader)
         own = self._own_files.get(declaration.object_key)
         if own is None or own.declaration != declaration:
             own = self._own_files[declaration.object_key] = OwnFiles(declaration, declaration.exposure)
-        self._unconfirmed.pop(declaration.object_key, None)
+        if unconfirmed and unconfirmed[0].exposure == declaration.exposure:
+            self._unconfirmed.pop(key, None)
+        self._failed_keys.pop(key, None)
         own.uploaded_files |= uploader.list_file_keys()
 
     async def wait_for_milestone(
@@ -367,9 +375,14 @@ class AsyncIngestClient(AsyncClient):
         An image reaches no milestone while a declared file is missing and not abandoned. Raises
         ConflictError if the ID names another exposure than this client has declared or uploaded. If it
         has done neither, it raises ConflictError for an ID with several exposures, unless `force` is set.
+        The same applies after a submission of this client has failed without storing its files.
         """
 
         async def attempt_wait() -> ObjectStatus:
+            if object_key in self._failed_keys and not force:
+                raise ConflictError(
+                    f"the last submission of {object_key} has failed: repeat it before waiting"
+                )
             if (own := await self._confirm_own_files(object_key)) is None:
                 status = await self._poll_milestone(object_key, milestone)
                 if status.has_other_exposures and not force:
@@ -423,6 +436,7 @@ class AsyncIngestClient(AsyncClient):
             return await self._request_json(request, ObjectStatus)
 
         status = await _retry_operation(attempt_abandonment, object_key, timeout_s)
+        self._failed_keys.pop(object_key, None)
         if own := self._own_files.get(object_key):
             abandoned = set(status.abandoned_files).intersection(names or ())
             own.uploaded_files = {file for file in own.uploaded_files if file.name not in abandoned}
@@ -487,18 +501,24 @@ class AsyncIngestClient(AsyncClient):
             camera_id = declaration.camera_id or secrets.token_hex(16)
             declaration = msgspec.structs.replace(declaration, camera_id=camera_id, is_single_host=True)
 
+        is_stored = False
+
         async def attempt_submission() -> ObjectStatus:
+            nonlocal is_stored
             token, clocks = await (
                 token_requests.pop() if token_requests else self._fetch_token(object_key, resubmit)
             )
             await self._upload_declared_files(
                 msgspec.structs.replace(declaration, token=token, clocks=clocks), uploader
             )
+            is_stored = True
+            self._failed_keys.pop(object_key, None)
             status = await self._poll_milestone(object_key, milestone)
             sealed_files = sorted(list_sealed_files(status))
             try:
                 await uploader.check_digests(sealed_files)
             except ConflictError as error:
+                is_stored = False
                 # Another replica may have sealed these files. Only a plan states the final decision.
                 raise _MilestonePendingError(f"contested: {error}") from error
             if unsealed := uploader.paths_by_name.keys() - {file.name for file in sealed_files}:
@@ -512,6 +532,10 @@ class AsyncIngestClient(AsyncClient):
             self._unfinished_file_count += len(declaration.files)
             try:
                 return await _retry_operation(attempt_submission, object_key, timeout_s, uploader)
+            except BaseException as error:
+                if not is_stored or isinstance(error, ConflictError):
+                    self._failed_keys[object_key] = None
+                raise
             finally:
                 self._unfinished_file_count -= len(declaration.files)
 

@@ -313,6 +313,8 @@ class BatchAdvertisement(Message, frozen=True):
     """False from a gateway none of whose stream workers responds."""
     lost: SequenceSet | None = EMPTY_SEQUENCES
     """From a voter, the batches that it has voted on and may lack. None if it cannot tell."""
+    unreported: dict[str, SequenceSet] = msgspec.field(default_factory=dict)
+    """To a sibling: by site, the accepted values whose commit that site may not know."""
     partial_evidence_age_s: float | None = None
     """From a voter, the age of its newest advertisement that is no evidence only because of losses."""
 

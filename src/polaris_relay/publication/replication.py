@@ -426,11 +426,17 @@ class BatchReplicator:
         for sibling in filter(None, map(self._peers.get, self._local_ledgers)):
             # Its siblings may have committed without this ledger since their last advertisement.
             is_recent = now < sibling.advertisement_time + self._config.settings.link_timeout_s
-            if is_recent and sibling.advertisement.lost is not None:
-                recorded.append(sibling.sequences | sibling.advertisement.lost)
+            if is_recent and (lost := sibling.advertisement.lost) is not None:
+                accepted = sibling.advertisement.unreported.get(site, EMPTY_SEQUENCES)
+                recorded.append(sibling.sequences | lost | accepted)
         if 2 * len(recorded) <= 1 + len(self._local_ledgers):
             return None
         return reduce(or_, recorded, unreported) - self._batches.sequences - self.refused
+
+    def _list_unreported_batches(self) -> dict[str, SequenceSet]:
+        if (record := self.record) is None:
+            return {}
+        return {site: found for site in self._other_sites if (found := record.find_unreported_batches(site))}
 
     def _list_recipients(self, now: float) -> list[str]:
         if self._is_gateway:
@@ -466,6 +472,7 @@ class BatchReplicator:
             is_writable=self._batches.is_writable,
             is_serving=self._is_serving,
             lost=self._find_lost_batches(peer_name, now),
+            unreported=self._list_unreported_batches() if peer_name in self._local_ledgers else {},
             partial_evidence_age_s=now - self._partial_evidence_time
             if self._is_voter and now < self.partial_evidence_expiry_time
             else None,
