@@ -10,7 +10,7 @@ A lead that reproduced has a bug ID and a file of its own. K252 to K255 are unus
 | L4 | K123 | |
 | L5 | K176 | See the histories below. |
 | L6 | K47, K124, K125 | Lagging buckets at real size need several machines, and were not tried. |
-| L7 | | `reference add --json` printed its warning in 7 of 7 runs. Audit seeds 921 and 923 were not repeated. |
+| L7 | | `reference add --json` printed its warning in 7 of 7 runs. Audit seed 921 passed at 20dca5e on 32 cores (see K64); 923 was not repeated. |
 | L8 | K50, K51, K126 | Past the preallocated votes of a full disk, 6 of 12 images waited with the cause named, and committed within 2 s of new space. |
 | L9 | K144, K148 | After a restore of every data directory, a repeated image got its batch in 0.7 s. A connected subscriber received the ID again, because every site had forgotten it. |
 | L10 | K67, K76, K112 | |
@@ -35,7 +35,6 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
   after its `ID+2` was saved.
 - `verify` exited with 1 in four of six polls during a rolling upgrade under load. Images in transit count as missing, but that was not confirmed as the cause.
 - With both gateways incomplete, `polaris alerts` once used the reply of the cut-off one, with a warning, although the other had six newer batches.
-- The case of a deleted second copy (O8) passed `verify` in one of four runs at b134a68. The files may have been found and copied again before it read them.
 - An image with a file named " .." never reached MinIO.
 
 ## Seen outside a cluster

@@ -415,3 +415,24 @@ async def test_verification_names_the_intact_files_that_no_manifest_lists(open_s
     assert (await store.confirm_share(manifest, False, {})).unlisted_files == (intact, corrupt)
     assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [], unlisted_files=(intact,))
     assert list_claimed_indexes(store, manifest) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    "is_already_detected",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K319: the index no longer lists the file"
+            ),
+        ),
+    ],
+)
+async def test_verification_reports_a_deleted_file_that_is_not_repaired_yet(open_store, is_already_detected):
+    store = await open_store()
+    samples, manifest = await store_image(store)
+    (await store.get_path(samples[1].key)).unlink()
+    if is_already_detected:
+        assert await store.get_path(samples[1].key) is None
+    assert (await store.confirm_share(manifest, True, {})).missing == (1,)
