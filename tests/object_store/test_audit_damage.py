@@ -17,7 +17,6 @@ from tests.storage.samples import create_manifest
 from tests.testbed.test_audit import CONFIG
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K337: only a relay's file has this allowance")
 @pytest.mark.parametrize("fault", ["object_lost", "object_altered"])
 async def test_damaged_object_counts_only_until_the_site_has_marked_it(minio, tmp_path, fault):
     minio.client.create_bucket(Bucket="audit")

@@ -63,6 +63,8 @@ class CopyInspector:
         self._rotten_inodes: dict[tuple[str, Path, Path], int] = {}
         """By site, original and path. An entry stays, because a rollback can restore its file."""
         self._undetected_rot: set[tuple[str, Path]] = set()
+        self._detection_time_readers: dict[tuple[str, Path], Callable[[], float]] = {}
+        """By site and original, for each object that was damaged in a bucket."""
 
     def get_copy_path(self, relay: str, key: ObjectKey, original: Path) -> Path:
         return self._get_directory(relay, key) / original.name
@@ -94,6 +96,7 @@ class CopyInspector:
             self.has_copy(site, key, original, read_copy)
             or self._loss_times.get((site, original), -math.inf) > since
             or (site, original) in rotten_copies
+            or self._detection_time_readers.get((site, original), lambda: -math.inf)() > since
             for original in originals or self.originals[key]
         )
 
@@ -139,6 +142,13 @@ class CopyInspector:
         if inode := _get_inode(path):
             self._rotten_inodes[self._config.nodes[relay].site, original, path] = inode
             self._update_undetected_rot()
+
+    def record_bucket_damage(
+        self, site: str, key: ObjectKey, original: Path, read_detection_time: Callable[[], float]
+    ) -> None:
+        """`read_detection_time` returns the monotonic time at which `site` found the damage, or infinity."""
+        self._corrupted_copies.add((site, key, original))
+        self._detection_time_readers[site, original] = read_detection_time
 
     def record_disk_loss(self, node_name: str) -> set[ObjectKey]:
         """Record the copies that the killed node `node_name` is about to lose, and return their objects."""

@@ -5,7 +5,9 @@ The nodes reach MinIO through an emulated link, so the audit can read the bucket
 
 import asyncio
 import contextlib
+import math
 import random
+import time
 from collections import Counter
 from collections.abc import AsyncIterator, Callable
 from functools import partial
@@ -15,6 +17,8 @@ from blake3 import blake3
 
 from polaris_relay.config.cluster import ClusterConfig, ObjectStoreConfig
 from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.manifest import decode_manifest
+from polaris_relay.protocol.object_store_messages import RecordKind
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.minio import MinioServer, run_minio
 from polaris_relay.testbed.network.addresses import LOOPBACK_HOST
@@ -82,6 +86,17 @@ class AuditBucket:
             counts[kind] += 1
         return counts
 
+    def _read_marker_time(self, key: ObjectKey) -> float:
+        """Return the monotonic time at which the site marked `key` as damaged, or infinity if it has not."""
+        listing = self._minio.client.list_objects_v2(Bucket=_BUCKET, Prefix=f"{RecordKind.DAMAGE}/")
+        wall_time = math.inf
+        for marker in listing.get("Contents", ()):
+            name = RecordKind.MANIFEST + marker["Key"].removeprefix(RecordKind.DAMAGE)
+            with contextlib.suppress(self._minio.client.exceptions.NoSuchKey):
+                if decode_manifest(self._minio.read_object(_BUCKET, name)).object_key == key:
+                    wall_time = min(wall_time, marker["LastModified"].timestamp())
+        return wall_time - time.time() + time.monotonic()
+
     def _set_link(self, conditions: str) -> None:
         for direction_index in range(2):
             self._link.run_command(f"set {direction_index} {conditions}")
@@ -100,7 +115,7 @@ class AuditBucket:
                 < _MIN_OTHER_SITES
             ):
                 continue
-            inspector.record_bit_rot(config.list_ledgers(BUCKET_SITE)[0], key, original)
+            inspector.record_bucket_damage(BUCKET_SITE, key, original, partial(self._read_marker_time, key))
             name = f"{key.kind}s/{key.object_id}/{original.name}"
             if kind == "object_lost":
                 self._minio.client.delete_object(Bucket=_BUCKET, Key=name)
