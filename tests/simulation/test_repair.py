@@ -314,3 +314,60 @@ def test_image_is_not_reported_saved_because_of_a_site_that_is_gone(create_clust
         process.crash_process()
     cluster.wait_until(lambda: not has_reached(core, key, Milestone.SAVED), "the withdrawal", 5.0)
     assert has_reached(core, key, Milestone.HELD)
+
+
+def list_verify_problems(cluster, site, file):
+    core, reports = cluster.ledgers[f"{site}-ledger"].machine, []
+    sequences = core.manifests.list_sequences(file.object_key)
+    core.verifier.start_verification(
+        sequences, lambda item, _: reports.append(item.report), cluster.scheduler.now
+    )
+    cluster.wait_until(lambda: reports, "the report")
+    return [(problem.problem, problem.file_names) for problem in reports[0].problems]
+
+
+def quarantine_copy(relay, file):
+    relay.corrupt_file(file)
+    assert not relay._store.verify_file(file)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K319: the index no longer lists the file")
+@pytest.mark.parametrize("file_count", [1, 2])
+@pytest.mark.parametrize("relay_index", [0, 1])
+def test_verification_reports_a_lost_second_copy_until_it_is_made_again(
+    create_cluster, file_count, relay_index
+):
+    cluster = create_cluster()
+    files = save_images(cluster, file_sizes={f"D{index}.fits": 1000 for index in range(file_count)})
+    assert not list_verify_problems(cluster, "summit", files[0])
+    wait_for_second_copies(cluster, files, "archive")
+    cluster.scheduler.advance_clock(1.0)
+    requests = cluster.network.add_filter(FileRequest, source=simulation.ARCHIVE)
+    quarantine_copy(cluster.relays[f"archive-relay-{relay_index}"], files[0])
+    for delay_s in (0.0, 1.0, 50.0):  # The last includes the rebalancer's STALL_TIMEOUT_S.
+        cluster.scheduler.advance_clock(delay_s)
+        assert list_verify_problems(cluster, "archive", files[0]) == [("missing", [files[0].name])]
+    cluster.network.release_filter(requests)
+    cluster.wait_until(lambda: "archive" in find_second_copies(cluster, files)[0], "the repair")
+    assert not list_verify_problems(cluster, "archive", files[0])
+
+
+@pytest.mark.parametrize("reason", ["no space", "preceding site"])
+def test_verification_ignores_a_lost_second_copy_that_is_no_longer_due(create_cluster, reason):
+    cluster = create_cluster()
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster, file_sizes={"D0.fits": 1_000_000})
+    wait_for_second_copies(cluster, files, "summit")
+    cluster.scheduler.advance_clock(1.0)
+    holdings = cluster.ledgers[simulation.SUMMIT].machine.holdings
+    manifests = cluster.ledgers[simulation.SUMMIT].machine.manifests
+    (first_owner,) = holdings.assign_shares(*manifests.list_manifests(files[0].object_key))
+    (relay,) = (r for r in list_holders(cluster, files[0]) if r.site == "summit" and r.name != first_owner)
+    quarantine_copy(relay, files[0])
+    if reason == "no space":
+        set_capacity(cluster, ["summit"], 0.3)
+    else:
+        cut_links(cluster, [])
+    cluster.scheduler.advance_clock(30.0)
+    assert not relay.disk.holds_file(files[0])
+    assert not list_verify_problems(cluster, "summit", files[0])
