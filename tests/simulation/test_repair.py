@@ -331,7 +331,6 @@ def quarantine_copy(relay, file):
     assert not relay._store.verify_file(file)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K319: the index no longer lists the file")
 @pytest.mark.parametrize("file_count", [1, 2])
 @pytest.mark.parametrize("relay_index", [0, 1])
 def test_verification_reports_a_lost_second_copy_until_it_is_made_again(

@@ -161,6 +161,9 @@ async def test_corruption_is_found_only_by_a_read_and_then_removes_the_file_from
     assert await store.confirm_share(MANIFEST, True, CANDIDATES) == Share([1], [0])
     assert store.claims == ShareClaims(itemized={MANIFEST.sequence: RangeSet.from_range(1, 2)})
     assert not (await get_custody(store, SAMPLES[0])).blocks
+    assert await store.confirm_share(MANIFEST, True, CANDIDATES) == Share([1], [], lost=(0,))
+    await write_samples(store, SAMPLES[:1])
+    assert await store.confirm_share(MANIFEST, True, CANDIDATES) == Share([0, 1], [])
 
 
 async def test_quarantine_durably_revokes_every_manifest_of_the_object(backend):

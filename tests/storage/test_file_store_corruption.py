@@ -140,7 +140,7 @@ async def test_file_deleted_while_running_is_detected_without_a_query(open_store
     samples, manifest = await store_image(store)
     (await store.get_path(samples[2].key)).unlink()
     await wait_until(lambda: not store.claims.stored, timeout_s=30)
-    assert await store.confirm_share(manifest, True, {}) == Share([0, 1], [])
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 1], [], lost=(2,))
 
 
 async def test_files_deleted_while_stopped_are_not_reported_after_start(open_store, tmp_path):
@@ -297,7 +297,7 @@ async def test_confirmation_during_a_quarantine_claims_nothing(open_store, monke
     assert not store.claims.stored
     may_move.set()
     assert not await verification
-    assert await store.confirm_share(manifest, True, {}) == Share([0, 2], [])
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 2], [], lost=(1,))
     assert list_claimed_indexes(await open_store(), manifest) == [0, 2]
 
 
@@ -417,22 +417,19 @@ async def test_verification_names_the_intact_files_that_no_manifest_lists(open_s
     assert list_claimed_indexes(store, manifest) == [0, 1, 2]
 
 
-@pytest.mark.parametrize(
-    "is_already_detected",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K319: the index no longer lists the file"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_already_detected", [False, True])
 async def test_verification_reports_a_deleted_file_that_is_not_repaired_yet(open_store, is_already_detected):
     store = await open_store()
     samples, manifest = await store_image(store)
-    (await store.get_path(samples[1].key)).unlink()
+    path = await store.get_path(samples[1].key)
+    path.unlink()
     if is_already_detected:
         assert await store.get_path(samples[1].key) is None
-    assert (await store.confirm_share(manifest, True, {})).missing == (1,)
+    else:
+        assert (await store.confirm_share(manifest, True, {})).missing == (1,)
+    await store.close()
+    store = await open_store()
+    assert await store.confirm_share(manifest, True, {}) == Share([0, 2], [], lost=(1,))
+    await store.write_chunk(*samples[1].create_chunk())
+    await store.delete_files([sample.key for sample in samples])
+    assert await store.confirm_share(manifest, True, {}) == Share([], [])

@@ -94,6 +94,7 @@ class Custodian:
             bucket,
             self._bucket_requests,
             losses,
+            second_copies,
             check_batch,
         )
         self._evictor = Evictor(*common, inventories, find_extended)

@@ -101,6 +101,8 @@ class SecondCopyPlanner:
             )
         self._once_protected = EMPTY_SEQUENCES
         self._candidates = self._superseded = self._stalled = EMPTY_SEQUENCES
+        self._unplanned = EMPTY_SEQUENCES
+        """The held objects without a second copy for which the last plan makes none."""
         self._delayed, self._within_timeout = _ExpiringSet(), _ExpiringSet()
         self._committed = self._releasable = EMPTY_SEQUENCES
         self._batch_times = (-math.inf, -math.inf)
@@ -129,6 +131,11 @@ class SecondCopyPlanner:
     def keeps_second_copy(self, sequence: SequenceNumber) -> bool:
         return sequence in self._holdings.with_second_copies and sequence not in self._superseded
 
+    def expects_second_copy(self, sequence: SequenceNumber) -> bool:
+        """Whether this site keeps, or is going to make, a second copy of the held object."""
+        is_planned = sequence not in self._unplanned and sequence not in self._superseded
+        return is_planned or self.keeps_second_copy(sequence)
+
     def handle_tick(self, stalled: SequenceSet, now: float) -> None:
         """`stalled` are objects whose files cannot be copied or released at present."""
         if now < self._next_plan_time:
@@ -144,6 +151,8 @@ class SecondCopyPlanner:
             self.releases, previous = self._select_releases(-spare_bytes), {}
         if self._context.placement.count_hosts(self._context.site, self._holdings.absent_relays) > 1:
             self._select_additions(previous, is_gap, now)
+        single_copies = self._holdings.receipts - self._holdings.duplicated
+        self._unplanned = single_copies - self.planned - (self._candidates & stalled)
 
     def _detect_gap(self, now: float) -> bool:
         """Return whether work that starts now stays off the alert path. An archive is never on it."""

@@ -4,6 +4,7 @@ A damaged file is quarantined by its relay, which withdraws the site's receipt, 
 """
 
 import itertools
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import partial
@@ -14,6 +15,7 @@ from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
+from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.identifiers import FileKey
@@ -91,9 +93,11 @@ class Verifier:
         bucket: BucketContents,
         bucket_requests: BucketRequestTracker,
         losses: LossDetector,
+        second_copies: SecondCopyPlanner,
         check_batch: BatchCheck,
     ) -> None:
         self._losses = losses
+        self._second_copies = second_copies
         self._site = site
         self._manifests = manifests
         self._holdings = holdings
@@ -156,6 +160,19 @@ class Verifier:
         else:
             callback(None, now)
 
+    def _find_unrepaired_names(self, result: ShareQueryResult) -> set[str]:
+        """Return the files that a relay has lost, and of which the site has one copy and expects two."""
+        manifest = result.manifest
+        lost = set[int]().union(*(reply.lost for reply in result.replies.values()))
+        if not lost or result.missing_entries:
+            return set()
+        has_second_copy = self._second_copies.expects_second_copy(manifest.sequence)
+        expected_counts = Counter(
+            itertools.chain(*self._holdings.assign_shares(manifest, has_second_copy).values())
+        )
+        held_counts = Counter(itertools.chain(*result.shares.values()))
+        return {manifest.entries[i].file.name for i in lost if held_counts[i] < expected_counts[i]}
+
     def _record_outcome(
         self,
         verification: Verification,
@@ -176,6 +193,7 @@ class Verifier:
         if corrupt_names:
             report.problems.append(VerifyProblem(str(manifest.object_key), "corrupt", corrupt_names))
         deleted_names = {manifest.entries[i].file.name for reply in replies for i in reply.missing}
+        deleted_names |= self._find_unrepaired_names(result)
         if redundant_names := sorted(deleted_names - set(() if bucket_reply else missing_names)):
             report.problems.append(VerifyProblem(str(manifest.object_key), "missing", redundant_names))
         if bucket_reply:

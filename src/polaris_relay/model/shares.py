@@ -137,3 +137,5 @@ class Share(msgspec.Struct, frozen=True):
     """Indexed files that this verification did not find on the disk."""
     unlisted_files: tuple[FileKey, ...] = ()
     """Files of the object that no confirmed manifest lists. A verification names only the intact ones."""
+    lost: tuple[int, ...] = ()
+    """Files that were found missing or corrupt before this verification, and have not been stored again."""

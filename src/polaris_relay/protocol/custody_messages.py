@@ -198,6 +198,7 @@ class ShareReply(Message, frozen=True):
     faults: tuple[StorageFault, ...] = ()
     missing: tuple[int, ...] = ()
     unlisted_files: tuple[FileKey, ...] = ()
+    lost: tuple[int, ...] = ()
 
 
 class ReleaseFiles(Message, frozen=True):

@@ -193,6 +193,7 @@ class ShareReporter:
             share.faults,
             share.missing,
             share.unlisted_files,
+            share.lost,
         )
         self._outbox.send(ledger, reply)
 

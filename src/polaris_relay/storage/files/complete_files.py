@@ -176,7 +176,7 @@ class CompleteFiles:
                 logger.error(
                     "stored file is missing: %s", path, extra={"image_id": file.object_key.object_id}
                 )
-                self._index.remove_entry(file, is_alternate)
+                self._index.remove_entry(file, is_alternate, is_lost=True)
                 self._counters.increment("lost_files")
             return None
         indexed = entry.get_file(file.object_key) if entry else None
@@ -228,7 +228,7 @@ class CompleteFiles:
     def _quarantine_file(self, file: FileKey, path: Path) -> None:
         with self._index.suspend_claims([file.object_key]):
             destination = durable.quarantine_file(path, self._layout.quarantine_directory)
-            self._index.remove_entry(file, self._is_alternate(file, path))
+            self._index.remove_entry(file, self._is_alternate(file, path), is_lost=True)
         self._counters.increment("quarantined_files")
         logger.error(
             "digest mismatch: file=%s quarantined=%s",

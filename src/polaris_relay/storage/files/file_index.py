@@ -68,6 +68,8 @@ class ObjectRow(msgspec.Struct, array_like=True):
     key: ObjectKey
     entries: dict[str, IndexEntry] = {}
     sequences: SequenceSet = EMPTY_SEQUENCES
+    lost_files: set[tuple[str, bytes]] = set()
+    """The name and digest of each file that was found missing or corrupt, and has not been stored again."""
 
 
 class Summary(msgspec.Struct, frozen=True):
@@ -147,18 +149,27 @@ class FileIndex:
         with self._lock_row(key) as row:
             return row.sequences
 
+    def find_lost_entries(self, manifest: Manifest) -> RangeSet:
+        """Return the indexes of the manifest's entries whose files are in `ObjectRow.lost_files`."""
+        with self._lock_row(manifest.object_key) as row:
+            files = enumerate(entry.file for entry in manifest.entries)
+            return RangeSet.from_values(i for i, file in files if (file.name, file.digest) in row.lost_files)
+
     def add_entry(self, file: FileKey, is_alternate: bool, mtime_ns: int) -> None:
         entry_key = _get_entry_key(file, is_alternate)
         with self._lock_row(file.object_key) as row:
             used_bytes = self.summary.used_bytes + (0 if entry_key in row.entries else file.size)
             self.summary = replace(self.summary, used_bytes=used_bytes)
             row.entries[entry_key] = IndexEntry(file.name, file.size, file.digest, is_alternate, mtime_ns)
+            row.lost_files.discard((file.name, file.digest))
             self._dirty_rows[row.key] = row
 
-    def remove_entry(self, file: FileKey, is_alternate: bool) -> None:
+    def remove_entry(self, file: FileKey, is_alternate: bool, *, is_lost: bool = False) -> None:
         with self._lock_row(file.object_key) as row:
             if entry := row.entries.pop(_get_entry_key(file, is_alternate), None):
                 self.summary = replace(self.summary, used_bytes=self.summary.used_bytes - entry.size)
+                if is_lost:
+                    row.lost_files.add((entry.name, entry.digest))
                 self._revoke_row(row)
 
     def invalidate_file(self, file: FileKey) -> list[IndexEntry]:
@@ -274,12 +285,15 @@ class FileIndex:
             raise RetryableError(f"cannot open {self._layout.catalog_path}")
         self._database.check_file()
         with self._mutex:
-            rows = [replace(row, entries=row.entries.copy()) for row in self._dirty_rows.values()]
+            rows = [
+                replace(row, entries=row.entries.copy(), lost_files=row.lost_files.copy())
+                for row in self._dirty_rows.values()
+            ]
             self._cached_rows.update(self._dirty_rows)  # This measures the rows that have grown.
             self._dirty_rows.clear()
             summary, revocation_count = self.summary, self._revocation_count
         for row in rows:
-            if row.entries or row.sequences:
+            if row.entries or row.sequences or row.lost_files:
                 self._database.write(
                     "REPLACE INTO objects VALUES (?, ?)", (str(row.key), encode_record(row)), key=row.key
                 )

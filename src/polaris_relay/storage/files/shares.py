@@ -83,7 +83,8 @@ def confirm_share(
     store.index.commit()
     if faults:
         logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
-    return Share(list(held), corrupt, tuple(faults), missing, unlisted_files)
+    lost = {*store.index.find_lost_entries(manifest)}.difference(held, corrupt, missing) if verify else ()
+    return Share(list(held), corrupt, tuple(faults), missing, unlisted_files, tuple(sorted(lost)))
 
 
 def _list_unlisted_files(store: ChunkStore, manifest: Manifest, verify: bool) -> tuple[FileKey, ...]:

@@ -22,6 +22,8 @@ class RelayDisk:
 
     blocks: dict[FileKey, RangeSet] = dataclasses.field(default_factory=dict)
     corrupt_files: set[FileKey] = dataclasses.field(default_factory=set)
+    lost_files: set[FileKey] = dataclasses.field(default_factory=set)
+    """Quarantined, and not stored again."""
     manifests: dict[SequenceNumber, Manifest] = dataclasses.field(default_factory=dict)
     claims: ShareClaims = NO_CLAIMS
     uploads: dict[tuple[bytes, FileKey], None] = dataclasses.field(default_factory=dict)
@@ -68,6 +70,8 @@ class MemoryFileStore:
         if file not in self._disk.blocks and file.size > self.free_bytes - reserved_bytes:
             return False
         self._disk.blocks[file] = self._disk.blocks.get(file, EMPTY_RANGES) | blocks
+        if self._disk.is_complete(file):
+            self._disk.lost_files.discard(file)
         self._on_sync(file)
         return True
 
@@ -99,12 +103,16 @@ class MemoryFileStore:
     def verify_file(self, file: FileKey) -> bool:
         if file in self._disk.corrupt_files:
             self.delete_file(file)
+            self._disk.lost_files.add(file)
         return self.get_custody(file).is_complete
 
     def confirm_share(self, manifest: Manifest, verify: bool, candidates: dict[ShareRule, RangeSet]) -> Share:
         self._disk.manifests[manifest.sequence] = manifest
         self.manifests = self.manifests.with_number(manifest.sequence)
         share = Share([], [])
+        lost = [
+            i for i, entry in enumerate(manifest.entries) if verify and entry.file in self._disk.lost_files
+        ]
         for index, entry in enumerate(manifest.entries):
             if not self._disk.is_complete(entry.file) and self.get_custody(entry.file).is_complete:
                 self.write_blocks(entry.file, entry.file.all_blocks, Urgency.BACKLOG)
@@ -116,7 +124,8 @@ class MemoryFileStore:
         listed = {e.file for item in disk.manifests.values() if item.object_key == key for e in item.entries}
         files = sorted({file for file in disk.blocks if file.object_key == key} - listed)
         unlisted = tuple(f for f in files if disk.is_complete(f) and (not verify or self.verify_file(f)))
-        return Share(share.held, share.corrupt, unlisted_files=unlisted)
+        lost = [index for index in lost if index not in held]
+        return Share(share.held, share.corrupt, unlisted_files=unlisted, lost=tuple(lost))
 
     def record_evictions(self, sequences: SequenceSet) -> None:
         self._disk.claims = self.claims.with_evictions(sequences)
