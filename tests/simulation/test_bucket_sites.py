@@ -13,6 +13,7 @@ from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.shares import NO_CLAIMS
+from polaris_relay.protocol.custody_messages import FilesStored
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.object_store_messages import (
     BucketReply,
@@ -20,11 +21,12 @@ from polaris_relay.protocol.object_store_messages import (
     RecordKind,
     RestoreRequest,
 )
+from polaris_relay.storage.space import get_reserved_bytes
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
-from tests.simulation.test_repair import cut_links, save_images
+from tests.simulation.test_repair import OCEAN_LINKS, cut_links, save_images
 from tests.simulation.test_small_disks import (
     FILE_SIZES,
     count_files,
@@ -248,3 +250,47 @@ def test_repair_avoids_the_relays_that_cannot_reach_their_bucket(
     serve_restores()
     delete_files(cluster, "main", files)
     cluster.wait_until(lambda: count_files(cluster, "main", files) == len(files), "the repair", timeout_s)
+
+
+def record_restores(cluster):
+    """Serve each RestoreRequest as a relay's ObjectStoreService does. Returns the restored files."""
+    restores, restored_files = cluster.network.add_filter(RestoreRequest), []
+
+    def serve_restores():
+        while restores.withheld:
+            name, envelope = restores.withheld.pop(0)
+            request, relay = envelope.message.request, cluster.relays[name]
+            for file in itertools.chain(*request.files_by_target.values()):
+                spare_bytes = relay._store.free_bytes - 2 * get_reserved_bytes(relay.disk.capacity_bytes)
+                if not relay.disk.holds_file(file) and file.size <= spare_bytes:
+                    relay.disk.blocks[file] = file.all_blocks
+                    restored_files.append(file)
+                    message = Envelope(name, FilesStored([file]), cluster.scheduler.now)
+                    cluster.ledgers[BASE].receive_message(message)
+            relay.receive_message(Envelope(envelope.source, request, envelope.sent_time))
+        cluster.scheduler.call_later(0.2, serve_restores)
+
+    serve_restores()
+    return restored_files
+
+
+def start_restores_on_backup_link(cluster, image_count):
+    """Each image of 20 MB takes 16 s on the link, and puts `base` below its limit of free space."""
+    limit_capacity(cluster, "base", 33_000_000)
+    cut_links(cluster, OCEAN_LINKS)
+    files = []
+    for _ in range(image_count):
+        files += save_images(cluster, file_sizes={"D0.fits": 20_000_000})
+        cluster.wait_until(lambda: not count_files(cluster, "base", files), "the release")
+    cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
+    restored_files = record_restores(cluster)
+    cut_links(cluster, [name for name in OCEAN_LINKS if name != "base-main-backup"])
+    return files, restored_files
+
+
+@pytest.mark.xfail(strict=True, reason="K338: a restored file is released at once")
+def test_small_site_keeps_a_restored_file_while_it_sends_it(create_bucket_cluster):
+    cluster = create_bucket_cluster("base", retention_s=1e6, deadline_s=10.0)
+    files, restored_files = start_restores_on_backup_link(cluster, 2)
+    cluster.wait_until(lambda: count_files(cluster, "main", files) == len(files), "the backlog", 120.0)
+    assert restored_files == files
