@@ -288,9 +288,42 @@ def start_restores_on_backup_link(cluster, image_count):
     return files, restored_files
 
 
-@pytest.mark.xfail(strict=True, reason="K338: a restored file is released at once")
 def test_small_site_keeps_a_restored_file_while_it_sends_it(create_bucket_cluster):
     cluster = create_bucket_cluster("base", retention_s=1e6, deadline_s=10.0)
     files, restored_files = start_restores_on_backup_link(cluster, 2)
     cluster.wait_until(lambda: count_files(cluster, "main", files) == len(files), "the backlog", 120.0)
     assert restored_files == files
+
+
+def test_restored_file_is_released_when_its_site_is_full(create_bucket_cluster):
+    cluster = create_bucket_cluster("base", retention_s=1e6, deadline_s=10.0)
+    files, restored_files = start_restores_on_backup_link(cluster, 1)
+    cluster.wait_until(lambda: restored_files, "the restore")
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "base", files), "the release", 5.0)
+
+
+def test_site_releases_the_files_that_another_site_fetches_last(create_bucket_cluster):
+    cluster = create_bucket_cluster("base", retention_s=1e6)
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster, 3, file_sizes={"D0.fits": 20_000_000})
+    cluster.wait_until(lambda: len(cluster.ledgers[BASE].machine.bucket.held) == 4, "the uploads")
+    cut_links(cluster, [name for name in OCEAN_LINKS if name != "base-main-backup"])
+    cluster.scheduler.advance_clock(3.0)
+    limit_capacity(cluster, "base", 30_000_000)
+    cluster.scheduler.advance_clock(3.0)
+    assert [count_files(cluster, "base", [file]) for file in (files[0], files[-1])] == [1, 0]
+
+
+@pytest.mark.xfail(strict=True, reason="K338: no release makes space for a restore")
+def test_site_makes_space_to_restore_a_large_file_for_another_site(create_bucket_cluster):
+    cluster = create_bucket_cluster("base", retention_s=1e6, deadline_s=10.0)
+    limit_capacity(cluster, "base", 33_000_000)
+    cut_links(cluster, OCEAN_LINKS)
+    files = save_images(cluster, file_sizes={"D0.fits": 20_000_000})
+    cluster.wait_until(lambda: not count_files(cluster, "base", files), "the release")
+    save_images(cluster, file_sizes={"D0.fits": 10_000_000})
+    cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
+    record_restores(cluster)
+    cut_links(cluster, [])
+    cluster.wait_until(lambda: count_files(cluster, "main", files), "the backlog", 40.0)

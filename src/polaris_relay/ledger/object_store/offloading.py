@@ -12,7 +12,7 @@ from functools import partial
 
 from polaris_relay.config.cluster import ObjectStoreConfig, SiteRole
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.holdings import REFILL_SPACE_MULTIPLE, SiteHoldings
+from polaris_relay.ledger.holdings import EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -204,17 +204,28 @@ class Offloader:
         return min(spare_bytes, refill_spare_bytes)
 
     def _list_due_manifests(self, candidates: SequenceSet, now: float) -> Iterator[Manifest]:
-        """Yield the objects to release, oldest first. Those that another site is about to fetch go last."""
-        in_use = self._inventories.find_needed_by_peers(candidates)
-        in_use |= candidates & SequenceSet.from_numbers(self._restore_times)
-        idle = candidates - in_use
+        """Yield the objects to release, oldest first.
+
+        Those that another site is about to fetch go last, newest first, because it fetches the oldest first.
+        Those just restored for it stay unless space is short enough for an eviction, where restores stop too.
+        """
+        needed = self._inventories.find_needed_by_peers(candidates)
+        restored = candidates & SequenceSet.from_numbers(self._restore_times)
+        idle = candidates - needed - restored
         spare_bytes = self._compute_spare_bytes()
         if spare_bytes < 0:
             iterate_oldest = partial(self._manifests.iterate_by_readout, wall_time=self._timeline.wall_time)
-            for manifest in itertools.chain(iterate_oldest(idle), iterate_oldest(in_use)):
-                if spare_bytes + sum(self._releases.values()) >= 0:
-                    return
-                yield manifest
+            shortage_bytes = self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE)
+            for ordered, required_bytes in (
+                (iterate_oldest(idle), -spare_bytes),
+                (iterate_oldest(restored - needed), -spare_bytes),
+                (map(self._manifests.get_manifest, reversed(needed - restored)), -spare_bytes),
+                (map(self._manifests.get_manifest, reversed(needed & restored)), shortage_bytes),
+            ):
+                for manifest in filter(None, ordered):
+                    if sum(self._releases.values()) >= required_bytes:
+                        return
+                    yield manifest
             return
         retention_s = self._config.local_retention_days * _SECONDS_PER_DAY
 
