@@ -194,10 +194,20 @@ class Offloader:
             self._releases[manifest.sequence] = manifest.total_bytes
             self._share_queries.start_query(manifest, self._check_shares)
 
+    def _find_next_restore_bytes(self) -> int:
+        """Return the size of the largest file of the first offloaded objects that another site lacks."""
+        needed = self._inventories.find_needed_by_peers(self._holdings.offloaded)
+        manifests = map(self._manifests.get_manifest, itertools.islice(needed, RELEASE_WINDOW_OBJECTS))
+        return max((entry.file.size for item in filter(None, manifests) for entry in item.entries), default=0)
+
     def _compute_spare_bytes(self) -> float:
         """An evicted object reaches the bucket only through a refill, which needs more free space."""
         holdings = self._holdings
         spare_bytes = holdings.compute_spare_bytes(PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction)
+        if restore_bytes := len(holdings.reports) * self._find_next_restore_bytes():
+            spare_bytes = min(
+                spare_bytes, holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE) - restore_bytes
+            )
         if not holdings.next_refill_bytes:
             return spare_bytes
         refill_spare_bytes = holdings.compute_spare_bytes(REFILL_SPACE_MULTIPLE) - holdings.next_refill_bytes
