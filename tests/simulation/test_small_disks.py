@@ -10,6 +10,7 @@ from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.ledger.health_facts import find_space_shortage
 from polaris_relay.ledger.status import get_object_status
+from polaris_relay.ledger.verification import SCRUB_PASS_INTERVAL_S
 from polaris_relay.model.api import Abandonment
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.manifest import Exposure
@@ -504,24 +505,48 @@ def test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted(site, l
     assert not requests.withheld
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K224: no ledger knows of the file")
-@pytest.mark.parametrize("is_sealed", [False, True], ids=["never sealed", "lost ledger disk"])
-def test_full_base_evicts_a_file_of_which_it_has_no_record(is_sealed):
-    cluster = create_cluster()
-    if is_sealed:
-        aborted_files, retake_files = retake_exposure(cluster, "base")
-        delete_files(cluster, "archive", aborted_files)
-        limit_capacity(cluster, "base", 0)
-        cluster.wait_until(lambda: not count_files(cluster, "base", retake_files), "the eviction")
+@pytest.mark.parametrize("ledger_count", [1, 3], ids=["lost ledger disk", "other active ledger"])
+def test_scrubber_finds_the_file_without_a_manifest_that_a_ledger_has_no_record_of(ledger_count):
+    options = SimulationOptions(Scope.SYSTEM, 1, 0, {"base": ledger_count}, tick_interval_s=0.2)
+    cluster = ScriptedCluster(options)
+    aborted_files, retake_files = retake_exposure(cluster, "base")
+    delete_files(cluster, "archive", aborted_files)
+    limit_capacity(cluster, "base", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "base", retake_files), "the eviction")
+    assert count_files(cluster, "base", aborted_files)
+    if ledger_count == 1:
         cluster.lose_disk(BASE)
     else:
-        aborted = cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000))
-        aborted_files = upload_once(cluster, aborted, stalled=NAMES[1:]).files.values()
-        cluster.scheduler.advance_clock(3.0)
-        cluster.relays["summit-relay-0"].replace_disk(None)
-        cluster.relays["summit-relay-0"].start_process()
-        cluster.lose_disk(SUMMIT)
-        limit_capacity(cluster, "base", 0)
+        cluster.ledgers[BASE].crash_process()
+    timeout_s = 2 * SCRUB_PASS_INTERVAL_S + 20.0  # The first pass begins after two intervals.
+    cluster.wait_until(lambda: not count_files(cluster, "base", aborted_files), "the eviction", timeout_s)
+
+
+@pytest.mark.parametrize(
+    "is_retaken",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K224: no ledger knows of the file"
+            ),
+        ),
+    ],
+)
+def test_full_base_evicts_a_file_of_which_it_has_no_record(is_retaken):
+    cluster = create_cluster()
+    aborted = cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000))
+    aborted_files = upload_once(cluster, aborted, stalled=NAMES[1:]).files.values()
+    cluster.scheduler.advance_clock(3.0)
+    cluster.relays["summit-relay-0"].replace_disk(None)
+    cluster.relays["summit-relay-0"].start_process()
+    cluster.lose_disk(SUMMIT)
+    if is_retaken:
+        cluster.camera.submit_until_finished(retake := create_rival(aborted))
+        cluster.wait_until(lambda: retake.is_finished, "the retake")
+    assert count_files(cluster, "base", aborted_files)
+    limit_capacity(cluster, "base", 0)
     cluster.scheduler.advance_clock(20.0)
     assert not count_files(cluster, "base", aborted_files)
 
@@ -575,10 +600,22 @@ def test_camera_that_reaches_only_a_sibling_ledger_gets_the_last_free_space():
     assert declare_again(cluster, submission, sibling).uploads
 
 
+def submit_burst(cluster):
+    """Submit 9 images of 10 MB, once the ledger knows that the summit has space for only one."""
+    limit_capacity(cluster, "summit", 15_000_000)
+    cluster.scheduler.advance_clock(1.0)
+    return [cluster.submit_object() for _ in range(9)]
+
+
+def test_summit_with_space_for_one_image_takes_a_burst_without_a_stall():
+    cluster = create_cluster(deadline_s=10.0)
+    for count in range(1, len(submit_burst(cluster)) + 1):
+        cluster.wait_until(lambda count=count: len(cluster.checker.published) >= count, "the next batch", 5.0)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K303: each image waits for an eviction")
 def test_burst_at_a_summit_with_space_for_one_image_meets_the_deadline():
     cluster = create_cluster(deadline_s=10.0)
-    limit_capacity(cluster, "summit", 15_000_000)
-    submissions = [cluster.submit_object() for _ in range(9)]
+    submissions = submit_burst(cluster)
     cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
     assert len(cluster.checker.published) == len(submissions)
