@@ -13,12 +13,17 @@ sites have read, with the image. They are there because uploads are pushed befor
 names the unlisted files, and the ledger stores the set of such objects. Each round of evictions takes one of them whose image has gone. If two sites
 lack the files, it has them sent there, and tries again later.
 
-**Open.** The files stay if the ledger loses its disk, or another becomes active, between the two evictions. Finding them again would take a query of
-every evicted image. They also stay if the summit loses every disk before the seal: requests name an object by its manifest, and none exists.
+A ledger that has lost its disk, or has become active between the two evictions, lacks that set. The scrubber queries the evicted images too, so its
+next pass restores the set. In the simulator the files went after 28 to 37 s, at both sites.
+
+**Open.** The files stay if the summit loses every disk before the seal, and no image takes the ID again. Queries, verifications and releases all name an object
+by its manifest, and none exists. A fix needs a second way to delete files, with new messages between all sites, and was not built. It would free the
+uploads that were in progress at one such loss.
 `main` and `archive` keep them on disk even with a bucket, because theirs are the last copies.
 
 **Tests.** In `tests/simulation/test_small_disks.py`: `test_eviction_deletes_the_files_of_a_submission_that_lost_the_id`,
-`test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted`, and the expected failure `test_full_base_evicts_a_file_of_which_it_has_no_record`.
+`test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted`, `test_scrubber_finds_the_file_without_a_manifest_that_a_ledger_has_no_record_of`,
+and the expected failure of `test_full_base_evicts_a_file_of_which_it_has_no_record`.
 Also `test_bucket_sites.py::test_full_site_evicts_the_file_that_a_release_to_its_bucket_has_left` and
 `tests/storage/test_file_store_corruption.py::test_verification_names_the_intact_files_that_no_manifest_lists`.
 

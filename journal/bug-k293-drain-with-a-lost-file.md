@@ -8,3 +8,5 @@ Found by an independent tester. With one file deleted at every site, `object_cou
 Each file is still released only after its owners have read their copies.
 
 **Test.** `tests/simulation/test_draining.py::test_drain_moves_the_other_files_of_an_image_with_a_lost_file`.
+
+**Cost.** Until the drain ends, the ledger repeats the share queries of each such image, in the window of 16 objects that it shares with other moves.
