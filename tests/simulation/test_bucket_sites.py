@@ -281,7 +281,7 @@ def start_restores_on_backup_link(cluster, image_count):
     files = []
     for _ in range(image_count):
         files += save_images(cluster, file_sizes={"D0.fits": 20_000_000})
-        cluster.wait_until(lambda: not count_files(cluster, "base", files), "the release")
+        cluster.wait_until(lambda files=files: not count_files(cluster, "base", files), "the release")
     cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
     restored_files = record_restores(cluster)
     cut_links(cluster, [name for name in OCEAN_LINKS if name != "base-main-backup"])
