@@ -21,6 +21,7 @@ from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.extensions import list_numbered_hdus, select_science_hdus
 from polaris_relay.pipeline.fits import rice
+from polaris_relay.pipeline.fits.hcompress import flag_altered_blanks
 from polaris_relay.pipeline.fits.world_coordinates import CelestialWcs, read_celestial_wcs
 from polaris_relay.pipeline.planes import PixelSummary, summarize_pixels
 from polaris_relay.pipeline.plugin import Image, Pixels
@@ -260,6 +261,11 @@ class FitsFile:
                 astropy_hdu = fits.CompImageHDU(bintable=astropy_hdu, do_not_scale_image_data=True)
                 blank = astropy_hdu.header.get("BLANK")  # ZBLANK may supply it.
             pixels = _scale_pixels(astropy_hdu.data, hdu.header, blank).reshape(math.prod(hdu.axes))
+            if hdu.is_compressed and hdu.header.get_text("ZCMPTYPE") == "HCOMPRESS_1":
+                stored, table = astropy_hdu.data.reshape(hdu.axes[1::-1]), self.astropy_hdus[hdu.index].data
+                heap_offset = hdu.header.get_count("THEAP", math.prod(hdu.header.get_axes("NAXIS")))
+                heap = np.frombuffer(self._data, np.uint8)[hdu.data_offset + heap_offset :]
+                pixels[flag_altered_blanks(stored, hdu.header, table, heap, blank).ravel()] = np.nan
             del astropy_hdu.data
         except MemoryError:
             raise
