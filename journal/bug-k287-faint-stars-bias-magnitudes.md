@@ -23,9 +23,12 @@ either image allow the correction of both.
 against 25. A tolerance for each star by its own error lost the real source of the DECam pair. Requiring 1.5 errors of a correction helped Gaussian stars, and
 doubled the errors above 0.1 for stars with wings.
 
+An inverse-variance mean of the stars, instead of the median, lowered the rms error under extinction only from 0.098 to 0.085 magnitudes in 60 frames, and from 0.096 to 0.094 for stars with wings.
+A variable star would bias it. Leaving the noisy aperture corrections out of the flux scale raised the errors to 0.102 and 0.127, and from 0.03 to 0.13 if only one image has wings.
+
 **Cost.** None.
 
 **Test.** `tests/pipeline/test_difficult_stars.py`: `test_faint_stars_that_agree_by_chance_do_not_change_a_magnitude` and
 `test_star_near_the_border_does_not_cancel_the_aperture_correction`.
 
-**Open.** The noise of faint stars remains in the flux scale, and `magnitudeErr` does not include it (`test_noise_of_faint_stars_does_not_change_a_magnitude`).
+**Open.** The noise of faint stars remains in the flux scale, and `magnitudeErr`, whose documented formula has no zero point error, does not include it (`test_noise_of_faint_stars_does_not_change_a_magnitude`).

@@ -9,4 +9,6 @@ still compared it with the Gaussian.
 
 **Failed attempt.** Using the same comparison for both also removed true warnings (K315), so it was undone.
 
+**Cost.** None, because no fix is in place.
+
 **Test.** `tests/pipeline/test_known_limits.py::test_vanished_moffat_star_has_no_flux_warning`, which is expected to fail.

@@ -22,11 +22,15 @@ weighs more than the sixth best. A single star again gives the scale only within
 **Failed attempt.** Choosing only among the stars that passed for constant left over 50 of the first row's misses. A warning from `min_relative_change` upward
 appeared in 20 of 400 ordinary exposures of the `tiny` sky, and five cluster tests that require batches without warnings failed.
 
+A later attempt took the change of seeing from the bright star, removed each faint star's width error from its flux, and used their weighted mean. In six kinds of field, the
+scale's rms error went from 3.1 to 7.2% to 2.2 to 7.1%. Of 90 changes of 12%, 18 stayed silent, against 31; of 90 changes of 8%, 49, against 50. Among galaxies it understated its own error by a
+factor of 2.3, which risks false alerts, so it was dropped.
+
 **Cost.** Of two bright stars that disagree, the constant one can get the alert, with the warning: in up to 13 of 20 pairs if extinction cancels the change and the seeing differs.
 The warning also appears without a change. One of 320 pairs without a change gained a false alert without a warning.
 
 **Open.** A lone bright star's change of 5 to about 15% can still have no alert and no warning (`test_small_change_of_the_only_bright_star_is_reported_or_named`).
-One star cannot show its own change. In the 3 remaining pairs without a constant bright star, no other star was usable and extinction cancelled the change to within 4%.
+One star cannot show its own change, and the faint stars limit any method: with their exact profile, twelve of 1,800 counts give the scale to 1.2%, and eight of 700 to 3.8%, so four errors are 5 and 15%. In the 3 remaining pairs without a constant bright star, no other star was usable and extinction cancelled the change to within 4%.
 
 **Test.** `tests/pipeline/test_difficult_stars.py`: `test_bright_variable_among_faint_stars_is_reported`, `test_two_bright_stars_among_faint_stars_determine_the_flux_scale`
 and `test_undetermined_flux_scale_of_bright_stars_is_named`.

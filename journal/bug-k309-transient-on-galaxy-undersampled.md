@@ -13,5 +13,3 @@
 **Cost.** In shifted, undersampled frames, one more fit for each peak.
 
 **Test.** `tests/pipeline/test_difficult_stars.py::test_transient_on_a_galaxy_among_undersampled_stars_is_reported`.
-
-**Limit.** The tolerance that the stars calibrate still applies to galaxies, as it did before K286. With sigma 0.4 in both images it was 30%, and hid these transients.

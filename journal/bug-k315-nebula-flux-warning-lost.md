@@ -8,4 +8,6 @@
 
 **Fix.** That fix is undone, and K288 is open again: a false warning is better than a wrong flux without one.
 
+**Cost.** The false warning of K288 returns. No flux or alert changes.
+
 **Test.** `tests/pipeline/test_difficult_stars.py::test_flux_bias_from_the_knots_of_a_nebula_is_named`.

@@ -21,6 +21,10 @@ _CLIP_SIGMA = 3.5
 _SIGNIFICANT_NOISE_RATIO = 1.2
 """A cell's own noise estimate is used above this multiple of the image's; below, it is sampling error."""
 _MIN_SATURATION_SIGMA = 50
+_MAX_DISCRETE_NOISE = 1.0
+"""In counts. Above this, the step would change a threshold by under 4%."""
+_MIN_STEP_COUNT = 3
+"""Samples that differ by one count from their neighbors. A constant image has no step."""
 
 
 @dataclass(frozen=True)
@@ -28,6 +32,8 @@ class SkyLevel:
     level: float
     noise: float
     """Standard deviation of one pixel, if the noise of neighboring pixels is independent."""
+    step: float = 0.0
+    """1 for whole counts with a noise below 1, which has far longer tails than a Gaussian. Else 0."""
 
     @property
     def bright_level(self) -> float:
@@ -78,7 +84,13 @@ def measure_sky_level(pixels: Pixels) -> SkyLevel:
     if (samples := _sample_curvature(pixels, row_step, step)).size == 0:
         return SkyLevel(0.0, float(np.nan_to_num(pixels[::row_step].std())))
     level, curvature = compute_median(samples).tolist()
-    return SkyLevel(level, _SIGMA_PER_MEDIAN_DEVIATION * curvature / math.sqrt(6))
+    noise = _SIGMA_PER_MEDIAN_DEVIATION * curvature / math.sqrt(6)
+    is_discrete = (
+        noise < _MAX_DISCRETE_NOISE
+        and (samples == np.rint(samples)).all()
+        and np.count_nonzero(samples[1] == 1) >= _MIN_STEP_COUNT
+    )
+    return SkyLevel(level, noise, float(is_discrete))
 
 
 def _get_sample_indexes(length: int) -> NDArray[np.intp]:

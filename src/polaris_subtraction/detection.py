@@ -17,6 +17,7 @@ from polaris_relay.model.errors import ConfigError
 from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pixels, accept_any_reference_shape
 from polaris_subtraction.background import compute_median, subtract_background
 from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
+from polaris_subtraction.compact_changes import measure_compact_changes
 from polaris_subtraction.difference import Difference, subtract_images
 from polaris_subtraction.local_noise import measure_difference_noise
 from polaris_subtraction.masked_sources import fit_masked_sources
@@ -28,10 +29,12 @@ from polaris_subtraction.registration.transforms import measure_pixel_size
 from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.residuals import describe_scale_uncertainty, predict_residuals
 from polaris_subtraction.saturation import Column
+from polaris_subtraction.seeing import SeeingPair, fit_seeing_pair
 from polaris_subtraction.sensitivity import SensitivityProbes
 from polaris_subtraction.stars import (
     FLUX,
     MIN_RESOLVED_VARIANCE,
+    POSITION,
     Stars,
     get_points,
     measure_aperture_ratios,
@@ -97,18 +100,27 @@ def _estimate_aperture_correction(ratios: Column, errors: Column) -> float:
     return float(min(max(1 + weight * (ratio - 1), _MIN_APERTURE_CORRECTION), _MAX_APERTURE_CORRECTION))
 
 
-def _measure_aperture_corrections(science: Image, reference: Image, match: Match) -> tuple[float, float]:
+def _measure_aperture_corrections(
+    science: Image, reference: Image, match: Match, seeings: SeeingPair
+) -> tuple[float, float]:
     """Return the corrections of the science image and of the reference, from the same stars."""
     if match.point_source_positions is None:
         return 1.0, 1.0
-    positions = np.ascontiguousarray(match.point_source_positions[:_APERTURE_STAR_COUNT])
+    positions = match.point_source_positions
+    if match.constant_stars and any(seeings):
+        # The narrowest stars are then those in the best seeing, and may be faint.
+        positions = match.constant_stars[0][:, POSITION]
+    positions = np.ascontiguousarray(positions[:_APERTURE_STAR_COUNT])
     reference_variance = np.maximum(match.psf_variance - match.excess_variance, MIN_RESOLVED_VARIANCE)
     samples = []
-    for image, centers, variance, sky in (
-        (science, positions, match.psf_variance, match.science_sky),
-        (reference, positions - match.offset, reference_variance, match.reference_sky),
+    for image, centers, variance, sky, seeing in (
+        (science, positions, match.psf_variance, match.science_sky, seeings[0]),
+        (reference, positions - match.offset, reference_variance, match.reference_sky, seeings[1]),
     ):
-        ratios, errors = measure_aperture_ratios(image.pixels, centers, float(np.prod(variance) ** 0.5))
+        variances = (
+            seeing(get_points(positions)) if seeing else np.full(len(centers), np.prod(variance) ** 0.5)
+        )
+        ratios, errors = measure_aperture_ratios(image.pixels, centers, variances)
         samples.append((ratios[is_finite := np.isfinite(ratios)], sky.noise * errors[is_finite]))
     # The wider of the two apertures can cross the border, which must not leave one image uncorrected.
     if max(len(ratios) for ratios, _ in samples) < _MIN_APERTURE_STAR_COUNT:
@@ -150,6 +162,21 @@ def _measure_width_factors(score: Pixels, x: Column, y: Column, fluxes: Column, 
             factors[rows] = sources[:, FLUX] / np.abs(fluxes[rows])
     limits = 1 + np.maximum(_MIN_FLUX_EXCESS, _FLUX_EXCESS_SIGMA * errors / np.abs(fluxes))
     return np.where(factors > limits, factors, 1)
+
+
+def _measure_seeing_biases(
+    difference: Difference, match: Match, seeings: SeeingPair, columns: Column, biases: Column
+) -> Column:
+    """Replace the flux `biases` of sources in an image with varying seeing. `columns` has x, y and flux."""
+    points = get_points(columns[:2].T + difference.origin)
+    filter_variances = difference.filter_variance, difference.filter_variance + match.excess_variance
+    for seeing, variance, rows in zip(
+        seeings, filter_variances, (columns[2] > 0, columns[2] < 0), strict=True
+    ):
+        if seeing:
+            local_variances = np.sqrt((seeing(points)[:, None] + variance).prod(axis=1))
+            biases = np.where(rows, difference.point_sigma**2 / local_variances, biases)
+    return biases
 
 
 def _describe_small_changes(
@@ -219,11 +246,16 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     settings = _parse_settings(parameters)
     threshold = settings.threshold_sigma
     reference, match = register_and_match(science, reference)
-    aperture_correction, reference_correction = _measure_aperture_corrections(science, reference, match)
+    is_psf_trusted = match.is_measured and match.psf_variance.min() >= _MIN_TRUSTED_PSF_VARIANCE
+    seeings = fit_seeing_pair(match.constant_stars if is_psf_trusted else None, science.pixels.shape)
+    aperture_correction, reference_correction = _measure_aperture_corrections(
+        science, reference, match, seeings
+    )
     probes = SensitivityProbes(science)
     difference = subtract_images(science, reference, match)
     background = subtract_background(difference.score, difference.is_undefined)
-    cell_noise = _bound_noise(background.noise, difference, match, threshold)
+    # At 5.5 sigma, the kurtosis of Poisson counts acts like this added variance (Cornish-Fisher expansion).
+    cell_noise = np.hypot(_bound_noise(background.noise, difference, match, threshold), difference.step_score)
 
     flux_per_score = 2 * math.pi * difference.point_sigma**2 * aperture_correction
     extended_area = _EXTENDED_AREA_RATIO * math.log(2) * 2 * math.pi * difference.source_sigma**2
@@ -240,6 +272,11 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         difference, match, points[0], points[1], points[2], cell_noise.min(), settings.min_relative_change
     )
     is_change = np.abs(scores) > np.hypot(threshold * noise, residuals[: len(x)])
+    hidden = np.flatnonzero(
+        ~is_change & (np.abs(scores) > threshold * noise) & np.isfinite(residuals[: len(x)])
+    )
+    compact_fluxes = measure_compact_changes(difference, match, points[:, : len(x)], hidden)
+    is_change |= (is_compact := np.isfinite(compact_fluxes))
     probe_limits = np.hypot(threshold * compute_median(cell_noise.ravel()), residuals[len(x) :])
     warning = probes.describe_insensitivity(probe_limits, threshold * difference.science_noise)
     if not match.is_measured and is_change.sum() >= _MIN_FIELD_SOURCES and _is_blank(difference):
@@ -248,8 +285,9 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
         warning = _describe_unmeasured_changes(difference, x[is_change], y[is_change])
     is_near_limit = ~is_change & (2 * np.abs(scores) > residuals[: len(x)])
     near_peaks = np.array([x, y, scores, threshold * noise])[:, is_near_limit]
-    flux_biases, flux_warning = check_profile(
-        difference, match, np.array([x, y, scores, noise])[:, is_change]
+    flux_biases = np.ones(len(x))
+    flux_biases[is_change & ~is_compact], flux_warning = check_profile(
+        difference, match, np.array([x, y, scores, noise])[:, is_change & ~is_compact]
     )
     if is_change.any() and not _MIN_APERTURE_CORRECTION < aperture_correction < _MAX_APERTURE_CORRECTION:
         flux_warning = (
@@ -259,9 +297,10 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     warning = warning or _describe_small_changes(difference, match, near_peaks, cell_noise.min(), settings)
     scale_warning = describe_scale_uncertainty(match, settings.min_relative_change)
     columns = np.array([x, y, scores * flux_per_score, noise * flux_per_score])[:, is_change]
-    columns[2:] /= flux_biases
-    if not match.is_measured or match.psf_variance.min() < _MIN_TRUSTED_PSF_VARIANCE:
+    columns[2:] /= _measure_seeing_biases(difference, match, seeings, columns, flux_biases[is_change])
+    if not is_psf_trusted:
         columns[2:] *= _measure_width_factors(difference.score, *columns)
+    columns[2:] *= np.nan_to_num(compact_fluxes[is_change] / columns[2], nan=1)
     reliability = rate_peaks(difference, match, x[is_change], y[is_change], scores[is_change])
     detections = replace(
         _create_detections(difference, match, *columns),

@@ -55,6 +55,8 @@ class Difference:
     """The part of `expected_noise` from the science image."""
     expected_noise: float
     """Standard deviation of `score` if the noise of all pixels of both images is independent."""
+    step_score: float
+    """The score of one `SkyLevel.step` in one pixel."""
 
 
 def _get_overlap(image: Image, other: Image, shift: Vector) -> Region:
@@ -160,4 +162,9 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
             science_noise,
             _get_filtered_noise(match.reference_sky.noise * match.flux_scale, template_variance),
         ),
+        step_score=max(
+            match.science_sky.step / math.sqrt(filter_variance.prod()),
+            match.reference_sky.step * match.flux_scale / math.sqrt(template_variance.prod()),
+        )
+        / (2 * math.pi),
     )

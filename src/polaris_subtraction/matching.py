@@ -90,6 +90,8 @@ class Match:
     """Sources that have the width `psf_variance`, as stars do. At least 1 unless that width is assumed."""
     resampling_transform: Surface | None = None
     """Maps a science point to the reference's stored pixels, if they were resampled."""
+    constant_stars: tuple[Stars, Stars] | None = None
+    """The stars that did not change, in the science image and in the reference."""
 
     @property
     def is_measured(self) -> bool:
@@ -215,6 +217,7 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars,
         point_source_positions=point_sources[:, POSITION],
         point_source_count=_count_point_sources(point_sources, psf_variance),
         star_count=star_count,
+        constant_stars=(after[constant], before[constant]),
         # A rotation displaces the corners twice as far as the median star.
         offset_variation=2 * float(compute_median(np.abs(get_points((after - before - change)[brighter])))),
     )

@@ -182,6 +182,17 @@ def _flag_point_sources(difference: Difference, match: Match, x: Column, y: Colu
     return is_point_source
 
 
+def _measure_relative_slopes(difference: Difference, x: Column, y: Column, brightness: Column) -> Column:
+    """Return the width of a point source over that of the template's sharpest feature near each position."""
+    curvatures, radius = np.zeros(x.size), int(3 * difference.point_sigma)
+    for index in range(x.size):
+        window = _get_window(difference.template, x[index], y[index], radius)
+        laplacian = np.diff(window, 2, axis=0)[:, 1:-1] + np.diff(window, 2, axis=1)[1:-1]
+        curvatures[index] = np.abs(laplacian).max() if laplacian.size else math.inf
+    point_curvature = 4 * (1 - math.exp(-0.5 / difference.point_sigma**2))
+    return np.asarray(np.sqrt(np.fmin(curvatures / np.maximum(point_curvature * brightness, 1e-300), 1)))
+
+
 def describe_scale_uncertainty(match: Match, min_tolerance: float) -> str | None:
     """Name the changes of bright stars that the flux scale's error can hide, if far above `min_tolerance`."""
     if (
@@ -205,9 +216,15 @@ def predict_residuals(
 ) -> Column:
     """Return the largest score that an unchanged sky explains at each position of `difference`."""
     floor = max(min_tolerance, _FLUX_SCALE_SIGMA * match.flux_scale_error, match.resampling_error)
-    tolerances = np.full(x.size, max(floor, _calibrate_tolerance(difference, match, noise)))
+    tolerance = max(floor, _calibrate_tolerance(difference, match, noise))
+    tolerances, brightness = np.full(x.size, tolerance), _get_reference_brightness(difference, x, y)
     if (aliasing_error := _bound_aliasing_error(match)) > floor:
-        tolerances = np.maximum(tolerances, aliasing_error * _flag_point_sources(difference, match, x, y))
+        # The stars' residuals are then mostly aliasing, which a well-sampled galaxy does not have.
+        tolerances = np.where(
+            _flag_point_sources(difference, match, x, y),
+            max(tolerance, aliasing_error),
+            np.maximum(floor, tolerance * _measure_relative_slopes(difference, x, y, brightness)),
+        )
     # At the border, the filters lack the pixels that an offset or a change of seeing moves into the image.
     subpixel_shift = np.abs(match.offset - np.rint(match.offset)).max() + match.offset_variation
     mismatch = subpixel_shift + np.abs(match.excess_variance).max()
@@ -221,7 +238,6 @@ def predict_residuals(
     is_reference_saturated = difference.bright_reference.flag_saturated(x + left, y + top, radius)
     is_unmeasured = (border_distances < 1.5) & (mismatch > 0.1)
     highest_tolerances = np.full(x.size, max(min_tolerance, _UNRELIABLE_TOLERANCE))
-    brightness = _get_reference_brightness(difference, x, y)
     if difference.is_undefined is not None:
         shares, counterparts = _measure_mask_edges(difference, match, x, y, scores)
         tolerances += _MASK_TOLERANCE * (mismatch + 0.1) * np.sqrt(shares)

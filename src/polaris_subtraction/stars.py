@@ -78,6 +78,16 @@ def estimate_local_background(stamp: Pixels) -> float:
 
 
 @compile_loop
+def _interpolate_pixel(pixels: Pixels, row: int, column: int) -> float:
+    """Return a pixel, or the mean of its four neighbors if it is NaN. That is NaN at the edge of a mask."""
+    value = pixels[row, column]
+    if math.isnan(value) and 0 < row < pixels.shape[0] - 1 and 0 < column < pixels.shape[1] - 1:
+        vertical_sum = pixels[row - 1, column] + pixels[row + 1, column]
+        return float(vertical_sum + pixels[row, column - 1] + pixels[row, column + 1]) / 4
+    return float(value)
+
+
+@compile_loop
 def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -> float:
     """Update the row `star` from Gaussian-weighted moments. Return the size of the update, NaN on failure.
 
@@ -92,6 +102,12 @@ def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -
         return math.nan
     stamp = pixels[top : round(y) + radius + 1, left : round(x) + radius + 1]
     background = estimate_local_background(stamp)
+    if math.isnan(background):
+        filled = np.empty(stamp.shape, np.float32)
+        for row, column in np.ndindex(stamp.shape):
+            filled[row, column] = _interpolate_pixel(pixels, top + row, left + column)
+        stamp = filled
+        background = estimate_local_background(stamp)
     column_weights = np.empty(stamp.shape[1])
     for column in range(stamp.shape[1]):
         column_weights[column] = math.exp(-0.5 * (left + column - x) ** 2 / window_x)
@@ -124,21 +140,22 @@ def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -
 
 @compile_loop
 def measure_aperture_ratios(
-    pixels: Pixels, positions: NDArray[np.float64], variance: float
+    pixels: Pixels, positions: NDArray[np.float64], variances: NDArray[np.float64]
 ) -> NDArray[np.float64]:
-    """Return the flux in a wide aperture over the flux of the best Gaussian of `variance`, for each star.
+    """Return the flux in a wide aperture over the flux of the best Gaussian of each star's variance.
 
     The second row has each ratio's error for a pixel noise of 1. Both are NaN for a star near the border or
-    undefined pixels.
+    adjacent undefined pixels.
     """
-    ratios, reach = np.full((2, len(positions)), math.nan), int(_SKY_RING_SIGMA * math.sqrt(variance)) + 1
-    core_limit, wing_limit, aperture_limit = (
-        _RING_SIGMAS[0] ** 2 * variance,
-        _RING_SIGMAS[1] ** 2 * variance,
-        _RING_SIGMAS[2] ** 2 * variance,
-    )
+    ratios = np.full((2, len(positions)), math.nan)
     for index in range(len(positions)):
-        x, y = positions[index, 0], positions[index, 1]
+        x, y, variance = positions[index, 0], positions[index, 1], variances[index]
+        reach = int(_SKY_RING_SIGMA * math.sqrt(variance)) + 1
+        core_limit, wing_limit, aperture_limit = (
+            _RING_SIGMAS[0] ** 2 * variance,
+            _RING_SIGMAS[1] ** 2 * variance,
+            _RING_SIGMAS[2] ** 2 * variance,
+        )
         if not (reach <= round(x) < pixels.shape[1] - reach and reach <= round(y) < pixels.shape[0] - reach):
             continue
         # The level of each ring is the median of its eight sectors, which ignores a neighboring star.
@@ -146,7 +163,7 @@ def measure_aperture_ratios(
         total = area = product = weight_sum = 0.0
         for row in range(round(y) - reach, round(y) + reach + 1):
             for column in range(round(x) - reach, round(x) + reach + 1):
-                dx, dy, value = column - x, row - y, pixels[row, column]
+                dx, dy, value = column - x, row - y, _interpolate_pixel(pixels, row, column)
                 distance_squared = dx * dx + dy * dy
                 if distance_squared < core_limit:
                     weight = math.exp(-0.5 * distance_squared / variance)

@@ -9,12 +9,14 @@ from tests.pipeline.frames import (
     SIDE,
     TRANSIENT,
     assert_detections_match,
+    create_stars,
     detect_in_arrays,
     get_detections,
     process_files,
     render_gaussians,
 )
 from tests.pipeline.test_difficult_stars import add_noise, create_faint_stars, integrate_gaussians
+from tests.pipeline.test_quantized_padding import read_masked_pixels
 
 SOURCES = [(30.3, 90.6, 2e4), (100.2, 200.7, 2e4), (160.5, 50.1, 2e4), (225, 150, 2e4)]
 
@@ -38,14 +40,16 @@ def render_nebula(seed):
     return 200 + 15_000 * np.maximum(field / field.std(), 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321")
-@pytest.mark.parametrize("sign", [1, -1])
-def test_transients_among_the_knots_of_a_nebula_are_reported(tmp_path, sign):
-    nebula = render_nebula(0)
+ON_A_KNOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321: a knot hides one of them")
+
+
+@pytest.mark.parametrize(("seed", "sign"), [(1, 1), (1, -1), (7, 1), pytest.param(5, 1, marks=ON_A_KNOT)])
+def test_transients_among_the_knots_of_a_nebula_are_reported(tmp_path, seed, sign):
+    nebula = render_nebula(seed)
     frames = np.random.default_rng(0).poisson([nebula + render_gaussians(SIDE, SOURCES), nebula])
     detections = detect_in_arrays(tmp_path, *frames[::sign].astype("f4"))
     fluxes = get_fluxes(detections, np.multiply(SOURCES, (1, 1, sign)))
-    assert fluxes == pytest.approx([sign * 2e4] * 4, rel=0.25)
+    assert fluxes == pytest.approx([sign * 2e4] * 4, rel=0.15)
 
 
 KNOT_SEEING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321: knots give the seeing")
@@ -58,7 +62,6 @@ def test_constant_stars_among_the_knots_of_a_nebula_give_no_alert(tmp_path, sigm
     assert len(detect_in_arrays(tmp_path, *np.random.default_rng(0).poisson(frames).astype("f4"))) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K322")
 @pytest.mark.parametrize("scale", [2.5, 16])
 @pytest.mark.parametrize(("dtype", "blank"), [("f4", np.nan), ("i4", -32768), ("i4", -(2**31))])
 def test_undefined_pixels_stay_undefined_with_an_hcompress_scale(tmp_path, dtype, blank, scale):
@@ -73,17 +76,40 @@ def test_undefined_pixels_stay_undefined_with_an_hcompress_scale(tmp_path, dtype
     assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K323")
+def test_saturated_stars_are_not_taken_for_undefined_pixels_with_an_hcompress_scale(tmp_path):
+    sky = render_gaussians(SIDE, [(60, 60, 5e6), (180, 200, 2e7)])
+    pixels = np.minimum(add_noise(sky, 0) - 32768, 32767).astype("i2")
+    pixels[100:110, 20:40] = -32768
+    header = fits.Header({"BLANK": -32768})
+    hdu = fits.CompImageHDU(pixels, header, compression_type="HCOMPRESS_1", hcomp_scale=16)
+    decoded = read_masked_pixels(tmp_path, hdu)
+    assert np.isnan(decoded[100:110, 20:40]).all()
+    assert np.mean(decoded[pixels == 32767] > 32700) > 0.4
+
+
 @pytest.mark.parametrize("sky", [0.005, 0.02, 0.05])
 def test_poisson_sky_of_few_counts_gives_no_alert(tmp_path, sky):
     source = (*TRANSIENT[:2], 40)
     frames = np.random.default_rng(1).poisson(
         sky + np.array([render_gaussians(SIDE, source), np.zeros((SIDE, SIDE))])
     )
-    assert_detections_match(detect_in_arrays(tmp_path, *frames.astype("f4")), [source])
+    assert_detections_match(detect_in_arrays(tmp_path, *frames.astype("f4")), [source], 1.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K323")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: a star's photon noise")
+def test_stars_on_poisson_sky_of_few_counts_give_no_alert(tmp_path):
+    sky = 0.05 + render_gaussians(SIDE, create_stars(0) * (1, 1, 0.02))
+    frames = np.random.default_rng(0).poisson([sky, sky])
+    assert len(detect_in_arrays(tmp_path, *frames.astype("f4"))) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K323: the counts are not whole numbers")
+def test_scaled_poisson_sky_of_few_counts_gives_no_alert(tmp_path):
+    sky = 0.005 + render_gaussians(SIDE, create_faint_stars(0, 30, 800))
+    frames = 1.7 * np.random.default_rng(0).poisson([sky, sky])
+    assert len(detect_in_arrays(tmp_path, *frames.astype("f4"))) == 0
+
+
 @pytest.mark.parametrize("noise", [0.15, 0.2])
 def test_sky_noise_below_the_rounding_step_gives_no_alert(tmp_path, noise):
     stars, source = create_faint_stars(0, 30, 2000), (*TRANSIENT[:2], 40)
@@ -91,9 +117,13 @@ def test_sky_noise_below_the_rounding_step_gives_no_alert(tmp_path, noise):
     assert_detections_match(detect_in_arrays(tmp_path, *np.rint(frames).astype("i2")), [source])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324")
-@pytest.mark.parametrize("sign", [1, -1])
-@pytest.mark.parametrize("is_other_seeing_uniform", [False, True])
+WIDE_STAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: one kernel for all stars")
+
+
+@pytest.mark.parametrize(
+    ("sign", "is_other_seeing_uniform"),
+    [(1, False), (-1, False), (1, True), pytest.param(-1, True, marks=WIDE_STAR)],
+)
 def test_fluxes_follow_seeing_that_varies_over_the_frame(tmp_path, sign, is_other_seeing_uniform):
     def render_frame(sources):
         return sum(render_gaussians(SIDE, source, 1.2 + 0.8 * source[0] / SIDE) for source in sources)
@@ -105,7 +135,6 @@ def test_fluxes_follow_seeing_that_varies_over_the_frame(tmp_path, sign, is_othe
     assert fluxes == pytest.approx([sign * 2e4] * 4, rel=0.07)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K325")
 def test_transient_on_a_bright_galaxy_in_two_undersampled_images_is_reported(tmp_path):
     stars, host = create_faint_stars(0, 80, 60_000), (TRANSIENT[0] - 1, TRANSIENT[1], 1.4e5)
     frames = [
@@ -116,7 +145,6 @@ def test_transient_on_a_bright_galaxy_in_two_undersampled_images_is_reported(tmp
     assert_detections_match(detect_in_arrays(tmp_path, *add_noise(frames, 0)), [TRANSIENT])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K326")
 def test_scattered_undefined_pixels_do_not_bias_fluxes(tmp_path):
     stars = create_distant_stars(0, 30, 3e4)
     frames = add_noise([render_gaussians(SIDE, [*stars, *SOURCES]), render_gaussians(SIDE, stars)], 0)

@@ -50,6 +50,7 @@ def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
         excess_variance=factor**2 * binned.excess_variance,
         star_positions=factor * binned.star_positions + center,
         point_source_positions=None if positions is None else factor * positions + center,
+        constant_stars=None,
         flux_variation=variation and (lambda points: variation(bin_points(points))),
         resampling_transform=transform
         and (lambda points: factor * transform(bin_points(points)) + complex(center, center)),

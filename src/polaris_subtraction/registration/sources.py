@@ -23,6 +23,7 @@ from polaris_subtraction.surfaces import Points
 _THRESHOLD_SIGMA = 6.0
 _FILTER_GAIN = 1 / math.sqrt(math.pi)
 """The noise of the filtered bins, for independent pixels with a noise of 1."""
+_FILTER_PEAK = 1 / (2 * math.pi)
 _MAX_DYNAMIC_RANGE = 1e5
 """Highest value over the noise, for an image without noise."""
 _MAX_AREA_BINS = 200.0
@@ -59,6 +60,7 @@ def find_sources(image: Image, sky: SkyLevel) -> Sources:
     bins = GaussianFilter(np.ones(2), np.zeros(2)).apply(bins)
     is_undefined = ~np.isfinite(image.pixels[1::2, 1::2])
     noise = np.maximum(subtract_background(bins, is_undefined).noise, bins.max() / _MAX_DYNAMIC_RANGE)
+    noise = np.hypot(noise, sky.step * _FILTER_PEAK)
     peaks = find_peaks(np.maximum(bins, 0, out=bins), noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf)
     peaks = peaks[np.argsort(-peaks[:, 2], kind="stable")[: 2 * _MAX_SOURCE_COUNT]]
     peaks[:, :2] = 2 * peaks[:, :2] + 0.5
