@@ -3,11 +3,9 @@
 import msgspec
 import pytest
 
-from polaris_relay.ledger.status import get_object_status
 from polaris_relay.model.partner import Partner
 from polaris_relay.publication.membership import Membership
 from polaris_relay.publication.vote_log import VoteLog
-from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from tests.publication.recording import OCEAN_LINKS, RecordingCluster
 
@@ -23,7 +21,6 @@ def remove_vote_log(monkeypatch):
     monkeypatch.setattr(VoteLog, "record_vote", lambda *arguments: True)
 
 
-@pytest.mark.xfail(strict=True, raises=PromiseViolationError, reason="K341: the partner counts its vote")
 @pytest.mark.parametrize("is_partner_restarted", [False, True])
 @pytest.mark.parametrize(
     ("partner", "first", "second"), [(Partner.STANDBY, MAIN, BASE), (Partner.PRIMARY, BASE, MAIN)]
@@ -33,7 +30,7 @@ def test_one_batch_after_the_summit_returns_to_a_backup_of_release_0_5(
 ):
     cluster = RecordingCluster()
     cluster.connect_only()
-    key = cluster.submit_image_once(partner).key
+    cluster.submit_image_once(partner)
     cluster.scheduler.advance_clock(0.5)
     disk = cluster.ledgers[SUMMIT].copy_disk()
     cluster.ledgers[second].pause_process()
@@ -48,8 +45,9 @@ def test_one_batch_after_the_summit_returns_to_a_backup_of_release_0_5(
         cluster.restart_ledger(second)
     cluster.scheduler.advance_clock(20.0)
     assert not cluster.ledgers[second].batches.sequences
-    status = get_object_status(cluster.ledgers[second].machine, key, cluster.scheduler.now)
-    assert "has no vote log" in status.waiting_reason
+    publisher = cluster.ledgers[second].machine.publisher
+    assert not publisher.can_all_quorums_vote
+    assert "has no vote log" in publisher.explain_quorum_wait(cluster._get_published_batch().manifest)
 
     cluster.connect_only(SUMMIT, first, second)
     cluster.wait_until(lambda: cluster.ledgers[second].batches.sequences, "the first batch")

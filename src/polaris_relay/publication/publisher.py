@@ -225,11 +225,15 @@ class Publisher:
         reason = explain_quorum_wait(self._config, self.replicas, self._catch_ups, partner)
         if reason is None and partner and vote_log:
             return vote_log.explain_wait(partner, manifest.object_id)
+        if reason is None and partner and self._voter:
+            return self._voter.unlogged_votes.explain_wait()
         return reason
 
     @property
     def can_all_quorums_vote(self) -> bool:
         if self._voter and self._voter.vote_log and self._voter.vote_log.may_abstain:
+            return False
+        if self._voter and self._voter.unlogged_votes.catch_ups:
             return False
         return explain_quorum_wait(self._config, self.replicas, self._catch_ups, None) is None
 

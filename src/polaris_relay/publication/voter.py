@@ -5,6 +5,7 @@ Invariants:
 - At the summit, it votes in a ballot with a partner only if its vote log permits that.
 - It votes with a partner on an image that names none only if it is synchronized with the third site, or
   if its baseline covers the image.
+- In a ballot with a partner, it counts a summit ledger without a vote log only if UnloggedVoteFilter permits.
 - It answers a catch-up whether or not it has caught up itself, unless it is still joining that site.
 - A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
   reports it as committed.
@@ -67,6 +68,7 @@ from polaris_relay.publication.proposer import Proposer, Value
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.result_choice import Offer
+from polaris_relay.publication.unlogged_votes import UnloggedVoteFilter
 from polaris_relay.publication.vote_log import VoteLog
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
@@ -124,6 +126,7 @@ class Voter:
         )
         self._context = VoterContext(config, replicas, self._membership, self._acceptor, outbox, rng)
         self.catch_ups = {site: CatchUp(self._context, site) for site in self._membership.other_sites}
+        self.unlogged_votes = UnloggedVoteFilter(self._context)
         self._decisions = DecisionCopier(replicas, batches, outbox)
         self._peers = [voter for voter in self._membership.voters if voter != replicas.node_name]
         self._summit_site = config.get_site(SiteRole.SOURCE)
@@ -209,6 +212,7 @@ class Voter:
             )
             if not self._membership.accept_origin(message.origin) or is_foreign_reply:
                 return
+            self.unlogged_votes.record_origin(message.origin)
         match message:
             case PrepareRequest() | AcceptRequest():
                 self._handle_vote_request(source, message, now)
@@ -238,7 +242,9 @@ class Voter:
             case CatchUpRequest():
                 self._handle_catch_up_request(message)
             case CatchUpReply() if message.site in self.catch_ups:
-                self.catch_ups[message.site].handle_reply(message)
+                for catch_up in (*self.catch_ups.values(), *self.unlogged_votes.catch_ups.values()):
+                    if catch_up.site == message.site:
+                        catch_up.handle_reply(message)
                 self._advance_catch_ups(now)
             case DecisionRequest():
                 self._decisions.handle_request(source, message)
@@ -322,17 +328,19 @@ class Voter:
             commit.sender.advance_transfer(commit.preview, age_s, priority, now)
 
     def _advance_catch_ups(self, now: float) -> None:
-        if not all(catch_up.is_recovered for catch_up in self.catch_ups.values()):
+        catch_ups = (*self.catch_ups.values(), *self.unlogged_votes.catch_ups.values())
+        if not all(catch_up.is_recovered for catch_up in catch_ups):
             refused = self._replicator.refused
             stored_batches = self._batches.durable | refused if refused else self._batches.durable
             decisions = self._batches.decided | self._batches.copied_decisions
             offers: dict[str, SequenceSet] = {}
-            for catch_up in self.catch_ups.values():
+            for catch_up in catch_ups:
                 catch_up.advance_catch_up(stored_batches, decisions, now)
                 needs_decisions = catch_up.is_joining or (self.vote_log and not catch_up.is_synchronized)
                 for ledger, listed in catch_up.listed_batches.items() if needs_decisions else ():
                     offers[ledger] = offers.get(ledger, EMPTY_SEQUENCES) | listed
             self._decisions.request_decisions(offers, now)
+            self.unlogged_votes.remove_finished_catch_ups()
         if self.vote_log:
             self.vote_log.advance_rebuild()
         if self._baseline:
@@ -452,6 +460,8 @@ class Voter:
 
     def _handle_vote_reply(self, reply: VoteReply, now: float) -> None:
         if (commit := self._commits.get(reply.image_id)) and commit.proposer:
+            if commit.proposer.partner and reply.origin.ledger in self.unlogged_votes.catch_ups:
+                return
             if value := commit.proposer.handle_reply(reply, now):
                 self._declare_commit(value, commit.proposer.partner, commit.readout_monotonic, now)
             else:
