@@ -12,7 +12,7 @@ from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.outages import LinkOutage
 from polaris_relay.model.times import format_time, parse_time
 from polaris_relay.protocol.network import LinkEstimate, NetworkView
-from polaris_relay.protocol.publication_messages import AcceptReply
+from polaris_relay.protocol.publication_messages import AcceptReply, BatchTransfer
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, Scope
 from tests.publication.recording import RecordingCluster
@@ -69,6 +69,22 @@ def test_latency_metric_counts_a_batch_that_waited_across_a_restart():
     cluster.wait_for_convergence()
     (latency_s,) = cluster.ledgers[BASE].machine.commit_latencies
     assert latency_s > 70
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K357: the manifests arrive before the batches")
+@pytest.mark.parametrize("ledger", [BASE, MAIN, ARCHIVE])
+def test_latency_metric_of_an_emptied_ledger_counts_only_new_commits(ledger):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.submit_object()
+    cluster.wait_for_convergence()
+    cluster.scheduler.advance_clock(5)
+    transfers = cluster.network.add_filter(BatchTransfer)
+    cluster.lose_disk(ledger)
+    cluster.scheduler.advance_clock(3)
+    cluster.network.filters.remove(transfers)
+    cluster.submit_object()
+    cluster.wait_for_convergence()
+    assert len(cluster.ledgers[ledger].machine.commit_latencies) == 1
 
 
 def test_earliest_known_commit_time_counts():

@@ -1,11 +1,14 @@
 """The age of a batch that a restarted gateway replays after a backward step of the camera's clock."""
 
 import time
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.replica import BatchReplica
+from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import BatchRequest
@@ -58,6 +61,31 @@ async def test_replayed_batch_keeps_its_age(
     served = await replica.create_served_batch(batch)
     await replica.close()
     assert expected_age_s - 1 < served.age_s < expected_age_s + 20
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K356: the worker caches the wall clock's age")
+@pytest.mark.parametrize("camera_offset_s", [-120, 120])
+async def test_cached_batch_uses_the_cameras_clock_once_that_is_known(tmp_path, monkeypatch, camera_offset_s):
+    config, batch = plan_cluster(ClusterOptions()).config, create_batch()
+    config.nodes[NAME] = replace(config.nodes[NAME], data_directory=str(tmp_path))
+    config = replace(config, settings=replace(config.settings, credentials_directory=str(tmp_path)))
+    create_credentials(config)
+    camera_time = batch.manifest.exposure.readout_time + 30
+    batch = replace(batch, publication_time=batch.manifest.exposure.readout_time)
+    monkeypatch.setattr(time, "time", lambda: camera_time - camera_offset_s)
+    replica = BatchReplica(config, NAME)
+    await replica.open()
+    backend = Mock(call_method=lambda *arguments: replica.create_served_batch(batch))
+    worker = WorkerState(config, NAME, backend, Mock())
+    first = await worker.get_batch(batch.manifest.sequence)
+    assert await worker.get_batch(batch.manifest.sequence) is first
+
+    replica._replicator.camera_clock.set_time(camera_time, time.monotonic())
+    await worker.apply_update(*await replica._run_on_thread(lambda: replica._apply_events([])))
+    second = await worker.get_batch(batch.manifest.sequence)
+    await replica.close()
+    assert 30 <= second.served.age_s < 50
+    assert await worker.get_batch(batch.manifest.sequence) is second
 
 
 def test_arrival_time_is_never_too_early(tmp_path):
