@@ -71,7 +71,6 @@ def test_latency_metric_counts_a_batch_that_waited_across_a_restart():
     assert latency_s > 70
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K357: the manifests arrive before the batches")
 @pytest.mark.parametrize("ledger", [BASE, MAIN, ARCHIVE])
 def test_latency_metric_of_an_emptied_ledger_counts_only_new_commits(ledger):
     cluster = RecordingCluster(Scope.SYSTEM)

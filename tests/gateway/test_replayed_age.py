@@ -63,7 +63,6 @@ async def test_replayed_batch_keeps_its_age(
     assert expected_age_s - 1 < served.age_s < expected_age_s + 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K356: the worker caches the wall clock's age")
 @pytest.mark.parametrize("camera_offset_s", [-120, 120])
 async def test_cached_batch_uses_the_cameras_clock_once_that_is_known(tmp_path, monkeypatch, camera_offset_s):
     config, batch = plan_cluster(ClusterOptions()).config, create_batch()

@@ -141,6 +141,7 @@ class BatchReplica:
             fresh,
             evidence_expiry_time=expiry_time,
             partial_evidence_expiry_time=partial_expiry_time,
+            has_camera_clock=replicator.camera_clock.is_known,
         )
         return state, fresh_batches
 

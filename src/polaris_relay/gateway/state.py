@@ -66,6 +66,7 @@ class GatewayState(msgspec.Struct, frozen=True):
     evidence_expiry_time: float = -math.inf
     """On this host's monotonic clock. The state of a paused or blocked process thus expires by itself."""
     partial_evidence_expiry_time: float = -math.inf
+    has_camera_clock: bool = False
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
 

@@ -379,13 +379,17 @@ class LedgerCore:
             self.manifests.record_committed_manifest(batch.manifest)
 
     def _record_commit_latency(self, key: ObjectKey, now: float) -> None:
-        """Record a batch that this process waited for. A repair or the refill of a disk is no new commit."""
+        """Record a batch that was committed while this process waited for it, and so no repair or refill."""
         header = self.batches.find_listed_header(key.object_id)
         if header is None or header.sequence in self.batches.decided:
             return
         age_s = self.context.timeline.get_monotonic_age(key, header.readout_time, now)
         if header.summary.commit_time and (age_s is not None or self.images.is_open(header.sequence)):
-            age_s = header.summary.commit_time - header.readout_time
+            if age_s is None:
+                camera_clock, wall_time = self.context.timeline.camera_clock, self.context.get_wall_time()
+                age_s = camera_clock.estimate_age(header.readout_time, wall_time, now)
+            latency_s = header.summary.commit_time - header.readout_time
+            age_s = latency_s if now - age_s + latency_s >= self.context.start_time else None
         if age_s is not None:
             self.deliveries.record_batch(header)
             if not is_supplement_id(key.object_id):  # Its readout time is that of its parent.
