@@ -142,3 +142,16 @@ def test_upload_never_replaces_another_file_that_it_cannot_read(bucket, tmp_path
         bucket.verify_file(files[1][0])
     for file, path in files:
         assert b"".join(bucket.read_file(file)) == path.read_bytes()
+
+
+@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K358: MinIO refuses the key")
+def test_name_that_minio_takes_for_a_relative_path_is_stored(bucket, tmp_path):
+    for name in (" ..", ". ", " ", "..."):
+        for seed in range(2):
+            file, path = create_file(tmp_path, 100, name, seed)
+            with pytest.raises(NotFoundError):
+                bucket.verify_file(file)
+            bucket.upload_file(file, path)
+            bucket.upload_file(file, path)
+            assert bucket.has_file(file)
+            assert b"".join(bucket.read_file(file)) == path.read_bytes()
