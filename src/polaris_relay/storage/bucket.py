@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 import botocore.config
 import botocore.session
@@ -73,8 +74,17 @@ class UnreadableObjectError(CorruptDataError):
     """The service keeps failing to return an object. It may have rotted, or be intact and throttled."""
 
 
+class _BadRequestError(RetryableError):
+    """The service answered with the status 400. A reply to HEAD has no other detail."""
+
+
 class _KeyExistsError(RetryableError):
     """A conditional write found its key taken."""
+
+
+def _has_dot_component(path: str) -> bool:
+    """Whether the last component is `.` or `..` between spaces. MinIO refuses such a key."""
+    return path.rpartition("/")[2].strip() in (".", "..")
 
 
 def _compute_md5(data: bytes) -> str:
@@ -141,6 +151,7 @@ class Bucket:
 
     def _upload_unless_intact(self, file: FileKey, path: Path) -> None:
         key, alternate_key = self._format_file_keys(file)
+        key = alternate_key if _has_dot_component(key) else key
         condition = {"IfNoneMatch": "*"}
         try:
             existing = self._retry_read(lambda: self._find_object("head_object", key))
@@ -229,7 +240,8 @@ class Bucket:
         """Return the key of `file`, and the one that it gets if another file of its name was first."""
         directory = f"{file.object_key.kind}s/{file.object_key.object_id}"
         alternate = f"alternates/{directory}/{file.digest.hex()}"
-        return f"{self._prefix}{directory}/{file.name}", f"{self._prefix}{alternate}/{file.name}"
+        alternate_name = quote(file.name) if _has_dot_component(file.name) else file.name
+        return f"{self._prefix}{directory}/{file.name}", f"{self._prefix}{alternate}/{alternate_name}"
 
     def _format_group_prefix(self, kind: RecordKind, group: Group) -> str:
         return f"{self._prefix}{kind}/{group[0]:016x}-{group[1]}/"
@@ -248,6 +260,10 @@ class Bucket:
             return self._send_request(operation, Key=key)
         except NotFoundError:
             return None
+        except _BadRequestError:
+            if _has_dot_component(key):
+                return None
+            raise
 
     def _put_object(self, key: str, content: bytes, **parameters: object) -> None:
         self._send_request(
@@ -327,8 +343,10 @@ class Bucket:
                 raise NotFoundError(f"{self._config.url}: {error}") from error
             if code == "PreconditionFailed":
                 raise _KeyExistsError(f"{self._config.url}: {error}") from error
-            is_server_error = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0) >= 500
-            raise (ServiceError if is_server_error else RetryableError)(
+            status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
+            if status == 400:
+                raise _BadRequestError(f"{self._config.url}: {error}") from error
+            raise (ServiceError if status >= 500 else RetryableError)(
                 f"{self._config.url}: {error}"
             ) from error
         except (HTTPClientError, IncompleteReadError, HTTPError) as error:
