@@ -203,6 +203,20 @@ def test_dead_detector_that_is_written_first_into_a_reused_path_stays_in_its_ima
             path.unlink()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K329: only a reference names the detectors")
+@pytest.mark.parametrize("seconds", [(0, 35), (None, None)])
+@pytest.mark.parametrize("delay_s", [0, 5])
+def test_dead_detector_stays_in_its_image_while_the_summit_knows_no_reference(watch, seconds, delay_s):
+    watch.start(file_count=len(NAMES))
+    for index, second in enumerate(seconds):
+        os.utime(watch.write("E/a.fits", second, np.zeros_like(PIXELS), CCDNAME="a"), (index, index))
+        assert watch.plan_after(0) == watch.plan_after(delay_s) == {}
+        for name in NAMES[1:]:
+            os.utime(watch.write(f"E/{name}", second, CCDNAME=name[0]), (index, index))
+        assert list(watch.plan_changes().values()) == [NAMES]
+    assert not watch.archive_only_ids
+
+
 @pytest.mark.parametrize(("sidecar_name", "name"), [("E/meta.json", "E/a.fits"), ("E.json", "E.fits")])
 def test_sidecar_that_precedes_its_exposure_waits_for_it(watch, sidecar_name, name):
     watch.start()

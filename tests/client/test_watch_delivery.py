@@ -6,6 +6,7 @@ import gzip
 import json
 import os
 import shutil
+import socket
 import sqlite3
 import subprocess
 import sys
@@ -511,6 +512,25 @@ async def test_watcher_without_its_journal_processes_new_undated_tiles_under_the
     assert any("c.fits.fz" in names for names in camera.list_processed_files().values())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K327: the tolerance exceeds the noise")
+@pytest.mark.parametrize("file_count", [1, 3])
+async def test_watcher_without_its_journal_processes_the_next_undated_tiles_of_a_crowded_field(
+    camera, file_count
+):
+    levels = 40_000 * camera.generator.normal(1, 0.04, (file_count, 20, 300))
+    paths = [camera.directory / "E" / f"{index}.fits.fz" for index in range(file_count)]
+    (camera.directory / "E").mkdir()
+    for index in range(2):
+        await camera.stop_watchers()
+        shutil.rmtree(camera.root / "saved", ignore_errors=True)
+        for path, pixels in zip(paths, camera.generator.normal(levels, 200).astype(np.float32), strict=True):
+            fits.CompImageHDU(pixels, quantize_level=4, dither_seed=1).writeto(path, overwrite=True)
+        camera.summit.journal.path = camera.root / f"journal{index}.sqlite"
+        camera.start_watcher()
+        await wait_until(lambda: all(map(camera.has_notice, paths)))
+    assert list(camera.list_processed_files().values()) == [[path.name for path in paths]] * 2
+
+
 LACKS_PIXEL_DIGEST = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K26: release 0.5 recorded no digest of the pixels"
 )
@@ -665,6 +685,27 @@ async def test_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles(
     await copy_journal(camera, camera.root / "other.sqlite")  # The restarted watcher opens this path.
     await change_files_without_journal(camera, cards, replace_by_tiles)
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: it looks like a cloned journal")
+@pytest.mark.parametrize("changed_part", ["host_name", "directory"])
+async def test_moved_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles(
+    camera, monkeypatch, changed_part
+):
+    await copy_journal(camera, backup_path := camera.root / "other.sqlite")
+    path = write_field_exposure(camera, camera.directory / "E", "g")
+    await wait_until(lambda: camera.has_notice(path))
+    await camera.stop_watchers()
+    shutil.rmtree(camera.root / "saved")
+    fits.CompImageHDU(*fits.getdata(path, header=True), quantize_level=8).writeto(path, overwrite=True)
+    if changed_part == "host_name":
+        monkeypatch.setattr(socket, "gethostname", lambda: "replacement")
+    else:
+        camera.directory = camera.directory.rename(camera.root / "replacement")
+    camera.summit.journal.path = backup_path
+    camera.start_watcher()
+    await wait_until(lambda: camera.has_notice(camera.directory / "E" / path.name))
+    assert camera.list_processed_files() == {"E": [path.name]}
 
 
 async def test_simultaneous_exposure_of_a_watcher_with_a_cloned_journal_is_processed(camera):
