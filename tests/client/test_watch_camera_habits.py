@@ -203,8 +203,10 @@ def test_dead_detector_that_is_written_first_into_a_reused_path_stays_in_its_ima
             path.unlink()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K329: only a reference names the detectors")
-@pytest.mark.parametrize("seconds", [(0, 35), (None, None)])
+LOOKS_EDITED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K329: it equals a header edit")
+
+
+@pytest.mark.parametrize("seconds", [(0, 35), pytest.param((None, None), marks=LOOKS_EDITED)])
 @pytest.mark.parametrize("delay_s", [0, 5])
 def test_dead_detector_stays_in_its_image_while_the_summit_knows_no_reference(watch, seconds, delay_s):
     watch.start(file_count=len(NAMES))

@@ -286,6 +286,16 @@ class WatchJournal(IngestJournal):
         with self._open_transaction() as database:
             return bool(database.execute(query, (submission_id,)).fetchall())
 
+    def is_mosaic(self, submission_id: str) -> bool:
+        """Whether the image of `submission_id` has several FITS files."""
+        query = (
+            "SELECT 1 FROM watch_submissions AS own CROSS JOIN watch_submissions AS other USING (image_id) "
+            "CROSS JOIN fits_records ON fits_records.submission_id = other.submission_id "
+            "WHERE own.submission_id = ? LIMIT 1 OFFSET 1"
+        )
+        with self._open_transaction() as database:
+            return bool(database.execute(query, (submission_id,)).fetchall())
+
     def has_record(self, fingerprint: bytes) -> bool:
         query = "SELECT 1 FROM fits_records WHERE fingerprint IN (?, ?)"
         with self._open_transaction() as database:

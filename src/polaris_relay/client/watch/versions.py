@@ -108,7 +108,7 @@ class VersionSelector:
             may_be_dead_detector = (
                 record.stem_path not in selected
                 and not any(_is_same_file(record, other) for _, other in versions)
-                and self._is_named_detector(file, has_new_time)
+                and self._is_named_detector(file, has_new_time, [item for item, _ in versions])
             )
             has_preview = self._has_preview(file, record, [other for _, other in versions])
             inspections[file].has_processed_preview = has_preview
@@ -231,10 +231,14 @@ class VersionSelector:
     def _is_paired_by_cards(self, file: WatchedFile, record: FitsRecord) -> bool:
         return not set(record.header.detector_names).isdisjoint(self._get_mosaic_files(file).values())
 
-    def _is_named_detector(self, file: WatchedFile, has_new_time: bool) -> bool:
-        """A file with `has_new_time` is no copy, so it may be a detector of a mosaic under any name."""
+    def _is_named_detector(self, file: WatchedFile, has_new_time: bool, submission_ids: list[str]) -> bool:
+        """A file with `has_new_time` is no copy, so it may be a detector of a mosaic under any name.
+
+        Without a reference, `submission_ids`, which have the file's pixels, show whether there is a mosaic.
+        """
         try:
-            names = self._get_reference_files(file)
+            if not (names := self._get_reference_files(file)):
+                return has_new_time and any(map(self._journal.is_mosaic, submission_ids))
             return file.path.name in names or (has_new_time and len(names) > 1)
         except (RetryableError, InvalidInputError, OSError):
             return True  # Planning the exposure fails in the same way, and reports it.
