@@ -512,7 +512,6 @@ async def test_watcher_without_its_journal_processes_new_undated_tiles_under_the
     assert any("c.fits.fz" in names for names in camera.list_processed_files().values())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K327: the tolerance exceeds the noise")
 @pytest.mark.parametrize("file_count", [1, 3])
 async def test_watcher_without_its_journal_processes_the_next_undated_tiles_of_a_crowded_field(
     camera, file_count

@@ -14,7 +14,7 @@ def test_only_the_same_noise_matches(file_count, step):
     generator = np.random.default_rng(4)
 
     def create_samples(pixels, step):
-        errors = generator.uniform(-step / 2, step / 2, (2, *pixels.shape)).sum(axis=0)
+        errors = generator.uniform(-step / 2, step / 2, pixels.shape)
         return [PixelSample(tuple(row), step) for row in (pixels + errors).tolist()]
 
     for _ in range(100):
@@ -23,6 +23,18 @@ def test_only_the_same_noise_matches(file_count, step):
         assert not matches_signature(create_samples(other_pixels, step), signature)
         if step < 10:
             assert matches_signature(create_samples(pixels, step), signature)
+
+
+def test_one_noisy_detector_does_not_prevent_a_match():
+    generator, noises = np.random.default_rng(4), [100, *[10] * 7]
+    pixels = [generator.normal(1000, noise, 32) for noise in noises]
+    quantized = [
+        PixelSample(tuple(row + noise * generator.uniform(-1 / 8, 1 / 8, 32)), noise / 4)
+        for row, noise in zip(pixels, noises, strict=True)
+    ]
+    assert matches_signature(quantized, compute_signature([PixelSample(tuple(row)) for row in pixels]))
+    decoded = [PixelSample(sample.values) for sample in quantized]
+    assert matches_signature(decoded, compute_signature(quantized))
 
 
 @pytest.mark.parametrize("values", [(0.0,) * 32, (float("nan"), 1.0) * 16, (1e300, 0.0) * 16, (1.0, 2.0)])

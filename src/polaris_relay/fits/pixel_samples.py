@@ -63,9 +63,14 @@ class PixelSample(msgspec.Struct, frozen=True, array_like=True):
 
         The errors of two exposures are independent and exceed that, even if their noise is below the step.
         """
-        tolerance = 0.501 * max(self.quantization_step, other.quantization_step)
+        step = max(self.quantization_step, other.quantization_step)
         pairs = (pair for pair in zip(self.values, other.values, strict=False) if math.isfinite(sum(pair)))
-        return all(abs(own - value) <= tolerance + 1e-6 * abs(own) for own, value in pairs)
+        return all(abs(own - value) <= compute_rounding_error(own, step) for own, value in pairs)
+
+
+def compute_rounding_error(value: float, quantization_step: float) -> float:
+    """Return the largest error that one quantization and a 32-bit float can give `value`."""
+    return 0.501 * quantization_step + 1e-6 * abs(value)
 
 
 def read_pixel_sample(path: Path) -> tuple[PixelSample | None, bool]:

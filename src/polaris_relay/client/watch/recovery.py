@@ -69,7 +69,7 @@ class LookupKeys:
         """These survive the deletion or the addition of other files."""
         dated.sort(key=lambda record: _hash_key(os.path.basename(record.stem_path)))
         self._sampled_records = dated[:_QUERIED_SAMPLE_COUNT]
-        self._undated_records = [] if times_s else records
+        self._undated_records = [] if times_s else sorted(records, key=lambda record: record.stem_path)
         self._undated_samples = [sample for item in self._undated_records for sample in item.pixels.samples]
         self._stem_paths = sorted(path for path, _ in paths)
 
