@@ -577,40 +577,56 @@ async def test_watcher_without_its_journal_does_not_process_undated_tiles_again(
     assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}
 
 
-def write_field_exposure(camera, directory, band):
-    pixels = camera.generator.normal(1000, 10, (20, 300)).astype(np.float32)
+STRUCTURED_LEVEL = np.random.default_rng(5).normal(1000, 100, (20, 300))
+"""A field whose structure exceeds the noise, so that all its exposures have the same sign mask."""
+
+
+def write_field_exposure(camera, directory, band, level=1000):
+    pixels = camera.generator.normal(level, 10, (20, 300)).astype(np.float32)
     pixels[10, 100:102] = 0, 5000  # The extremes of the sample are those of the field.
     write_fits(camera.root / "staging/image.fits.fz", pixels, FILTER=band, **TIME_CARDS)
     return (camera.root / "staging").rename(directory) / "image.fits.fz"
 
 
 @pytest.mark.parametrize(
-    ("band", "is_started_late"),
+    ("band", "is_started_late", "level"),
     [
-        ("g", False),
-        ("r", False),
-        ("r", True),
+        ("g", False, 1000),
+        ("r", False, 1000),
+        ("r", True, 1000),
+        ("g", True, 1000),
+        ("g", False, STRUCTURED_LEVEL),
+        ("r", True, STRUCTURED_LEVEL),
         pytest.param(
             "g",
             True,
+            STRUCTURED_LEVEL,
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K281: the keys are equal"),
         ),
     ],
 )
 async def test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version(
-    camera, band, is_started_late
+    camera, band, is_started_late, level
 ):
     other_directory, other_journal_path = camera.root / "other", camera.root / "other.sqlite"
     other_directory.mkdir()
     if not is_started_late:
         WatchJournal(other_journal_path).close()
-    path = write_field_exposure(camera, camera.directory / "first", "g")
+    path = write_field_exposure(camera, camera.directory / "first", "g", level)
     await wait_until(lambda: camera.has_notice(path))
-    path = write_field_exposure(camera, other_directory / "second", band)
+    path = write_field_exposure(camera, other_directory / "second", band, level)
     camera.directory, camera.summit.journal.path = other_directory, other_journal_path
     camera.start_watcher()
     await wait_until(lambda: camera.has_notice(path))
     assert camera.list_processed_files() == {"first": ["image.fits.fz"], "second": ["image.fits.fz"]}
+
+
+async def test_camera_id_of_a_large_mosaic_is_valid(camera):
+    for index in range(8):
+        write_fits(camera.root / f"staging/{index}.fits", camera.generator.permutation(PIXELS), **TIME_CARDS)
+    (camera.root / "staging").rename(camera.directory / "E")
+    await wait_until(camera.read_notices)
+    assert len(camera.summit.camera_ids["E"]) == 200  # The limit of a declaration since release 0.5.
 
 
 async def test_watched_link_is_followed_to_its_next_target(camera):
@@ -709,11 +725,11 @@ async def test_moved_watcher_with_an_older_copy_of_its_journal_recognizes_later_
 
 async def test_simultaneous_exposure_of_a_watcher_with_a_cloned_journal_is_processed(camera):
     await copy_journal(camera, camera.root / "other.sqlite")
-    path = write_field_exposure(camera, camera.directory / "first", "g")
+    path = write_field_exposure(camera, camera.directory / "first", "g", STRUCTURED_LEVEL)
     await wait_until(lambda: camera.has_notice(path))
     camera.directory, camera.summit.journal.path = camera.root / "other", camera.root / "other.sqlite"
     camera.directory.mkdir()
-    path = write_field_exposure(camera, camera.directory / "second", "g")
+    path = write_field_exposure(camera, camera.directory / "second", "g", STRUCTURED_LEVEL)
     camera.start_watcher()
     await wait_until(lambda: camera.has_notice(path))
     assert camera.list_processed_files() == {"first": ["image.fits.fz"], "second": ["image.fits.fz"]}

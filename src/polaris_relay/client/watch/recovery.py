@@ -17,7 +17,12 @@ from polaris_relay.client.watch.exposures import get_stem
 from polaris_relay.client.watch.inspector import Inspection
 from polaris_relay.client.watch.journal import FitsRecord, PendingImage
 from polaris_relay.client.watch.scanner import WatchedFile
-from polaris_relay.client.watch.signatures import compute_signature, matches_signature
+from polaris_relay.client.watch.signatures import (
+    compute_sign_mask,
+    compute_signature,
+    matches_sign_mask,
+    matches_signature,
+)
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
 from polaris_relay.model.api import Declaration, DeclaredFile, ObjectStatus
 from polaris_relay.model.manifest import FileEntry, ImageManifest, Provenance, ReferenceSelection
@@ -26,7 +31,7 @@ from polaris_relay.model.watchers import list_digest_keys, parse_camera_id
 
 _KEY_BYTES = 8
 _DECLARED_FILE_KEY_COUNT = 5
-"""With the four keys of the whole exposure, this fills the 200 characters of a camera ID."""
+"""With the four keys of the whole exposure and a sign mask, this fills the 200 characters of a camera ID."""
 _QUERIED_FILE_KEY_COUNT = 64
 _QUERIED_DIGEST_KEY_COUNT = 32
 _QUERIED_SAMPLE_COUNT = 8
@@ -77,6 +82,7 @@ class LookupKeys:
         keys = [self._time_key, *self._exposure_keys, *self._file_keys[:_DECLARED_FILE_KEY_COUNT]]
         for record in self._sampled_records[:1]:
             keys += _list_sample_keys(record, record.pixels.is_tile_compressed, 1)
+            keys.append(compute_sign_mask(record.pixels.sample))
         if signature := compute_signature(self._undated_samples):
             has_tiles = any(record.pixels.is_tile_compressed for record in self._undated_records)
             keys += [_hash_key(self._stem_paths, has_tiles), *signature.hex(",", _KEY_BYTES).split(",")]
@@ -93,14 +99,13 @@ class LookupKeys:
         )
 
     def list_queried_keys(self) -> list[str]:
-        return (
-            self._exposure_keys + self._list_queried_sample_keys() + self._file_keys[:_QUERIED_FILE_KEY_COUNT]
-        )
+        sample_keys = _list_queried_sample_keys(self._sampled_records)
+        return self._exposure_keys + sample_keys + self._file_keys[:_QUERIED_FILE_KEY_COUNT]
 
     def matches(self, declared_keys: list[str]) -> bool:
         """Whether the digests in `declared_keys` show that their image is this exposure."""
         shared_count = len(set(self._file_keys).intersection(declared_keys))
-        comparable_count = min(len(self._file_keys), len(declared_keys) - len(self._exposure_keys) - 2)
+        comparable_count = min(len(self._file_keys), len(declared_keys) - len(self._exposure_keys) - 3)
         has_majority = 2 * shared_count > max(comparable_count, 0)
         return has_majority or not set(self._exposure_keys).isdisjoint(declared_keys)
 
@@ -110,19 +115,24 @@ class LookupKeys:
         if path_key is not None:
             signature = bytes.fromhex("".join(declared_keys[declared_keys.index(path_key) + 1 :]))
             return matches_signature(self._undated_samples, signature)
-        return not set(self._list_queried_sample_keys()).isdisjoint(declared_keys)
+        return any(
+            matches_sign_mask(record.pixels.sample, declared_keys[-1])
+            for record in self._sampled_records
+            if not set(_list_queried_sample_keys([record])).isdisjoint(declared_keys)
+        )
 
     def has_same_files(self, declared_keys: list[str]) -> bool:
         """Whether the image with `declared_keys` has the pixels of every file, whatever their names."""
         return self._exposure_keys[0] in declared_keys
 
-    def _list_queried_sample_keys(self) -> list[str]:
-        keys = []
-        for record in self._sampled_records:
-            for has_tiles in (False, True):
-                if _may_change_pixels(record, has_tiles):
-                    keys += _list_sample_keys(record, has_tiles, _QUERIED_EXTREME_COUNT)
-        return keys
+
+def _list_queried_sample_keys(records: list[FitsRecord]) -> list[str]:
+    keys = []
+    for record in records:
+        for has_tiles in (False, True):
+            if _may_change_pixels(record, has_tiles):
+                keys += _list_sample_keys(record, has_tiles, _QUERIED_EXTREME_COUNT)
+    return keys
 
 
 def _may_change_pixels(record: FitsRecord, had_tiles: bool) -> bool:

@@ -1,11 +1,13 @@
-"""A digest of an undated exposure that tolerates the quantization of tile compression.
+"""Digests of pixel samples that tolerate the quantization of tile compression.
 
-It has one byte for each of 32 pixels: the value in small units, modulo 256. The pixels come from the files'
-samples in turn, so each has the error of one quantization. The errors of another exposure exceed that.
+The signature of an undated exposure has one byte for each of 32 pixels: the value in small units, modulo 256.
+The pixels come from the files' samples in turn, so each has the error of one quantization. The errors of
+another exposure exceed that. The camera ID of a dated exposure has room only for one bit of each pixel.
 """
 
 import itertools
 import math
+import re
 import statistics
 import struct
 
@@ -20,6 +22,7 @@ _UNITS_PER_DIFFERENCE = 48
 """Units in the typical difference between neighboring pixels."""
 _MAX_TOLERANCE_UNITS = 20
 """Limits the median pixel, so that independent noise matches with a probability of under 1e-10."""
+_SIGN_MASK_DIGIT_COUNT = 7
 
 
 def _select_pixels(samples: list[PixelSample | None]) -> tuple[list[float], list[float], float] | None:
@@ -65,4 +68,29 @@ def matches_signature(samples: list[PixelSample | None], signature: bytes) -> bo
     return statistics.median_low(tolerances) <= _MAX_TOLERANCE_UNITS and all(
         abs(math.remainder(math.remainder(value / unit, 256) - residue, 256)) <= tolerance
         for value, residue, tolerance in zip(values, residues, tolerances, strict=True)
+    )
+
+
+def _list_deviations(sample: PixelSample | None) -> list[float]:
+    """Return the differences from the median of the pixels in a sign mask. A NaN pixel has none."""
+    values = sample.values[: 4 * _SIGN_MASK_DIGIT_COUNT] if sample else ()
+    median = statistics.median([*filter(math.isfinite, values)] or [0.0])
+    return [value - median if math.isfinite(value) else 0.0 for value in values]
+
+
+def compute_sign_mask(sample: PixelSample | None) -> str:
+    """Return hexadecimal digits with a bit for each pixel, which is set if that is above the median."""
+    mask = sum((deviation > 0) << index for index, deviation in enumerate(_list_deviations(sample)))
+    return f"{mask:0{_SIGN_MASK_DIGIT_COUNT}x}"
+
+
+def matches_sign_mask(sample: PixelSample | None, sign_mask: str) -> bool:
+    """Compare the pixels that are farthest from the median, because quantization moves others across it."""
+    if sample is None or not re.fullmatch(f"[0-9a-f]{{{_SIGN_MASK_DIGIT_COUNT}}}", sign_mask):
+        return False
+    deviations, mask = _list_deviations(sample), int(sign_mask, 16)
+    tolerance = max(statistics.median(map(abs, deviations)), 2 * sample.quantization_step)
+    return all(
+        abs(deviation) <= tolerance or (deviation > 0) == (mask >> index & 1)
+        for index, deviation in enumerate(deviations)
     )
