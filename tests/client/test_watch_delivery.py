@@ -292,6 +292,16 @@ async def test_compressed_version_gets_the_alerts_of_an_original_that_no_site_ha
     assert list(camera.list_processed_files().values()) == [["a.fits.gz"]]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K330: the image awaits other file names")
+async def test_compressed_version_of_a_lost_original_leaves_no_image_without_files(camera, monkeypatch):
+    monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 0.0)
+    path = replace_by_gzip(await camera.hold_exposure("E"))
+    camera.summit.erase_disks()
+    camera.summit.is_linked = True
+    await wait_until(lambda: camera.has_notice(path))
+    assert camera.summit.declared.keys() == camera.summit.stored.keys()
+
+
 async def test_compressed_version_waits_while_an_emptied_summit_is_cut_off(camera, monkeypatch):
     monkeypatch.setattr(watcher, "_LOSS_TIMEOUT_S", 0.0)
     summit, path = camera.summit, await camera.hold_exposure("E")

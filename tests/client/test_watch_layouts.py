@@ -382,3 +382,20 @@ def test_sidecar_in_a_directory_for_sidecars_joins_its_exposure(watch, has_earli
     watch.write("night/raw/a.fits", 50)
     write_sidecar(watch, "night/meta/weather.json")
     assert list(watch.plan_changes().values()) == [["a.fits", "weather.json"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K328: one reference may have both bands")
+def test_simultaneous_files_of_two_bands_in_one_subdirectory_are_two_images(watch):
+    for band in "gr":
+        watch.write(f"E/{band}.fits", 0, CCDNAME=band.upper(), FILTER=band)
+    watch.start()
+    watch.plan_after(2)
+    assert {declaration.exposure.band for declaration in watch.declarations} == {"g", "r"}
+
+
+@pytest.mark.parametrize("bands", ["gri", "rrg"])
+def test_mosaic_whose_detectors_have_different_band_cards_is_one_image(watch, bands):
+    for name, band in zip(NAMES, bands, strict=True):
+        watch.write(f"E/{name}", 0, CCDNAME=name[0].upper(), FILTER=band)
+    watch.start(NAMES)
+    assert watch.plan_after(2) == {"E": NAMES}

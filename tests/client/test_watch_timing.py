@@ -1,0 +1,104 @@
+"""Corrected times, slow writes and early sidecars in an exposure that waits for a detector."""
+
+import os
+
+import pytest
+from astropy.io import fits
+
+from polaris_relay.client.watch import scanner
+from tests.client import test_watch_layouts, test_watch_planner
+from tests.client.fits_files import PIXELS
+from tests.client.test_watch_layouts import NAMES, plan_and_hold, write_sidecar
+
+watch = test_watch_planner.watch
+use_virtual_readout_times = test_watch_layouts.use_virtual_readout_times
+
+
+def list_processed_files(watch):
+    return sorted(
+        (image.image_id, file.name)
+        for image in watch.pending
+        for file in image.declaration.files
+        if file.is_image and file.name not in image.missing_names
+    )
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K344, K345")
+@pytest.mark.parametrize("reference_names", [NAMES, []])
+@pytest.mark.parametrize(("edited_count", "wait_s", "delay_s"), [(1, 3, 5), (2, 50, 0), (2, 50, 8)])
+def test_file_with_a_corrected_time_does_not_join_a_late_detector(
+    watch, reference_names, edited_count, wait_s, delay_s
+):
+    watch.pending = []
+    watch.start(reference_names, file_count=len(NAMES))
+    paths = [watch.write(f"E/{name}", 0, CCDNAME=name[0].upper()) for name in NAMES[:2]]
+    plan_and_hold(watch, 0, 2, wait_s)
+    for path in paths[:edited_count]:
+        fits.setval(path, "DATE-OBS", value="2027-01-08T03:00:00.800")
+    plan_and_hold(watch, 0, delay_s)
+    watch.write("E/c.fits", 0.8, CCDNAME="C")
+    plan_and_hold(watch, 0, 2, *[5] * 20)
+    assert list_processed_files(watch) == [("E", name) for name in NAMES]
+
+
+@pytest.mark.parametrize("name_format", ["E/{1}", "E/{0}_{1}"])
+def test_stuck_detector_stays_in_each_image_that_lacks_another_detector(watch, name_format):
+    watch.start(NAMES, file_count=2)
+    for second in (0, 20):
+        paths = [
+            watch.write(name_format.format(second, name), second, pixels, CCDNAME=name[0].upper())
+            for name, pixels in [("a.fits", PIXELS), ("b.fits", None)]
+        ]
+        assert list(watch.plan_changes().values()) == [[path.name for path in paths]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K342")
+def test_slowly_written_exposure_that_lacks_a_detector_is_declared_before_its_deadline(watch):
+    content = (path := watch.write("E/a.fits", 0)).read_bytes()
+    path.unlink()
+    watch.start(NAMES)
+    for size in (3000, 5000, 7000):
+        path.write_bytes(content[:size])
+        assert watch.plan_after(0) == watch.plan_after(8) == {}
+    path.write_bytes(content)
+    assert watch.plan_changes() == watch.plan_after(15) == {}
+    assert watch.plan_after(2) == {"E": ["a.fits"]}
+    assert scanner.time.time() - watch.declarations[0].exposure.readout_time == pytest.approx(43)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K346")
+@pytest.mark.parametrize("interval_s", [0, 12])
+def test_early_sidecar_starts_neither_the_deadline_nor_the_wait_for_detectors(watch, interval_s):
+    watch.start(NAMES)
+    write_sidecar(watch, "E/meta.json")
+    assert watch.plan_changes() == watch.plan_after(70) == {}
+    readout_time = scanner.time.time()
+    for name in NAMES[:2]:
+        watch.write(f"E/{name}", 0)
+        assert watch.plan_after(0) == watch.plan_after(interval_s) == {}
+    watch.write("E/c.fits", 0)
+    assert watch.plan_changes() == {"E": [*NAMES, "meta.json"]}
+    assert watch.declarations[0].exposure.readout_time == pytest.approx(readout_time, abs=0.01)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K343: it equals the saved sidecar")
+def test_constant_sidecar_with_a_preserved_time_waits_in_a_reused_directory(watch):
+    watch.start(file_count=2)
+    for second in (0, 30):
+        os.utime(sidecar := write_sidecar(watch, "E/config.json"), (1, 1))
+        assert watch.plan_changes() == watch.plan_after(6) == {}
+        path = watch.write("E/a.fits", second)
+        assert list(watch.plan_changes().values()) == [["a.fits", "config.json"]]
+        for item in (sidecar, path):
+            item.unlink()
+
+
+def test_saved_sidecar_whose_mode_changes_does_not_join_the_next_exposure(watch):
+    watch.start(file_count=2)
+    for second, sidecar_name in [(0, "clear.json"), (30, "cloudy.json")]:
+        path = watch.write(f"night/E{second}.fits", second)
+        assert watch.plan_changes() == {}
+        sidecar = write_sidecar(watch, f"night/{sidecar_name}")
+        assert list(watch.plan_changes().values()) == [[path.name, sidecar_name]]
+        sidecar.chmod(0o400)
+        assert watch.plan_changes() == watch.plan_after(20) == {}
