@@ -23,7 +23,6 @@ def list_processed_files(watch):
     )
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K344, K345")
 @pytest.mark.parametrize("reference_names", [NAMES, []])
 @pytest.mark.parametrize(("edited_count", "wait_s", "delay_s"), [(1, 3, 5), (2, 50, 0), (2, 50, 8)])
 def test_file_with_a_corrected_time_does_not_join_a_late_detector(
@@ -52,7 +51,6 @@ def test_stuck_detector_stays_in_each_image_that_lacks_another_detector(watch, n
         assert list(watch.plan_changes().values()) == [[path.name for path in paths]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K342")
 def test_slowly_written_exposure_that_lacks_a_detector_is_declared_before_its_deadline(watch):
     content = (path := watch.write("E/a.fits", 0)).read_bytes()
     path.unlink()
@@ -66,7 +64,6 @@ def test_slowly_written_exposure_that_lacks_a_detector_is_declared_before_its_de
     assert scanner.time.time() - watch.declarations[0].exposure.readout_time == pytest.approx(43)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K346")
 @pytest.mark.parametrize("interval_s", [0, 12])
 def test_early_sidecar_starts_neither_the_deadline_nor_the_wait_for_detectors(watch, interval_s):
     watch.start(NAMES)

@@ -55,6 +55,14 @@ class ExposureFiles(msgspec.Struct):
         return min(file.readout_time for file in self.images or self.sidecars)
 
     @property
+    def deadline_start_time(self) -> float:
+        """When the camera began to write the first of the complete FITS files, or else of the sidecars."""
+        files = [file for file in self.images if file.is_final] or [
+            file for file in self.files if file.is_final
+        ]
+        return min(file.write_start_time or file.readout_time for file in files)
+
+    @property
     def first_header(self) -> HeaderIdentity:
         return min(self.images.values(), key=_get_time_key, default=HeaderIdentity("", ()))
 
@@ -215,7 +223,7 @@ def split_exposures(
     for group in _group_simultaneous_files(images):
         reference_names = list_reference_files(next(iter(group)))
         is_unpaired = not any(file.path.name in reference_names for file in group)
-        if len(reference_names) == 1 and is_unpaired and not _has_distinct_detectors(group, ()):
+        if len(reference_names) == 1 and is_unpaired and not has_distinct_detectors(group, ()):
             # The reference shows that the camera has one detector.
             exposures += [ExposureFiles({file: identity}) for file, identity in group.items()]
         elif is_unpaired and len(parts := _split_undated_group(group, len(reference_names))) > 1:
@@ -268,7 +276,7 @@ def _group_simultaneous_files(
     groups: dict[tuple[int, Path | None], dict[WatchedFile, HeaderIdentity]] = {}
     for index, group in enumerate(by_time.values()):
         is_repeated = len({file.path.name for file in group}) < len(group)
-        is_divided = is_repeated and not _has_distinct_detectors(group, ())
+        is_divided = is_repeated and not has_distinct_detectors(group, ())
         for file, identity in group.items():
             groups.setdefault((index, file.path.parent if is_divided else None), {})[file] = identity
     return list(groups.values())
@@ -317,7 +325,7 @@ def _is_one_exposure(images: dict[WatchedFile, HeaderIdentity], reference_names:
     times_s = [identity.time_s for identity in images.values() if identity.time_s is not None]
     spread_s = max(times_s) - min(times_s) if times_s else 0.0
     tolerance_s = _get_time_tolerance_s(images)
-    if spread_s > max(tolerance_s, _MAX_CLOCK_SKEW_S) or not _has_distinct_detectors(images, reference_names):
+    if spread_s > max(tolerance_s, _MAX_CLOCK_SKEW_S) or not has_distinct_detectors(images, reference_names):
         return False
     if len(times_s) == len(images) and spread_s <= tolerance_s:
         return True
@@ -348,7 +356,7 @@ def may_be_two_exposures(images: dict[WatchedFile, HeaderIdentity], reference_na
     return is_skewed and len({file.path.parent for file in images if file.path.name in reference_names}) > 1
 
 
-def _has_distinct_detectors(images: dict[WatchedFile, HeaderIdentity], paired_names: Collection[str]) -> bool:
+def has_distinct_detectors(images: dict[WatchedFile, HeaderIdentity], paired_names: Collection[str]) -> bool:
     """Whether headers, or file names in `paired_names`, give each file another detector."""
     detectors = {identity.detector_names for identity in images.values() if any(identity.detector_names)}
     names = {file.path.name for file in images if file.path.name in paired_names}

@@ -17,7 +17,7 @@ import msgspec
 
 from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.watch.identity import MAX_TIME_ERROR_S, HeaderIdentity, PixelIdentity, get_stem_path
-from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, has_fingerprint
+from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile, has_fingerprint
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import ConflictError
 
@@ -188,6 +188,12 @@ class SubmittedImage(msgspec.Struct):
     def fits_paths(self) -> list[Path]:
         return [Path(os.fsdecode(record.path)) for record in self.records]
 
+    def list_headers(self) -> dict[WatchedFile, HeaderIdentity]:
+        return {
+            WatchedFile(path, record.fingerprint, 0.0, 0.0): record.header
+            for path, record in zip(self.fits_paths, self.records, strict=True)
+        }
+
     @property
     def has_sidecars(self) -> bool:
         return self.file_count > len(self.records)
@@ -286,16 +292,6 @@ class WatchJournal(IngestJournal):
         with self._open_transaction() as database:
             return bool(database.execute(query, (submission_id,)).fetchall())
 
-    def is_mosaic(self, submission_id: str) -> bool:
-        """Whether the image of `submission_id` has several FITS files."""
-        query = (
-            "SELECT 1 FROM watch_submissions AS own CROSS JOIN watch_submissions AS other USING (image_id) "
-            "CROSS JOIN fits_records ON fits_records.submission_id = other.submission_id "
-            "WHERE own.submission_id = ? LIMIT 1 OFFSET 1"
-        )
-        with self._open_transaction() as database:
-            return bool(database.execute(query, (submission_id,)).fetchall())
-
     def has_record(self, fingerprint: bytes) -> bool:
         query = "SELECT 1 FROM fits_records WHERE fingerprint IN (?, ?)"
         with self._open_transaction() as database:
@@ -355,6 +351,10 @@ class WatchJournal(IngestJournal):
         )  # Those bytes are "-", ".", "/" and "_". The backtick follows them.
         key = os.fsencode(prefix)
         return self._find_image(image_query, (key, key + b"`", len(key) + 1))
+
+    def find_image_by_submission(self, submission_id: str) -> SubmittedImage | None:
+        image_query = "SELECT image_id FROM watch_submissions WHERE submission_id = ?"
+        return self._find_image(image_query, (submission_id,))
 
     def _find_image(self, image_query: str, parameters: tuple[object, ...]) -> SubmittedImage | None:
         count_query = "SELECT submission_id, file_count FROM watch_submissions WHERE image_id = ?"

@@ -34,7 +34,7 @@ from polaris_relay.client.watch.exposures import (
     split_exposures,
 )
 from polaris_relay.client.watch.file_names import create_image_id, link_files, name_files
-from polaris_relay.client.watch.identity import HeaderIdentity, get_stem_path
+from polaris_relay.client.watch.identity import get_stem_path
 from polaris_relay.client.watch.inspector import (
     MAX_FILES_PER_SCAN,
     RETRY_DELAY_S,
@@ -118,13 +118,6 @@ def _remove_unfinished_copies(exposure: ExposureFiles, parent: SubmittedImage | 
         file: header
         for file, header in exposure.images.items()
         if file.is_final or get_stem_path(file.path) not in stem_paths
-    }
-
-
-def _list_submitted_headers(image: SubmittedImage) -> dict[WatchedFile, HeaderIdentity]:
-    return {
-        WatchedFile(path, record.fingerprint, 0.0, 0.0): record.header
-        for path, record in zip(image.fits_paths, image.records, strict=True)
     }
 
 
@@ -424,7 +417,7 @@ class ImagePlanner:
                 if str(prefix) in waiting_prefixes:
                     break
                 if image := self._journal.find_image_by_prefix(prefix):
-                    if self._awaits_sidecars(image, [file], next(iter(_list_submitted_headers(image)))):
+                    if self._awaits_sidecars(image, [file], next(iter(image.list_headers()))):
                         owners[file] = image
                     break
         return owners
@@ -635,7 +628,7 @@ class ImagePlanner:
                 expected[0]
                 == self._declare_files(_PROBE_KEY, exposure.files, expected[0].readout_time).exposure
             )
-        earlier = _list_submitted_headers(image)
+        earlier = image.list_headers()
         earlier_names, earlier_paths = {file.path.name for file in earlier}, set(image.fits_paths)
         earlier_detectors = {header.detector_names for header in earlier.values()}
         # Without a time of day, an earlier path with another FITS suffix may be the next exposure.
@@ -702,7 +695,7 @@ class ImagePlanner:
             if self._options.file_count == 1 and len(self._recent_file_counts) == _RECENT_EXPOSURE_COUNT:
                 expected_count = min(expected_count, max(self._recent_file_counts.values()))
             missing_count = max(missing_count, expected_count - present_count)
-        age_s = time.time() - min(file.readout_time for file in final_files)
+        age_s = time.time() - exposure.deadline_start_time
         is_fresh = time.time() - exposure.readout_time < self._exposure_timeout_s
         can_be_spooled = submitted_count is not None and is_fresh
         may_grow = self._options.settle_s > 0 and any(
@@ -751,7 +744,7 @@ class ImagePlanner:
         """Whether further files may still show that those of `exposure` and `parent` are of two exposures."""
         if (first := next(iter(exposure.images), None)) is None:
             return False
-        images = (_list_submitted_headers(parent) if parent else {}) | exposure.images
+        images = (parent.list_headers() if parent else {}) | exposure.images
         return may_be_two_exposures(images, self._get_reference_files(first))
 
     def _declare_files(
@@ -783,7 +776,7 @@ class ImagePlanner:
         files = [
             file for file in exposure.files if file.is_final or (file in exposure.images and not is_version)
         ]
-        readout_time = min(file.write_start_time or file.readout_time for file in files)
+        readout_time = exposure.deadline_start_time
         declaration = self._declare_files(
             ObjectKey(ObjectKind.IMAGE, image_id), files, readout_time, taken_names, missing_names
         )

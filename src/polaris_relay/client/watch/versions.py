@@ -16,10 +16,22 @@ from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.watch.exposures import ExposureFiles, get_name_format, get_stem, split_exposures
+from polaris_relay.client.watch.exposures import (
+    ExposureFiles,
+    get_name_format,
+    get_stem,
+    has_distinct_detectors,
+    split_exposures,
+)
 from polaris_relay.client.watch.identity import HeaderIdentity
 from polaris_relay.client.watch.inspector import RETRY_DELAY_S, FileInspector, Inspection
-from polaris_relay.client.watch.journal import FitsRecord, PendingFile, PendingImage, WatchJournal
+from polaris_relay.client.watch.journal import (
+    FitsRecord,
+    PendingFile,
+    PendingImage,
+    SubmittedImage,
+    WatchJournal,
+)
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 
@@ -105,10 +117,11 @@ class VersionSelector:
                 record.pixels.has_noise or self._is_paired_by_cards(file, record)
             )
             has_new_time = not is_new_copy and _has_new_time(record, [other for _, other in versions])
+            submission_ids = [item for item, _ in versions]
             may_be_dead_detector = (
                 record.stem_path not in selected
                 and not any(_is_same_file(record, other) for _, other in versions)
-                and self._is_named_detector(file, has_new_time, [item for item, _ in versions])
+                and self._is_named_detector(file, has_new_time, submission_ids)
             )
             has_preview = self._has_preview(file, record, [other for _, other in versions])
             inspections[file].has_processed_preview = has_preview
@@ -118,7 +131,9 @@ class VersionSelector:
             if may_join and (
                 file.path in missing_paths
                 or (has_preview and file.path.parent in placeholder_directories)
-                or _joins_new_files(file, record, new_files.get(file.path.parent))
+                or self._joins_new_exposure(
+                    file, record, new_files.get(file.path.parent), [] if has_preview else submission_ids
+                )
             ):
                 # A dead detector repeats the pixels of another exposure or detector.
                 if not has_preview or unpublished_ids.isdisjoint(item for item, _ in versions):
@@ -231,6 +246,26 @@ class VersionSelector:
     def _is_paired_by_cards(self, file: WatchedFile, record: FitsRecord) -> bool:
         return not set(record.header.detector_names).isdisjoint(self._get_mosaic_files(file).values())
 
+    def _find_images(self, submission_ids: list[str]) -> Iterator[SubmittedImage]:
+        return filter(None, map(self._journal.find_image_by_submission, filter(None, submission_ids)))
+
+    def _joins_new_exposure(
+        self,
+        file: WatchedFile,
+        record: FitsRecord,
+        neighbors: ExposureFiles | None,
+        submission_ids: list[str],
+    ) -> bool:
+        """Repeated noise is an edit, unless the new files repeat a detector of one of `submission_ids`."""
+        partners = _list_new_partners(file, record, neighbors)
+        if not (partners and record.pixels.has_noise and any(submission_ids)):
+            return bool(partners)
+        names = self._get_mosaic_files(file)
+        return not all(
+            has_distinct_detectors(image.list_headers() | partners, names)
+            for image in self._find_images(submission_ids)
+        )
+
     def _is_named_detector(self, file: WatchedFile, has_new_time: bool, submission_ids: list[str]) -> bool:
         """A file with `has_new_time` is no copy, so it may be a detector of a mosaic under any name.
 
@@ -238,7 +273,9 @@ class VersionSelector:
         """
         try:
             if not (names := self._get_reference_files(file)):
-                return has_new_time and any(map(self._journal.is_mosaic, submission_ids))
+                return has_new_time and any(
+                    len(item.records) > 1 for item in self._find_images(submission_ids)
+                )
             return file.path.name in names or (has_new_time and len(names) > 1)
         except (RetryableError, InvalidInputError, OSError):
             return True  # Planning the exposure fails in the same way, and reports it.
@@ -265,9 +302,12 @@ def _is_same_file(record: FitsRecord, earlier: FitsRecord) -> bool:
     return record.has_same_name_and_time(earlier) or record.fingerprint.startswith(prefix)
 
 
-def _joins_new_files(file: WatchedFile, record: FitsRecord, neighbors: ExposureFiles | None) -> bool:
-    """Whether `file` is of one exposure with any of `neighbors`, the files beside it that have new pixels."""
+def _list_new_partners(
+    file: WatchedFile, record: FitsRecord, neighbors: ExposureFiles | None
+) -> dict[WatchedFile, HeaderIdentity]:
+    """Return those of `neighbors`, the files beside `file` that have new pixels, that share its exposure."""
     images = {**(neighbors.images if neighbors else {}), file: record.header}
     names = {item.path.name for item in images}
     exposures = split_exposures({**images}, lambda _: names)
-    return any(file in exposure.images and len(exposure.images) > 1 for exposure in exposures)
+    own = next(exposure.images for exposure in exposures if file in exposure.images)
+    return {other: header for other, header in own.items() if other is not file}
