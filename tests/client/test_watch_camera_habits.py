@@ -219,6 +219,20 @@ def test_dead_detector_stays_in_its_image_while_the_summit_knows_no_reference(wa
     assert not watch.archive_only_ids
 
 
+def test_undated_edit_beside_new_files_is_only_archived_while_the_summit_knows_no_reference(watch):
+    watch.start()
+    paths = [
+        watch.write(f"night/first_{name}", None, np.zeros_like(PIXELS) + index)
+        for index, name in enumerate(NAMES)
+    ]
+    assert watch.plan_changes()
+    watch.write(f"night/{paths[0].name}", None, np.zeros_like(PIXELS), OBSERVER="edited")
+    for name in NAMES:
+        watch.write(f"night/second_{name}")
+    images = watch.plan_changes() | watch.plan_after(11)
+    assert [images[image_id] for image_id in watch.archive_only_ids] == [[paths[0].name]]
+
+
 @pytest.mark.parametrize(("sidecar_name", "name"), [("E/meta.json", "E/a.fits"), ("E.json", "E.fits")])
 def test_sidecar_that_precedes_its_exposure_waits_for_it(watch, sidecar_name, name):
     watch.start()

@@ -694,18 +694,7 @@ async def copy_journal(camera, backup_path):
     camera.start_watcher()
 
 
-@pytest.mark.parametrize(
-    "cards",
-    [
-        TIME_CARDS,
-        pytest.param(
-            {},
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K281: the path keys are not queried"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("cards", [TIME_CARDS, {}])
 async def test_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles(camera, cards):
     await copy_journal(camera, camera.root / "other.sqlite")  # The restarted watcher opens this path.
     await change_files_without_journal(camera, cards, replace_by_tiles)

@@ -226,6 +226,16 @@ def test_undated_tiles_are_only_archived_without_astropy_or_with_a_lossy_scale(
     assert watch.archive_only_ids == {"a+2"}
 
 
+def test_undated_exposures_without_a_sample_are_processed_under_a_reused_path(watch):
+    watch.start()
+    for index in range(2):
+        frames, path = [watch.generator.permutation(PIXELS)], watch.directory / "a.fits.fz"
+        write_tiles(path, frames, None, compression_type="HCOMPRESS_1", hcomp_scale=4)
+        os.utime(path, (index, index))
+        assert watch.plan_changes()
+    assert not watch.archive_only_ids
+
+
 @pytest.mark.parametrize("is_dated", [False, True])
 @pytest.mark.parametrize("quantize_method", [-1, 1])
 def test_exposures_whose_static_structure_sets_the_quantization_step_are_processed(

@@ -186,7 +186,7 @@ class ImagePlanner:
         self._sidecar_times: dict[str, float] = {}
         """By source, when its first sidecar appeared. A log that is rewritten does not restart the wait."""
         self._refused_files = {} if refused_files is None else refused_files
-        self._find_images = find_images
+        self._find_images, self._start_time = find_images, time.time()
         self._lookup_retry_monotonic = -math.inf
         self._deferred_digests, self._deferred_paths = set[bytes](), set[tuple[bytes, bool]]()
         """By these, a file that waits for a complete lookup is recognized after an edit or a compression."""
@@ -445,6 +445,8 @@ class ImagePlanner:
         """Look up an exposure. Return None if it may predate the journal, and the summit cannot tell yet."""
         records = {file: item.record for file, item in files.items() if item.record}
         lookup_keys = keys.list_queried_keys()
+        if any(file.readout_time < self._start_time for file in records):
+            lookup_keys += keys.list_path_keys()  # The journal may be an older copy.
         if not can_wait or not all(
             file.readout_time < self._journal.start_time
             or record.pixels.digest in self._deferred_digests
@@ -453,7 +455,9 @@ class ImagePlanner:
         ):
             return self._request_from_summit(self._find_images, lookup_keys)
         if now >= self._lookup_retry_monotonic:
-            lookup_keys += [*keys.list_path_keys(), *list_file_digest_keys(files)]
+            lookup_keys = list(
+                dict.fromkeys([*lookup_keys, *keys.list_path_keys(), *list_file_digest_keys(files)])
+            )
             try:
                 return self._find_images([*lookup_keys, COMPLETE_LOOKUP_KEY])
             except RetryableError as error:
