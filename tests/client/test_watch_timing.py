@@ -9,6 +9,7 @@ from polaris_relay.client.watch import scanner
 from tests.client import test_watch_layouts, test_watch_planner
 from tests.client.fits_files import PIXELS
 from tests.client.test_watch_layouts import NAMES, plan_and_hold, write_sidecar
+from tests.client.test_watch_planner import compress_tiles
 
 watch = test_watch_planner.watch
 use_virtual_readout_times = test_watch_layouts.use_virtual_readout_times
@@ -38,6 +39,22 @@ def test_file_with_a_corrected_time_does_not_join_a_late_detector(
     watch.write("E/c.fits", 0.8, CCDNAME="C")
     plan_and_hold(watch, 0, 2, *[5] * 20)
     assert list_processed_files(watch) == [("E", name) for name in NAMES]
+
+
+@pytest.mark.parametrize("has_cards", [True, False])
+def test_undated_file_that_is_compressed_does_not_join_a_late_detector(watch, has_cards):
+    def write_detector(name):
+        return watch.write(f"E/{name}", **({"CCDNAME": name[0].upper()} if has_cards else {}))
+
+    watch.pending = []
+    watch.start([f"{name}.fz" for name in NAMES])
+    paths = list(map(write_detector, NAMES[:2]))
+    plan_and_hold(watch, 0, 2, 50)
+    for path in [*paths, write_detector("c.fits")]:
+        compress_tiles(path)
+        path.unlink()
+    plan_and_hold(watch, 0, 2, *[5] * 20)
+    assert list_processed_files(watch) == [("E", name) for name in ("a.fits", "b.fits", "c.fits.fz")]
 
 
 @pytest.mark.parametrize("name_format", ["E/{1}", "E/{0}_{1}"])

@@ -260,11 +260,13 @@ class VersionSelector:
         partners = _list_new_partners(file, record, neighbors)
         if not (partners and record.pixels.has_noise and any(submission_ids)):
             return bool(partners)
-        names = self._get_mosaic_files(file)
-        return not all(
-            has_distinct_detectors(image.list_headers() | partners, names)
-            for image in self._find_images(submission_ids)
-        )
+        stems = set(map(get_stem, self._get_mosaic_files(file)))
+        for image in self._find_images(submission_ids):
+            headers = image.list_headers() | partners
+            paired_names = {item.path.name for item in headers if get_stem(item.path.name) in stems}
+            if not has_distinct_detectors(headers, paired_names):
+                return True
+        return False
 
     def _is_named_detector(self, file: WatchedFile, has_new_time: bool, submission_ids: list[str]) -> bool:
         """A file with `has_new_time` is no copy, so it may be a detector of a mosaic under any name.
