@@ -13,6 +13,9 @@ For a file without a time of day, astropy decodes the sample of any other tiles.
 **Open.** Such a file if the client's package is installed without astropy, if HCOMPRESS has a scale above 0, or if PLIO-coded pixels have a BZERO. That scale gives
 no quantization step to compare by, and programs disagree on that offset. Without a sample or a time, the file equals a new exposure under a reused path.
 
+**Failed attempt.** Taking such tiles for a version whenever the path and the header are equal passes the open tests. It fails
+`test_undated_exposures_without_a_sample_are_processed_under_a_reused_path`, because every later exposure then gets no alerts.
+
 **Cost.** The watcher imports astropy for the first such file, and decodes the sampled tiles of each.
 
 **Tests.** In `tests/client/test_watch_encodings.py`, `test_integer_tiles_that_are_encoded_again_are_only_archived` and `test_undated_*`, with expected

@@ -17,6 +17,9 @@ So does a late one before it joins its image.
 **Open.** Such a file that precedes the other files of its exposure by over 10 s, or whose header names no detector. A
 late file of a raft and a sensor looks the same, and must join. `--image-id-pattern` separates them.
 
+**Failed attempt.** Dividing such files by the first word of their names passes the open test. It fails `test_undated_files_that_are_named_by_raft_and_sensor_are_one_image`,
+because a raft that is 45 s late then becomes another image.
+
 **Cost.** An undated image from several such directories, or with such names, waits 10 s. If one is over 10 s late, its files become a partial image of
 their own.
 

@@ -17,6 +17,8 @@ let an image count as saved with another exposure's sidecar in place of its own,
 - Several waiting exposures in one directory, and a sidecar whose timestamp lies between theirs. It may follow the first or precede the second. The order of
   the whole series does not decide, because one dropped or stale sidecar reverses it.
 
+**Failed attempt.** Ignoring the numbers of directories passes the first open test, and fails `test_sidecar_in_the_directory_of_the_next_exposure_waits_for_it`.
+
 **Cost.** The exemption caused K260.
 
 **Test.** `tests/client/test_watch_layouts.py::test_sidecar_whose_number_names_no_exposure_joins_its_image` and

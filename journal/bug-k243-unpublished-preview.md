@@ -19,6 +19,9 @@ the image is of an old release, or had declared that name.
 **Open.** A preview that appears only after its partial image was submitted with the reference's names, and over `--settle` before the detector's file. That name is
 already declared. Withholding the preview until the file appears was rejected: if it never does, the preview is that detector's only data.
 
+**Failed attempt.** Declaring every absent detector as a placeholder passes the open test. No batch then names its missing detectors, which
+fails `test_image_with_most_files_goes_before_its_deadline_and_the_last_file_joins_it`.
+
 **Cost.** If the previewed detector's file never appears, the batch names it `unnamed/N`.
 
 **Tests.** `tests/client/test_watch_previews.py`, in which `test_late_detector_whose_preview_follows_its_image_is_processed_once` is expected to fail, and

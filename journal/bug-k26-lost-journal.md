@@ -15,7 +15,7 @@ Four further triggers were fixed later:
 
 - **Undated files that are tile-compressed.** A key from the path and a coarse pixel sample was rejected: under a reused path it would match
   other exposures of the field, and drop their alerts. The path now only selects candidates. The keys that an undated image does not use
-  hold a signature, the sum of its files' samples modulo a small range, which is compared within the quantization.
+  hold a signature, 32 pixels of its files' samples modulo a small range, which is compared within one quantization (K327).
 - **Renamed files of an earlier release.** A summit ledger indexes five file digests of every image without keys, also of those that it has stored.
 - **Files of an earlier release that gzip or bzip2 has compressed.** The watcher also looks up the digest of their content.
 - **A summit that is emptied and cut off.** Files that predate the journal wait until the summit has read a processing site's manifests. They
@@ -27,9 +27,11 @@ A lookup also returns the rival images of each ID.
 
 - Files of an earlier release that are edited or tile-compressed. Its manifests have only digests of whole files and of samples that include the header, and no
   header time. Such a file therefore equals a new exposure under a reused path in everything that the camera's certificate may read, and
-  taking it for a version would drop that exposure's alerts. A fix needs a site to decode every stored image again.
+  taking it for a version would drop that exposure's alerts. K29 has the proof and the attempt. A fix needs a site to decode every stored image again.
 - Undated files that are tile-compressed and also moved, or that have no sample (K215). The first leaves no exact key to select candidates
   by, and a key from a coarse sample would match other exposures of the field. A watcher with its journal does not recognize them either.
+  Selecting the candidates by their number of files was tried, and the test still failed. That key would also select every undated image of the camera, of which a lookup
+  examines only 64.
 
 **Cost.** One request and nine catalog rows for each watched image, and five rows for any other. A new watcher's backlog waits while a restarted summit
 is cut off, and after an upgrade until the summit has indexed 8 manifests in each tick.

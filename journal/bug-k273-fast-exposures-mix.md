@@ -12,6 +12,8 @@ next exposure then repeat a detector, which divides them. K217 has the same rule
 **Open.** Reused paths in one directory. When the next exposure's first file has settled, the directory is that of one exposure with skewed clocks, and waiting does not help:
 the next write leaves either a mixed snapshot or a whole one that the camera has overwritten. Dividing such files would make every image of a camera with skewed clocks partial.
 
+**Failed attempt.** Without the allowance of 5 s, the open test passes, and `test_hosts_whose_clocks_differ_by_more_than_a_short_exposure_write_one_image` fails.
+
 **Cost.** 10 s for each short exposure from several directories with skewed clocks.
 
 **Tests.** `tests/client/test_watch_layouts.py::test_exposure_does_not_take_its_dropped_detector_from_one_that_is_four_seconds_later`, and

@@ -8,6 +8,8 @@
 
 **Fix.** Such a sidecar waits for `seal_timeout_s`, like any other early one. One that moves with its FITS files is reported at once (K274).
 
+**Open.** A reused directory (K343).
+
 **Cost.** A saved sidecar that moves alone to a new top-level name gets its next notice after `seal_timeout_s`.
 
 **Test.** `tests/client/test_watch_camera_habits.py::test_constant_sidecar_with_a_preserved_time_waits_for_a_long_exposure`.

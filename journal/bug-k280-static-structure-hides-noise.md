@@ -14,6 +14,12 @@ Tiles are compared only with the last tiles under their path, so that probabilit
 **Open.** Alerts are repeated if a file is quantized twice before the watcher has submitted the first result, and it is undated or its time is edited. Its errors are then those of another exposure, and dropped alerts are worse.
 A match remains possible if the noise is under about a tenth of the step, and the two encodings have the same dither or one file is not quantized.
 
+**Failed attempts.** A tolerance of a whole step passes the first open test. With noise of a quarter of a step, 12,934 of 100,000 simulated new exposures then
+match the previous one, and none do with half a step. Taking tiles with another time for a new exposure passes the second. It fails
+`test_quantized_mosaic_with_an_edited_time_is_only_archived`, because every time correction of such tiles then repeats its alerts (K24).
+
+**Cost.** The first open trigger, whose files the wider tolerance recognized.
+
 **Tests.** In `tests/client/test_watch_encodings.py`, `test_exposures_whose_static_structure_sets_the_quantization_step_are_processed`,
 `test_next_exposure_with_the_same_static_structure_does_not_replace_a_spooled_one` and
 `test_undated_file_that_is_quantized_twice_is_only_archived`. `tests/client/test_pixel_samples.py` compares the dither with astropy's.

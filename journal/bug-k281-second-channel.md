@@ -11,14 +11,28 @@
 That rule made a journal that was restored from an older copy repeat the alerts of later, tile-compressed images. A submission ID therefore starts with a digest of the journal's
 start time, the host name and the directory, and an image with the watcher's own prefix counts too. The ID keeps its length and has 96 random bits.
 
-**Rejected.** Comparing with the start of the process instead would let every restart take another camera's images for the watcher's own, and drop alerts.
+A watcher with a new journal could still take the other camera's image for its own. The last eight characters of the camera ID now hold a sign mask, which says for 28 sampled pixels
+whether each is above their median. The half that is farthest from the median must agree. Of 300 exposures with equal extremes and independent noise, none match at `-q 4` and 4 at `-q 2`, where
+300 and 281 did. Of 9,000 true versions, the same number match as before.
 
-**Open.** After the loss of a journal, a quantized file whose band or field was corrected looks like another channel's, and is published again
-(`test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_band`). A watcher with a new journal can still confuse its backlog with the images of a camera that has the same times, names, band and field. A mosaic's camera ID has no room for a signature of
-the pixel values, and without this key every tile-compressed file would repeat its alerts after the loss of a journal.
+Undated files that predate the watcher's start are also looked up by path, so a restored journal recognizes them. That became safe with K327.
 
-A restored journal still repeats the alerts of later, tile-compressed images if they are undated, or if the host name or directory has changed. Undated files are looked up by path only if they predate
-the journal. Doing so after every restart would expose each backlog to a false match of signatures (K280).
+**Open.**
 
-**Tests.** In `tests/client/test_watch_delivery.py`, `test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version` and
-`test_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles`, each with an expected failure, and `test_simultaneous_exposure_of_a_watcher_with_a_cloned_journal_is_processed`.
+- A watcher with a new journal can confuse its backlog with the images of a camera that has the same times, names, band and field, if both show the same structure above
+  the noise in the sampled pixels. A mosaic's camera ID has no room for the pixel values.
+- After the loss of a journal, a quantized file whose band or field was corrected looks like another channel's, and is published again.
+- So is a later, quantized image if a restored journal is used with another host name or directory. That is what a second camera with a cloned journal has.
+
+**Failed attempts.** Accepting only images with the watcher's own prefix passes the first open test, and repeats the alerts of every tile-compressed file after the loss of a journal.
+Relying on the sign mask alone passes the others, and drops the alerts of a second channel on a structured field. Comparing with the start of the process was rejected,
+because every restart could then take another camera's images for the watcher's own.
+
+**Cost.** The open triggers that repeat alerts. One more catalog row for each dated image, and up to 64 status requests for an undated exposure that a starting watcher finds under a reused path.
+
+**Tests.** In `tests/client/test_watch_delivery.py`:
+
+- `test_simultaneous_exposure_of_another_watcher_is_not_taken_for_an_earlier_version`, with an expected failure
+- `test_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles`
+- `test_simultaneous_exposure_of_a_watcher_with_a_cloned_journal_is_processed`
+- `test_watcher_without_its_journal_recognizes_tiles_with_a_corrected_band` and `test_moved_watcher_with_an_older_copy_of_its_journal_recognizes_later_tiles`, which are expected to fail

@@ -1,4 +1,4 @@
-# K29: A late file whose name was taken got no alerts
+# K29: A late file whose name was taken got no alerts (partly open)
 
 Found by a review of the manual. If another client had put other bytes under a late file's name, the file was archived
 without alerts.
@@ -8,10 +8,14 @@ without alerts.
 **Fix.** If the image is in the journal or has lookup keys (K26), an earlier version would have been recognized, so the
 file is processed as an image of its own.
 
-**Open.** The assumption remains for an image with neither. Its manifest has no digest of the pixels (K26), so new pixels look the same as an
-edited header. The image's other files match byte for byte, which makes an edit the likely cause, and processing it would repeat its alerts.
-The watcher can have no other evidence: the earlier bytes have left its directory, every digest that the image records covers the header, and the camera's
-certificate may not read the stored file. No rule is therefore right for both.
+**Open.** The assumption remains for an image with neither, and no rule in the watcher is right for it. Take two histories with the same directory and an empty journal. In one, the
+sealed file has the local file's pixels under another header. In the other, it has other pixels and the same size. The first needs no alerts, and the second needs them.
+The summit's replies differ only in the file's digest and fingerprint, which are hashes that cover the unknown header, and `GET /v1/files` is closed to the `ingest` role.
+A fix needs a new request, for which a site decodes the stored file.
+
+**Failed attempt.** Processing every such file passes the test below, and fails `test_new_file_joins_the_image_and_an_edited_file_is_only_archived`: each header edit
+then repeats its alerts. The image's other files match byte for byte, so an edit is the likely cause. Repeated alerts cannot be withdrawn, whereas the archived
+file is named in a warning and can be ingested by hand.
 
 **Cost.** None.
 

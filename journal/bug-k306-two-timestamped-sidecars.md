@@ -1,4 +1,4 @@
-# K306: An image with two timestamped sidecars stayed partial
+# K306: An image with two timestamped sidecars stayed partial (partly open)
 
 **Found by.** An independent tester.
 
@@ -7,6 +7,9 @@
 **Cause.** The fix of K260 kept one sidecar of each timestamped series.
 
 **Fix.** An exposure keeps the others if it has every detector of its reference, and they complete `--file-count` exactly.
+
+**Failed attempt.** Keeping them without a reference passes the open test. It fails `test_next_timestamped_sidecar_does_not_replace_a_dropped_detector`, in which
+an image that lacks a detector then counts as whole.
 
 **Cost.** Without a reference, or with a dropped detector, the second sidecar stays out, and the image stays partial. It may be the next exposure's, and must not stand for a detector.
 

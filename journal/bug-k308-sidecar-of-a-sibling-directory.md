@@ -11,5 +11,7 @@ Excluding it only if its directory has had FITS files of another image misses th
 
 **Open.** When the image is submitted, `A/a.fits` with `B/meta.json` cannot be told from `raw/a.fits` with `meta/weather.json`.
 
+**Cost.** None, because nothing has changed.
+
 **Test.** `tests/client/test_watch_layouts.py::test_sidecar_in_an_unnumbered_sibling_directory_waits_for_its_exposure`, which is expected to fail.
 Both attempts fail `test_sidecar_in_a_directory_for_sidecars_joins_its_exposure`.
