@@ -150,3 +150,17 @@ def test_scattered_undefined_pixels_do_not_bias_fluxes(tmp_path):
     frames = add_noise([render_gaussians(SIDE, [*stars, *SOURCES]), render_gaussians(SIDE, stars)], 0)
     frames[np.random.default_rng(0).random(frames.shape) < 0.02] = np.nan
     assert get_fluxes(detect_in_arrays(tmp_path, *frames), SOURCES) == pytest.approx([2e4] * 4, rel=0.04)
+
+
+FAINT_SCALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K359: the stars are too faint")
+OWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K359")
+
+
+@pytest.mark.parametrize(
+    "seed", [*(pytest.param(seed, marks=OWN) for seed in (3, 15, 16)), pytest.param(20, marks=FAINT_SCALE)]
+)
+def test_transient_on_a_galaxy_among_faint_stars_is_reported(tmp_path, seed):
+    source, host = (*TRANSIENT[:2], 1500), (TRANSIENT[0] + 2, TRANSIENT[1], 15_000)
+    sky = render_gaussians(SIDE, host, 2.5) + render_gaussians(SIDE, create_faint_stars(seed, 10, 7500))
+    frames = add_noise([sky + render_gaussians(SIDE, source), sky], seed)
+    assert_detections_match(detect_in_arrays(tmp_path, *frames), [source], 2)
