@@ -199,11 +199,12 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars,
     count = max(len(constant) // 2, 9)
     brighter, star_errors = constant[:count], np.where(is_resolved, ratio_errors, np.nan)
     star_errors[constant] = ratio_errors[constant]
-    rows, unconfirmed_scale_error = select_scale_stars(np.log(ratios), star_errors, brighter)
+    psf_variance = compute_median(point_sources[:count, VARIANCE].T)
+    is_extended = (after[:, VARIANCE] > _MAX_POINT_SOURCE_RATIO * psf_variance).all(axis=1)
+    rows, unconfirmed_scale_error = select_scale_stars(np.log(ratios), star_errors, brighter, is_extended)
     if star_count < 2:
         rows = brighter
     change = compute_median((after - before)[rows].T)
-    psf_variance = compute_median(point_sources[:count, VARIANCE].T)
     return Match(
         *skies,
         flux_scale=float(compute_median(ratios[rows])),

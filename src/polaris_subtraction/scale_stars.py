@@ -46,13 +46,17 @@ def _compare_bright_pair(
 
 
 def select_scale_stars(
-    log_ratios: NDArray[np.float64], errors: NDArray[np.float64], rows: Indexes
+    log_ratios: NDArray[np.float64],
+    errors: NDArray[np.float64],
+    rows: Indexes,
+    is_extended: NDArray[np.bool_],
 ) -> tuple[Indexes, float]:
     """Return the indexes of the stars that give the flux scale, and `Match.unconfirmed_scale_error`.
 
     `rows` are the indexes of the brightest constant stars. `errors` is NaN for a source that is no star.
     """
-    if len(bright := np.flatnonzero(errors < _MAX_BRIGHT_ERROR)) == 2:
+    # As one of very few sources, a galaxy with a transient would calibrate its own tolerance.
+    if len(bright := np.flatnonzero((errors < _MAX_BRIGHT_ERROR) & ~is_extended)) == 2:
         return _compare_bright_pair(log_ratios, errors, bright, rows)
     if (error := estimate_scale_error(errors[rows])) <= _NEGLIGIBLE_SCALE_ERROR:
         return rows, 0.0

@@ -153,12 +153,9 @@ def test_scattered_undefined_pixels_do_not_bias_fluxes(tmp_path):
 
 
 FAINT_SCALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K359: the stars are too faint")
-OWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K359")
 
 
-@pytest.mark.parametrize(
-    "seed", [*(pytest.param(seed, marks=OWN) for seed in (3, 15, 16)), pytest.param(20, marks=FAINT_SCALE)]
-)
+@pytest.mark.parametrize("seed", [3, 15, 16, pytest.param(20, marks=FAINT_SCALE)])
 def test_transient_on_a_galaxy_among_faint_stars_is_reported(tmp_path, seed):
     source, host = (*TRANSIENT[:2], 1500), (TRANSIENT[0] + 2, TRANSIENT[1], 15_000)
     sky = render_gaussians(SIDE, host, 2.5) + render_gaussians(SIDE, create_faint_stars(seed, 10, 7500))
