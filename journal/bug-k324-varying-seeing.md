@@ -17,4 +17,4 @@ Detections are unchanged, and so is every result for 200 pairs with uniform seei
 **Test.** `tests/pipeline/test_difficult_frames.py::test_fluxes_follow_seeing_that_varies_over_the_frame`.
 
 **Open.** The subtraction still has one kernel. If the seeing varies in only one image, a star at its extreme can get a false alert (that test's last case). With fewer than twelve
-stars, or widths that scatter, the flux bias remains.
+stars, or widths that scatter, the flux bias remains (`test_fluxes_follow_varying_seeing_with_few_stars`).

@@ -117,6 +117,17 @@ def test_sky_noise_below_the_rounding_step_gives_no_alert(tmp_path, noise):
     assert_detections_match(detect_in_arrays(tmp_path, *np.rint(frames).astype("i2")), [source])
 
 
+def render_tilted_frame(sources):
+    return sum(render_gaussians(SIDE, source, 1.2 + 0.8 * source[0] / SIDE) for source in sources)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: too few stars for a fit")
+def test_fluxes_follow_varying_seeing_with_few_stars(tmp_path):
+    stars = create_distant_stars(0, 50, 6e4)[:8]
+    frames = add_noise([render_tilted_frame([*stars, *SOURCES]), render_tilted_frame(stars)], 0)
+    assert get_fluxes(detect_in_arrays(tmp_path, *frames), SOURCES) == pytest.approx([2e4] * 4, rel=0.07)
+
+
 WIDE_STAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: one kernel for all stars")
 
 
@@ -125,12 +136,11 @@ WIDE_STAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: 
     [(1, False), (-1, False), (1, True), pytest.param(-1, True, marks=WIDE_STAR)],
 )
 def test_fluxes_follow_seeing_that_varies_over_the_frame(tmp_path, sign, is_other_seeing_uniform):
-    def render_frame(sources):
-        return sum(render_gaussians(SIDE, source, 1.2 + 0.8 * source[0] / SIDE) for source in sources)
-
     stars = create_distant_stars(0, 50, 6e4)
-    other = render_gaussians(SIDE, stars, 1.4) if is_other_seeing_uniform else render_frame(stars)
-    detections = detect_in_arrays(tmp_path, *add_noise([render_frame([*stars, *SOURCES]), other], 0)[::sign])
+    other = render_gaussians(SIDE, stars, 1.4) if is_other_seeing_uniform else render_tilted_frame(stars)
+    detections = detect_in_arrays(
+        tmp_path, *add_noise([render_tilted_frame([*stars, *SOURCES]), other], 0)[::sign]
+    )
     fluxes = get_fluxes(detections, np.multiply(SOURCES, (1, 1, sign)))
     assert fluxes == pytest.approx([sign * 2e4] * 4, rel=0.07)
 
