@@ -2,12 +2,15 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.client.declaration import create_declaration
+from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.ledger.ingest.pairing import assign_files, pair_entries
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.sequence import SequenceNumber
 from tests.client.fits_files import write_fits
+
+SLOT_KEYWORDS = KeywordMap(detector="SLOT")
 
 
 def declare_files(kind, detectors_by_name):
@@ -124,3 +127,57 @@ def test_lone_late_file_does_not_take_the_only_reference_file_by_a_shared_value(
     published = seal_files(early, reference).entries
     (entry,) = pair_entries(seal_files(late).entries, reference, is_lone_image=False, published=published)
     assert entry.reference is None
+
+
+def declare_slots(directory, kind, keywords=COMMON_KEYWORDS, old_keyword="CCDNUM", slots=range(6)):
+    """SLOT counts from 0, and `old_keyword` from 1. No image file has the name of a reference file."""
+    paths = [write_fits(directory / f"{kind}{i}.fits", SLOT=i, **{old_keyword: i + 1}) for i in slots]
+    return create_declaration(ObjectKey(kind, "id"), paths, keywords=keywords)
+
+
+def list_slot_pairs(entries):
+    return [(entry.file.name[-6], entry.reference.name[-6]) for entry in entries if entry.reference]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K351")
+@pytest.mark.parametrize("late_slots", [(0, 1, 2), (3, 4, 5)])
+def test_late_file_with_another_detector_keyword_waits_for_a_reference_with_it(tmp_path, late_slots):
+    old_reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE))
+    new_reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE, SLOT_KEYWORDS))
+    early = declare_slots(tmp_path, ObjectKind.IMAGE, slots=sorted(set(range(6)) - set(late_slots)))
+    published = seal_files(early, old_reference).entries
+    late = seal_files(
+        declare_slots(tmp_path, ObjectKind.IMAGE, SLOT_KEYWORDS, slots=late_slots), old_reference
+    )
+    entries = pair_entries(late.entries, old_reference, is_lone_image=False, published=published)
+    assert list_slot_pairs(entries) == []
+    entries = pair_entries(entries, new_reference, is_lone_image=False, published=published)
+    assert list_slot_pairs(entries) == [(str(slot), str(slot)) for slot in late_slots]
+
+
+def test_late_file_pairs_like_its_siblings_with_a_reference_that_has_another_keyword(tmp_path):
+    reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE))
+    entries = seal_files(declare_slots(tmp_path, ObjectKind.IMAGE, old_keyword="DETECTOR"), reference).entries
+    late = pair_entries(entries[3:], reference, is_lone_image=False, published=entries[:3])
+    assert list_slot_pairs([*entries[:3], *late]) == [(str(slot), str(slot)) for slot in range(6)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K351: a name does not record its keyword")
+@pytest.mark.parametrize(
+    ("old_keyword", "reference_keywords", "image_keywords", "published_count"),
+    [
+        ("CCDNUM", COMMON_KEYWORDS, SLOT_KEYWORDS, 0),
+        ("CCDNUM", SLOT_KEYWORDS, COMMON_KEYWORDS, 0),
+        ("DETECTOR", COMMON_KEYWORDS, SLOT_KEYWORDS, 1),
+    ],
+    ids=["new image and old reference", "old image and new reference", "late files after DETECTOR"],
+)
+def test_change_of_the_detector_keyword_pairs_no_file_with_another_detector(
+    tmp_path, old_keyword, reference_keywords, image_keywords, published_count
+):
+    reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE, reference_keywords, old_keyword))
+    early = seal_files(declare_slots(tmp_path, ObjectKind.IMAGE, old_keyword=old_keyword), reference)
+    image = declare_slots(tmp_path, ObjectKind.IMAGE, image_keywords, old_keyword, range(published_count, 6))
+    published = early.entries[:published_count]
+    entries = pair_entries(seal_files(image).entries, reference, is_lone_image=False, published=published)
+    assert all(slot == reference_slot for slot, reference_slot in list_slot_pairs(entries))

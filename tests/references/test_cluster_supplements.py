@@ -9,10 +9,12 @@ from astropy.io import fits
 from msgspec.structs import replace
 
 from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.reprocessing import reprocess_image
 from polaris_relay.client.upload import FileUploader
 from polaris_relay.client.watch.planner import WatchOptions
 from polaris_relay.client.watch.watcher import DirectoryWatcher
+from polaris_relay.fits.keywords import KeywordMap
 from polaris_relay.model.api import DeclaredFile, Milestone
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -245,3 +247,20 @@ async def test_late_file_that_is_only_archived_gets_no_alerts_under_a_name_of_th
 async def is_sealed(survey, image_id, name):
     manifests = (await survey.get_status("summit", image_id)).manifests
     return any(entry.file.name == name for manifest in manifests for entry in manifest.entries)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K353")
+async def test_reprocessing_names_unpaired_files_by_a_detector_keyword_that_was_set_later(start_survey):
+    survey = await start_survey(relays_per_site=1)
+    expected_sources = list_sources(await survey.publish_image("control"))
+    paths = [survey.directory / f"image-{index}.fits.fz" for index in range(len(survey.paths))]
+    for source_path, path in zip(survey.paths, paths, strict=True):
+        with fits.open(source_path, disable_image_compression=True) as hdus:
+            hdus[0].header.rename_keyword("DETECTOR", "SLOT")
+            hdus.writeto(path)
+    assert not (await survey.publish_image("image", paths)).alerts
+    config = replace(survey.cluster.config, keywords=KeywordMap(detector="SLOT"))
+    async with AsyncOperatorClient(config) as operator:
+        await reprocess_image(operator, "image", timeout_s=TIMEOUT_S)
+        assert list_sources(await survey.wait_for_batch("image+supp1")) == expected_sources
+        assert (await reprocess_image(operator, "image", timeout_s=TIMEOUT_S)).image_id is None

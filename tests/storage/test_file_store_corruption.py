@@ -179,6 +179,20 @@ async def test_lost_catalog_is_rebuilt_from_files(open_store, tmp_path, damage_c
     assert manifest.sequence in (await open_store()).claims.stored
 
 
+@pytest.mark.xfail(strict=True, reason="K350")
+def test_lost_catalog_that_cannot_be_moved_aside_is_rebuilt(tmp_path, monkeypatch):
+    index = FileIndex(StoreLayout(tmp_path))
+    index.commit()
+    quarantine = Mock(side_effect=OSError(errno.EIO, "Input/output error"))
+    monkeypatch.setattr("polaris_relay.storage.database._quarantine_database", quarantine)
+    rebuild_count = index.rebuild_count
+    delete_catalog(tmp_path)
+    index.commit()
+    assert index.list_rows(float("inf"), 1) == []
+    assert index.rebuild_count == rebuild_count + 1
+    index.close()
+
+
 @pytest.mark.parametrize("restart_count", [0, 1, 2])
 async def test_files_count_against_the_capacity_before_they_are_adopted(open_store, tmp_path, restart_count):
     store = await open_store(capacity_bytes=10**6)
