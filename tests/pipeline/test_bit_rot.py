@@ -46,7 +46,6 @@ def reopen_descriptors(path, flags):
     os.close(descriptor)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K349")
 @pytest.mark.parametrize("is_transient", [False, True], ids=["persistent", "transient"])
 @pytest.mark.parametrize("role", ["science", "reference"])
 def test_read_error_during_a_job_is_not_a_defect_of_the_file(tmp_path, monkeypatch, role, is_transient):

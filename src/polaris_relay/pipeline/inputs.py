@@ -2,12 +2,14 @@
 
 import dataclasses
 import errno
+import io
 import mmap
 import os
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
 from pathlib import Path
+from typing import BinaryIO, cast
 
 import numpy as np
 from blake3 import blake3
@@ -31,6 +33,28 @@ class NoReferenceExtensionError(InvalidInputError):
     """The reference has no counterpart of one extension of the science file."""
 
 
+class _MappedStream(io.BufferedIOBase):
+    """Reads `data` without a system call, because astropy reports an I/O error like invalid content."""
+
+    def __init__(self, data: bytes | mmap.mmap) -> None:
+        self._data, self._position = data, 0
+
+    def read(self, size: int | None = -1) -> bytes:
+        chunk = self._data[self._position : None if size is None or size < 0 else self._position + size]
+        self._position += len(chunk)
+        return chunk
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._position = max(offset + (0, self._position, len(self._data))[whence], 0)
+        return self._position
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+
 def _describe_file(file: FileKey) -> str:
     return f"{file.object_key.kind} file {file.name}"
 
@@ -49,6 +73,14 @@ def _verify_digest(file: FileKey, data: bytes | mmap.mmap) -> None:
         raise CorruptInputError(file)
 
 
+def _verify_readable(file: FileKey, stream: BinaryIO) -> None:
+    """A mapping outlasts a failure of its file system, whereas a plug-in may have read `Image.path`."""
+    try:
+        os.pread(stream.fileno(), 1, 0)
+    except OSError as error:
+        raise CorruptInputError(file) from error
+
+
 def _open_verified(
     file: FileKey, path: Path, keywords: KeywordMap, stack: ExitStack, copy_path: str | None = None
 ) -> FitsFile:
@@ -65,8 +97,9 @@ def _open_verified(
         _verify_digest(file, data)
         # The mapping follows the stored file, so bit rot during the job must discard its result or error.
         stack.callback(_verify_digest, file, data)
+        stack.callback(_verify_readable, file, stream)
     with _name_file_in_errors(file):
-        return FitsFile(path, stream, data, keywords)
+        return FitsFile(path, cast(BinaryIO, _MappedStream(data)), data, keywords)
 
 
 def _read_image(
