@@ -179,7 +179,6 @@ async def test_lost_catalog_is_rebuilt_from_files(open_store, tmp_path, damage_c
     assert manifest.sequence in (await open_store()).claims.stored
 
 
-@pytest.mark.xfail(strict=True, reason="K350")
 def test_lost_catalog_that_cannot_be_moved_aside_is_rebuilt(tmp_path, monkeypatch):
     index = FileIndex(StoreLayout(tmp_path))
     index.commit()

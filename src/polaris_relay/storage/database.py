@@ -167,7 +167,10 @@ class Database:
     def discard(self, reason: str) -> DatabaseLostError:
         """Close the database and move its file aside. Returns the error that reports it."""
         self.close()
-        _quarantine_database(self._path)
+        try:
+            _quarantine_database(self._path)
+        except OSError as error:  # The connection is closed, so the caller must still handle the loss.
+            reason += f"; cannot move the file aside: {error}"
         return DatabaseLostError(f"database lost: path={self._path}: {reason}")
 
     def close(self) -> None:
