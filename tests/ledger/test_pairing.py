@@ -139,7 +139,6 @@ def list_slot_pairs(entries):
     return [(entry.file.name[-6], entry.reference.name[-6]) for entry in entries if entry.reference]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K351")
 @pytest.mark.parametrize("late_slots", [(0, 1, 2), (3, 4, 5)])
 def test_late_file_with_another_detector_keyword_waits_for_a_reference_with_it(tmp_path, late_slots):
     old_reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE))

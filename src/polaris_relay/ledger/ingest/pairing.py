@@ -54,7 +54,7 @@ class _ReferenceIndex:
 
     def __init__(self, reference: ReferenceManifest | None, is_lone_image: bool) -> None:
         entries = [entry for entry in reference.entries if entry.detector is not None] if reference else []
-        self.files = {entry.file for entry in entries}
+        self.files = {entry.file: entry for entry in entries}
         self._by_detector = {entry.detector: entry for entry in entries}
         self._by_first_ccd = {_get_first_ccd(entry.detector or ""): entry for entry in entries}
         self._by_name = {entry.file.name: entry for entry in entries}
@@ -184,7 +184,35 @@ def pair_entries(
         detector = entry.detector if entry.file.name in published_entries else label
         return msgspec.structs.replace(entry, detector=detector, reference=paired.file if paired else None)
 
-    return tuple(pair_entry(entry) if entry.file.name in pairs else entry for entry in entries)
+    results = [pair_entry(entry) if entry.file.name in pairs else entry for entry in entries]
+    return _unpair_other_keywords(results, published, index)
+
+
+def _find_keyword_indexes(entry: FileEntry) -> set[int]:
+    """Return the indexes of `header_names` that give `entry` its detector name."""
+    return {index for index, name in enumerate(entry.header_names) if name and name == entry.detector}
+
+
+def _unpair_other_keywords(
+    entries: Sequence[FileEntry], published: Sequence[FileEntry], index: _ReferenceIndex
+) -> tuple[FileEntry, ...]:
+    """Unpair each entry whose detector keyword is neither its reference file's nor a `published` file's.
+
+    Its client had another `keywords.detector` than they had, so equal names can denote different detectors.
+    """
+    published_indexes = {item for entry in published for item in _find_keyword_indexes(entry)}
+
+    def has_other_keyword(entry: FileEntry) -> bool:
+        paired = index.files.get(entry.reference) if entry.reference else None
+        if not published_indexes or paired is None or paired.file.name == entry.file.name:
+            return False
+        indexes, paired_indexes = _find_keyword_indexes(entry), _find_keyword_indexes(paired)
+        return bool(indexes and paired_indexes) and indexes.isdisjoint(paired_indexes | published_indexes)
+
+    return tuple(
+        msgspec.structs.replace(entry, reference=None) if has_other_keyword(entry) else entry
+        for entry in entries
+    )
 
 
 def has_lone_image(entries: Iterable[FileEntry], missing_files: Iterable[str]) -> bool:
