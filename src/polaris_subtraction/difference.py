@@ -111,6 +111,11 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
     shift = np.rint(match.offset)
     science_region = _get_overlap(science, reference, shift)
     reference_region = _get_overlap(reference, science, -shift)
+    if science.pixels[science_region].size == 0:
+        raise InvalidInputError(
+            "cannot register the reference: it does not overlap the science image: "
+            f"its offset is x={shift[0]:g}, y={shift[1]:g} pixels"
+        )
     lowest_variance = _MIN_FILTER_VARIANCE + np.maximum(-match.excess_variance, 0)
     highest_variance = _MAX_FILTER_RATIO * match.psf_variance if match.is_measured else _MAX_FILTER_VARIANCE
     filter_variance = np.maximum(np.minimum(match.source_variance, highest_variance), lowest_variance)

@@ -1,13 +1,10 @@
 """A reference that shows other sky than the science image."""
 
-import pytest
-
 from polaris_relay.pipeline.jobs import FailureKind
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.pipeline.frames import process_files
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K352")
 def test_reference_of_the_adjacent_detector_is_refused_with_a_reason(tmp_path):
     sky = SyntheticSky(PROFILES["tiny"], 1)
     science_path = sky.write_exposure(tmp_path / "science", 0).paths[5]
