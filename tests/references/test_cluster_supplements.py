@@ -249,7 +249,6 @@ async def is_sealed(survey, image_id, name):
     return any(entry.file.name == name for manifest in manifests for entry in manifest.entries)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K353")
 async def test_reprocessing_names_unpaired_files_by_a_detector_keyword_that_was_set_later(start_survey):
     survey = await start_survey(relays_per_site=1)
     expected_sources = list_sources(await survey.publish_image("control"))

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 
 from polaris_relay.client.connections import Request
-from polaris_relay.client.migration import read_late_detectors
+from polaris_relay.client.migration import read_late_detectors, read_unpaired_detectors
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import SiteRole
@@ -146,6 +146,8 @@ class _Reprocessor:
         self._request = ReprocessRequest(
             self._request.reference_id,
             statuses[summit].active_pipeline_id if summit in statuses else None,
-            self._request.detectors or await read_late_detectors(client, self._key, images[site]),
+            self._request.detectors
+            or await read_late_detectors(client, self._key, images[site])
+            | await read_unpaired_detectors(client, self._key, images[site]),
         )
         return await client.select_ledger(site)

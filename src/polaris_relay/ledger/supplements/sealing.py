@@ -55,6 +55,7 @@ from polaris_relay.model.supplements import (
     ReprocessRequest,
     ReprocessState,
     format_supplement_id,
+    needs_detector_name,
 )
 from polaris_relay.storage.batch_store import BatchStore
 
@@ -92,6 +93,12 @@ def _pair_with_parent(
     is_lone_image = has_lone_image([*coverage.attempted.values(), *entries], parent.missing_files)
     published = coverage.list_published_entries()
     return pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
+
+
+def _name_unpaired_entry(entry: FileEntry, detector: str | None) -> FileEntry:
+    """A name in `header_names` was rejected before, for example because the image's files share it."""
+    is_new_name = detector is not None and detector not in entry.header_names
+    return replace(entry, detector=detector) if is_new_name and needs_detector_name(entry) else entry
 
 
 def _may_have_batch(rival: ObjectContents, winner: ImageManifest) -> bool:
@@ -171,7 +178,9 @@ class SupplementSealer:
         ]
         dropped_files = self._contents.merge_manifests(parent.object_key, parent.sequence).dropped_files
         entries = [
-            entry for entry in entries if coverage.lacks_alerts(entry) and entry.file not in dropped_files
+            _name_unpaired_entry(entry, request.detectors.get(entry.file.name))
+            for entry in entries
+            if coverage.lacks_alerts(entry) and entry.file not in dropped_files
         ]
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
