@@ -116,3 +116,21 @@ def test_saved_sidecar_whose_mode_changes_does_not_join_the_next_exposure(watch)
         assert list(watch.plan_changes().values()) == [[path.name, sidecar_name]]
         sidecar.chmod(0o400)
         assert watch.plan_changes() == watch.plan_after(20) == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K360: it counts as moved")
+@pytest.mark.parametrize("seconds", [(0, 30), (None, None)])
+@pytest.mark.parametrize("delay_s", [0, 8])
+def test_moved_exposure_leaves_the_constant_sidecar_of_the_next(watch, seconds, delay_s):
+    watch.start(NAMES, file_count=4)
+    (watch.directory / "night/done").mkdir(parents=True)
+    for index, second in enumerate(seconds):
+        if index:
+            (watch.directory / "night/E0").rename(watch.directory / "night/done/E0")
+        (sidecar := watch.directory / f"night/E{index}/config.json").parent.mkdir()
+        sidecar.write_text("{}")
+        os.utime(sidecar, (1, 1))
+        assert watch.plan_after(0) == watch.plan_after(delay_s) == watch.plan_after(0) == {}
+        for name in NAMES:
+            watch.write(f"night/E{index}/{name}", second)
+        assert list(watch.plan_changes().values()) == [[*NAMES, "config.json"]]
