@@ -118,9 +118,13 @@ def test_saved_sidecar_whose_mode_changes_does_not_join_the_next_exposure(watch)
         assert watch.plan_changes() == watch.plan_after(20) == {}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K360: it counts as moved")
-@pytest.mark.parametrize("seconds", [(0, 30), (None, None)])
-@pytest.mark.parametrize("delay_s", [0, 8])
+IS_ONLY_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K360: no nearer sidecar is left")
+
+
+@pytest.mark.parametrize(
+    ("seconds", "delay_s"),
+    [((0, 30), 0), ((0, 30), 8), ((None, None), 0), pytest.param((None, None), 8, marks=IS_ONLY_COPY)],
+)
 def test_moved_exposure_leaves_the_constant_sidecar_of_the_next(watch, seconds, delay_s):
     watch.start(NAMES, file_count=4)
     (watch.directory / "night/done").mkdir(parents=True)

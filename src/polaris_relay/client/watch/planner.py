@@ -276,16 +276,27 @@ class ImagePlanner:
         }
         # A camera may also link one sidecar to each exposure, so only a FITS file shows a move.
         sources = {file.source for file in saved_ids}
-        moved_images = {
-            (file.source, find_saved_image(file))
-            for file, item in inspections.items()
-            if file.source in sources and item.record and item.record.pixels.has_noise
+        moved_directories: dict[tuple[str, str | None], set[Path]] = {}
+        for file, item in inspections.items():
+            if file.source in sources and item.record and item.record.pixels.has_noise:
+                directories = moved_directories.setdefault((file.source, find_saved_image(file)), set())
+                directories.update(file.path.parents)
+        # Of several equal sidecars, the one that has moved is the nearest to those FITS files.
+        distances = {
+            file: sum(parent not in moved_directories[key] for parent in file.path.parents)
+            for file, image_id in saved_ids.items()
+            if (key := (file.source, image_id)) in moved_directories
+        }
+        min_distances: dict[tuple[str, bytes], int] = {}
+        moved_files = {
+            file
+            for file, distance in sorted(distances.items(), key=lambda item: item[1])
+            if min_distances.setdefault((file.source, inspections[file].digest), distance) == distance
         }
         sidecars = {
             file: inspections.pop(file)
-            for file, image_id in saved_ids.items()
-            if (file.source, image_id) in moved_images
-            or self._journal.has_deferred_notice(inspections[file].describe_file(file))
+            for file in saved_ids
+            if file in moved_files or self._journal.has_deferred_notice(inspections[file].describe_file(file))
         }
         self._versions.report_copies(sidecars, now, requires_same_time=True)
 
