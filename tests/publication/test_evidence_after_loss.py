@@ -2,9 +2,10 @@
 
 import pytest
 
+from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.partner import Partner
-from polaris_relay.protocol.publication_messages import BatchAdvertisement, VoteRequest
-from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
+from polaris_relay.protocol.publication_messages import AcceptReply, BatchAdvertisement, VoteRequest
+from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from polaris_relay.testbed.simulation.faults import COMMIT_ANNOUNCEMENTS
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.publication.test_replication import list_false_claims
@@ -190,25 +191,64 @@ def test_ledger_that_was_paused_during_a_commit_does_not_speak_for_its_siblings(
     assert not cluster.gateways[MAIN_GATEWAY].machine.committed_sequences
 
 
-@pytest.mark.parametrize(
-    "is_writable_again",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, reason="K250: no disk shows the failed write")
-        ),
-    ],
-)
-def test_record_in_a_read_only_directory_is_not_trusted(monkeypatch, is_writable_again):
+def make_records_read_only(monkeypatch, cluster, *names):
+    for name in names:
+        monkeypatch.setattr(cluster.ledgers[name].membership_records, "store_record", lambda *_: False)
+
+
+@pytest.mark.xfail(strict=True, reason="K250")
+@pytest.mark.parametrize("is_writable_again", [False, True])
+def test_ledger_with_a_read_only_record_casts_no_vote_that_a_loss_would_hide(monkeypatch, is_writable_again):
     cluster = RecordingCluster()
-    monkeypatch.setattr(cluster.ledgers[BASE].membership_records, "store_record", lambda *_: False)
-    publish_with_partner(cluster, "base")
+    make_records_read_only(monkeypatch, cluster, BASE)
+    stop_sites(cluster, "main", "archive")
+    cluster.submit_image_once(Partner.STANDBY)
+    cluster.scheduler.advance_clock(15.0)
     stop_sites(cluster, "summit", "base")
     if is_writable_again:
         monkeypatch.undo()
     cluster.lose_disk(BASE)
     start_sites(cluster, "main")
-    assert_never_current(cluster, MAIN_GATEWAY)
+    assert not list_false_claims(cluster, MAIN_GATEWAY, 5.0)
+
+
+@pytest.mark.parametrize(
+    ("site", "ledger_count", "read_only_count"),
+    [("base", 1, 1), ("base", 3, 1), ("base", 3, 2), ("main", 1, 1)],
+)
+def test_images_commit_without_the_ledgers_whose_record_is_read_only(
+    monkeypatch, site, ledger_count, read_only_count
+):
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    make_records_read_only(monkeypatch, cluster, *cluster.config.list_ledgers(site)[:read_only_count])
+    cluster.submit_image_once(Partner.STANDBY if site == "base" else Partner.PRIMARY)
+    cluster.wait_until(lambda: cluster.checker.published, "the first batch", 20)
+    cluster.submit_image_once()
+    cluster.wait_until(lambda: len(cluster.checker.published) == 2, "the second batch", 6)
+
+
+@pytest.mark.xfail(strict=True, reason="K250")
+@pytest.mark.parametrize("ledger", [BASE, SUMMIT])
+def test_image_waits_for_a_read_only_record_with_a_reason_until_it_is_writable(monkeypatch, ledger):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    make_records_read_only(monkeypatch, cluster, ledger)
+    cluster.cut_links(*OCEAN_LINKS)
+    image_id = cluster.submit_object().key.object_id
+    cluster.scheduler.advance_clock(15.0)
+    for name in (BASE, SUMMIT):
+        waits = get_site_status(cluster.ledgers[name].machine, cluster.scheduler.now).commit_waits
+        assert f"{ledger} can write credentials/membership/" in waits[image_id]
+    monkeypatch.undo()
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", 20)
+
+
+def test_ledger_without_a_record_votes_in_a_read_only_directory(monkeypatch):
+    cluster = RecordingCluster()
+    cluster.ledgers[BASE].membership_records.records.clear()
+    make_records_read_only(monkeypatch, cluster, BASE)
+    cluster.restart_ledger(BASE)
+    cluster.wait_for_recovery(BASE)
+    publish_with_partner(cluster, "base")
 
 
 def test_only_the_gateway_that_gets_new_batches_has_partial_evidence():
@@ -243,3 +283,28 @@ def test_active_ledger_reports_a_value_that_only_its_siblings_have_accepted():
     cluster.network.filters.remove(requests)
     stop_sites(cluster, "main")
     assert not list_false_claims(cluster, BASE_GATEWAY, 15.0)
+
+
+@pytest.mark.xfail(strict=True, reason="K320")
+@pytest.mark.parametrize("fault", ["lost_disk", "replaced_value"])
+def test_summit_that_forgets_an_accepted_value_makes_no_gateway_current(fault):
+    cluster = RecordingCluster(has_bypass=True)
+    for destination in (SUMMIT, MAIN, "archive-ledger", MAIN_GATEWAY):
+        cluster.network.add_filter(
+            *COMMIT_ANNOUNCEMENTS, BatchAdvertisement, source=BASE, destination=destination
+        )
+    image_id = cluster.submit_image_once(Partner.STANDBY).key.object_id
+    cluster.wait_until(lambda: cluster.gateways[BASE_GATEWAY].batches.sequences, "the batch")
+    cluster.network.add_filter(AcceptReply, source=SUMMIT, destination=MAIN)
+    stop_sites(cluster, "base")
+    if fault == "lost_disk":
+        cluster.lose_disk(SUMMIT)
+    else:
+        disk = cluster.ledgers[SUMMIT].disk
+        cluster.wait_until(lambda: disk.registers[image_id].accepted_ballot.site == "main", "the next ballot")
+        cluster.restart_ledger(SUMMIT)
+    cluster.scheduler.advance_clock(0.1)
+    assert_never_current(cluster, MAIN_GATEWAY)
+    cluster.network.filters.clear()
+    start_sites(cluster, "base")
+    assert not list_false_claims(cluster, MAIN_GATEWAY, 12.0)
