@@ -20,12 +20,21 @@ site lacks. A site with three ledgers needs the records of two, so a ledger that
 
 **Tests.** `tests/publication/test_evidence_after_loss.py`, and `test_gateway_is_not_current_by_the_advertisement_of_an_emptied_site` in `test_replication.py`.
 
-**Cost.** Two syncs for each batch at each ledger that voted on it, before the batch goes to the gateways. If most ledgers of a site have no record, as after
+**Cost.** Two syncs for each batch at each ledger that voted on it, before its acceptance. If most ledgers of a site have no record, as after
 an upgrade, new hosts or a restart with a full disk, and the third site is absent, searches have a warning until it returns. Streams continue.
 
 **Limit.** A record that is restored with its host equals a current one, like the [vote log](bug-k48-two-batches.md). The command that deletes the log deletes it too.
 
-**Open.** An independent tester showed that a read-only `credentials/membership/` can neither update nor erase the record. A ledger now ignores a record in a
-directory that it cannot write at its start. If the directory is writable again by then, no disk shows the failed write
-(`test_record_in_a_read_only_directory_is_not_trusted[True]`, an expected failure, and the tester's script). What is left to try is a ledger that abstains
-while it cannot write there, as at the summit. One read-only directory would then stop the alerts of a single-ledger `base` in an ocean outage.
+## A read-only directory
+
+**Found by** an independent tester. In a read-only `credentials/membership/`, a ledger could neither update nor erase its record, and went on voting. The next process trusted the old record.
+
+**Failed attempt.** A ledger ignored a record in a directory that it could not write at its start. If the directory was writable again by then, no disk showed the failed write.
+
+**Fix.** A ledger records a value before it accepts it ([K320](bug-k320-forgotten-acceptance.md)). If it can neither update nor delete its record, it abstains from ballots with a partner, and tries again
+every 5 s. Its heartbeats say so. A sibling then becomes active, the other processing site proposes the open images, new images name that site, and `status` names the directory.
+A ledger without a record keeps voting, and so does one with a full disk, which can delete it.
+
+**Tests.** `test_ledger_with_a_read_only_record_casts_no_vote_that_a_loss_would_hide`, and the three tests after it. The tester's script, with a read-only mount, now gets no batch in the outage.
+
+**Cost.** Availability. If most ledgers of `base` have a read-only directory, the images that are open wait about 10 s for `main`, and in an ocean outage all alerts wait until the directory is writable.

@@ -196,7 +196,6 @@ def make_records_read_only(monkeypatch, cluster, *names):
         monkeypatch.setattr(cluster.ledgers[name].membership_records, "store_record", lambda *_: False)
 
 
-@pytest.mark.xfail(strict=True, reason="K250")
 @pytest.mark.parametrize("is_writable_again", [False, True])
 def test_ledger_with_a_read_only_record_casts_no_vote_that_a_loss_would_hide(monkeypatch, is_writable_again):
     cluster = RecordingCluster()
@@ -227,7 +226,6 @@ def test_images_commit_without_the_ledgers_whose_record_is_read_only(
     cluster.wait_until(lambda: len(cluster.checker.published) == 2, "the second batch", 6)
 
 
-@pytest.mark.xfail(strict=True, reason="K250")
 @pytest.mark.parametrize("ledger", [BASE, SUMMIT])
 def test_image_waits_for_a_read_only_record_with_a_reason_until_it_is_writable(monkeypatch, ledger):
     cluster = RecordingCluster(Scope.SYSTEM)
@@ -285,7 +283,6 @@ def test_active_ledger_reports_a_value_that_only_its_siblings_have_accepted():
     assert not list_false_claims(cluster, BASE_GATEWAY, 15.0)
 
 
-@pytest.mark.xfail(strict=True, reason="K320")
 @pytest.mark.parametrize("fault", ["lost_disk", "replaced_value"])
 def test_summit_that_forgets_an_accepted_value_makes_no_gateway_current(fault):
     cluster = RecordingCluster(has_bypass=True)

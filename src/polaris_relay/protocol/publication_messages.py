@@ -100,6 +100,8 @@ class VoterHeartbeat(Message, frozen=True):
     protocol_version: int = 1
     silent_sites: tuple[str, ...] = ()
     """Of the sites that can share a quorum of two with the sender, those whose majority it does not hear."""
+    abstaining_ledgers: tuple[str, ...] = ()
+    """Of the sender and its live siblings, those that can neither update nor delete their batch record."""
 
 
 class ContactProbe(Message, frozen=True):
@@ -112,7 +114,7 @@ class ContactProbe(Message, frozen=True):
 class ContactReply(Message, frozen=True):
     probe_time: float
     can_vote: bool = False
-    """Whether the sender has caught up with the summit."""
+    """Whether the sender has caught up with the summit, and does not abstain."""
     site_size: int = 1
 
 

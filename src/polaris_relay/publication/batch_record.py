@@ -1,26 +1,45 @@
 """A voter's record of the batches that it has held, which distinguishes a restart from a disk loss.
 
-The record is outside the data directory. Only the completeness of answers depends on it, and no vote does.
+The record is outside the data directory. Only the completeness of answers depends on its content.
 
 Invariants:
 - It is created only when the ledger has recovered from each site with which its own site forms a quorum.
-- It lists each batch on which the ledger has voted before the ledger passes that batch on.
-- A record that cannot be updated is erased. One in a read-only directory is ignored.
+- It lists each value before the ledger accepts it in a ballot with a partner, and each batch on which the
+  ledger has voted before the ledger passes that batch on.
+- A record that cannot be updated is deleted. While that fails too, the ledger abstains from such ballots.
 """
 
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.errors import CorruptDataError
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.protocol.publication_messages import Proposal
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
 _RETRY_INTERVAL_S = 5.0
+
+
+class _Acceptance(NamedTuple):
+    image_id: str
+    proposing_site: str
+    sequence: SequenceNumber
+
+    @classmethod
+    def from_proposal(cls, proposal: Proposal) -> "_Acceptance":
+        return cls(proposal.header.image_id, proposal.ballot.site, proposal.header.sequence)
+
+
+class _Record(NamedTuple):
+    sequences: SequenceSet
+    acceptances: frozenset[_Acceptance]
 
 
 class BatchRecord:
@@ -40,15 +59,21 @@ class BatchRecord:
         self._site = node.site
         self._registers = registers
         self._batches = batches
-        self._acceptances: set[tuple[str, str, SequenceNumber]] = set()
-        """The (image ID, proposing site, sequence) of each value accepted for an image without a batch."""
+        self.is_stale = False
+        """Whether the stored record can be neither updated nor deleted, so that the ledger must abstain."""
         self._sequences: SequenceSet | None = None
+        self._inherited_acceptances: frozenset[_Acceptance] = frozenset()
+        """Those of earlier processes, which may have passed their batches on."""
         with contextlib.suppress(CorruptDataError):
-            sequences = decode_record(records.load_record(*self._name), SequenceSet)
-            if records.store_record(node_name, f"votes-{node.generation}-probe", b""):
-                self._sequences = sequences
+            record = decode_record(records.load_record(*self._name), _Record)
+            self._sequences, self._inherited_acceptances = record
+        self._acceptances = set(self._inherited_acceptances)
+        """The values that were accepted for the images without a batch."""
+        self._recorded_acceptances: frozenset[_Acceptance] = frozenset()
+        """Those of this process's last successful update."""
         self._has_recovered = False
         self._retry_time: float | None = None
+        self._update_acceptances()
 
     def has_quorum_without(self, site: str) -> bool:
         """Return whether this ledger's site is in a quorum that does not include `site`."""
@@ -59,10 +84,13 @@ class BatchRecord:
         return all(catch_up.is_recovered for catch_up in self._catch_ups if catch_up.site != site)
 
     def find_lost_batches(self) -> SequenceSet | None:
-        """Return the batches that a disk loss before this process's start has removed, or None if unknown."""
+        """Return the batches that an earlier process may have had and this one lacks, or None if unknown."""
         if self._has_recovered:
             return EMPTY_SEQUENCES
-        return None if self._sequences is None else self._sequences - self._batches.sequences
+        if self._sequences is None:
+            return None
+        accepted = (item.sequence for item in self._acceptances & self._inherited_acceptances)
+        return (self._sequences | SequenceSet.from_numbers(accepted)) - self._batches.sequences
 
     def find_unreported_batches(self, site: str) -> SequenceSet:
         """Return the accepted values whose commit only a site other than this one and `site` may know."""
@@ -76,25 +104,47 @@ class BatchRecord:
         self._update_acceptances()
         if not self._has_recovered and all(catch_up.is_recovered for catch_up in self._catch_ups):
             self._has_recovered, self._sequences = True, EMPTY_SEQUENCES
-            self.record_batches(now)
+            self._write_record(now)
         elif self._retry_time is not None and now >= self._retry_time:
-            self.record_batches(now)
+            self._write_record(now)
 
-    def record_batches(self, now: float) -> None:
-        """Add the stored batches to the record, if it exists."""
-        if self._sequences is None:
-            return
-        self._sequences, self._retry_time = self._sequences | self._batches.sequences, None
-        if not self._records.store_record(*self._name, encode_record(self._sequences)):
-            self._records.store_record(*self._name, b"")  # An empty file needs no free block.
-            self._retry_time = now + _RETRY_INTERVAL_S
+    def record_acceptance(self, proposal: Proposal, now: float) -> bool:
+        """Return whether no later process can trust a record that lacks `proposal`."""
+        acceptance = _Acceptance.from_proposal(proposal)
+        self._acceptances.add(acceptance)
+        if acceptance not in self._recorded_acceptances:
+            self._write_record(now)
+        return acceptance in self._recorded_acceptances
+
+    def record_batches(self, manifests: Iterable[BatchManifest], now: float) -> None:
+        """Add the new batches of `manifests` that have a register, unless their acceptance is recorded."""
+        sequences = {item.sequence for item in manifests if item.object_id in self._registers.registers}
+        if sequences and sequences - {item.sequence for item in self._recorded_acceptances}:
+            self._write_record(now)
+
+    def _write_record(self, now: float) -> None:
+        """Update the record, or else delete it, which needs no free space."""
+        acceptances, is_stored = frozenset(self._acceptances), False
+        if self._sequences is not None:
+            self._sequences |= self._batches.sequences
+            record = encode_record(_Record(self._sequences, acceptances))
+            is_stored = self._records.store_record(*self._name, record)
+        self.is_stale = not (is_stored or self._records.delete_record(*self._name))
+        self._retry_time = None if is_stored else now + _RETRY_INTERVAL_S
+        if not self.is_stale:
+            self._recorded_acceptances = acceptances
 
     def _update_acceptances(self) -> None:
         """A later ballot replaces the register's proposal before it shows whether the earlier one won."""
         registers, batches = self._registers.registers, self._batches
         self._acceptances.update(
-            (image_id, accepted.ballot.site, accepted.header.sequence)
-            for image_id, register in registers.items()
+            _Acceptance.from_proposal(accepted)
+            for register in registers.values()
             if (accepted := register.accepted) and accepted.header.sequence not in batches.sequences
         )
-        self._acceptances = {item for item in self._acceptances if not batches.find_header(item[0])}
+        self._acceptances = {
+            item
+            for item in self._acceptances
+            if not batches.find_header(item.image_id)
+            and (item.image_id in registers or not self._has_recovered)
+        }

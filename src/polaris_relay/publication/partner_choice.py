@@ -84,7 +84,7 @@ class FallbackPolicy:
             summit_site, replicas.site
         )
         is_absent = (
-            not replicas.has_majority(other_site)
+            not replicas.has_voting_majority(other_site)
             or replicas.reports_silence(other_site, summit_site)
             or replicas.reports_silence(summit_site, other_site)
         )

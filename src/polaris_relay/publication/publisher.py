@@ -28,7 +28,6 @@ from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import ResultProgress
 from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, encode_batch
-from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
 from polaris_relay.publication.replicas import ReplicaMonitor
@@ -103,11 +102,7 @@ class Publisher:
                 find_own_batch=self._find_own_batch,
             )
         self._catch_ups = self._voter.catch_ups if self._voter else {}
-        self._registers = registers
-        self._record = BatchRecord(
-            config, node_name, generations.records, self._catch_ups, registers, batches
-        )
-        self._replicator.record = self._record if self._voter else None
+        self._record = self._replicator.record = self._voter.batch_record if self._voter else None
 
     @property
     def unrecovered_sites(self) -> list[str]:
@@ -148,9 +143,11 @@ class Publisher:
     def handle_tick(self, now: float) -> None:
         self.replicas.is_recovered = self.is_recovered
         self.replicas.is_writable = self._batches.is_writable and self.is_catalog_writable
+        self.replicas.is_abstaining = self._record is not None and self._record.is_stale
         self.replicas.handle_tick(now)
         if self._voter:
             self._voter.handle_tick(now)
+        if self._record:
             self._record.handle_tick(now)
         self._replicator.handle_tick(now)
         self._policy.send_reports()
@@ -234,6 +231,8 @@ class Publisher:
         if self._voter and self._voter.vote_log and self._voter.vote_log.may_abstain:
             return False
         if self._voter and self._voter.unlogged_votes.catch_ups:
+            return False
+        if any(map(self.replicas.list_abstaining_ledgers, self._config.sites)):
             return False
         return explain_quorum_wait(self._config, self.replicas, self._catch_ups, None) is None
 
@@ -368,8 +367,8 @@ class Publisher:
     def _resolve_images(self, now: float) -> None:
         """Discard the working state of each image whose batch has just been stored."""
         batches = [new.batch for new in self._replicator.take_new_batches()]
-        if any(batch.manifest.object_id in self._registers.registers for batch in batches):
-            self._record.record_batches(now)
+        if batches and self._record:
+            self._record.record_batches((batch.manifest for batch in batches), now)
         for batch in batches:
             image_id = batch.manifest.object_id
             self._events.append(PublicationEvent(image_id, "committed"))

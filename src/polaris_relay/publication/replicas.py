@@ -33,7 +33,7 @@ class ReplicaMonitor:
         self.site = config.nodes[node_name].site
         self.siblings = [name for name in config.list_ledgers(self.site) if name != node_name]
         self.is_active = not self.siblings
-        self.is_recovered, self.is_writable = False, True
+        self.is_recovered, self.is_writable, self.is_abstaining = False, True, False
         """The state of this process, which its heartbeats report."""
         self._config = config
         self._outbox = outbox
@@ -59,10 +59,24 @@ class ReplicaMonitor:
         return (self._live_ledgers[site] or self._ledgers[site])[0]
 
     def has_majority(self, site: str) -> bool:
-        """Return whether enough replicas of `site` are live to vote. A site knows its own size best."""
-        heartbeat = self.get_heartbeat(self.get_active_ledger(site))
-        site_size = 1 + len(self.siblings) if site == self.site else heartbeat.site_size if heartbeat else 1
-        return 2 * len(self._live_ledgers[site]) > site_size
+        """Return whether enough replicas of `site` are live to vote."""
+        return 2 * len(self._live_ledgers[site]) > self._get_site_size(site)
+
+    def has_voting_majority(self, site: str) -> bool:
+        """Like `has_majority`, without the replicas that abstain from ballots with a partner."""
+        voter_count = len(self._live_ledgers[site]) - len(self.list_abstaining_ledgers(site))
+        return 2 * voter_count > self._get_site_size(site)
+
+    def list_abstaining_ledgers(self, site: str) -> list[str]:
+        """Return the live replicas of `site` that abstain. Another site's active replica reports for all."""
+
+        def is_abstaining(name: str) -> bool:
+            if name == self.node_name:
+                return self.is_abstaining
+            heartbeat = self.get_heartbeat(name if site == self.site else self.get_active_ledger(site))
+            return heartbeat is not None and name in heartbeat.abstaining_ledgers
+
+        return list(filter(is_abstaining, self._live_ledgers[site]))
 
     def reports_silence(self, site: str, other_site: str) -> bool:
         """Return whether the last heartbeat of `site` says that it hears no majority of `other_site`."""
@@ -113,6 +127,11 @@ class ReplicaMonitor:
                     if ledger != self.node_name:
                         self._outbox.send(ledger, heartbeat)
 
+    def _get_site_size(self, site: str) -> int:
+        """A site knows its own size best."""
+        heartbeat = self.get_heartbeat(self.get_active_ledger(site))
+        return 1 + len(self.siblings) if site == self.site else heartbeat.site_size if heartbeat else 1
+
     def _create_heartbeat(self, live_siblings: list[str]) -> VoterHeartbeat:
         return VoterHeartbeat(
             self.incarnation,
@@ -123,6 +142,7 @@ class ReplicaMonitor:
             is_writable=self.is_writable,
             protocol_version=COMMIT_PROTOCOL_VERSION,
             silent_sites=tuple(site for site in self._quorum_peer_sites if not self.has_majority(site)),
+            abstaining_ledgers=tuple(self.list_abstaining_ledgers(self.site)),
         )
 
     def _is_sibling_live(self, name: str, now: float) -> bool:
@@ -134,9 +154,11 @@ class ReplicaMonitor:
     def _elect_active_replica(self, live_siblings: list[str], now: float) -> None:
         live = [name for name in self._ledgers[self.site] if name in (self.node_name, *live_siblings)]
 
+        abstaining_ledgers = self.list_abstaining_ledgers(self.site)
+
         def get_rank(name: str) -> tuple[bool, ...]:
             state = self if name == self.node_name else self._reports[name].heartbeat
-            return state.is_writable, state.is_active, state.is_recovered
+            return state.is_writable, name not in abstaining_ledgers, state.is_active, state.is_recovered
 
         chosen = max(live, key=get_rank)
         is_informed = now >= self._election_time or live_siblings == self.siblings

@@ -3,6 +3,7 @@
 Invariants:
 - It votes in a ballot, or starts one, only after it has caught up with the ballot's other sites.
 - At the summit, it votes in a ballot with a partner only if its vote log permits that.
+- It accepts a value in a ballot with a partner only if no stored batch record lacks that value.
 - It votes with a partner on an image that names none only if it is synchronized with the third site, or
   if its baseline covers the image.
 - In a ballot with a partner, it counts a summit ledger without a vote log only if UnloggedVoteFilter permits.
@@ -52,6 +53,7 @@ from polaris_relay.protocol.publication_messages import (
 )
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.baseline import VoteBaseline
+from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.candidate import CandidateSender
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.context import VoterContext
@@ -127,6 +129,9 @@ class Voter:
         self._context = VoterContext(config, replicas, self._membership, self._acceptor, outbox, rng)
         self.catch_ups = {site: CatchUp(self._context, site) for site in self._membership.other_sites}
         self.unlogged_votes = UnloggedVoteFilter(self._context)
+        self.batch_record = BatchRecord(
+            config, replicas.node_name, generations.records, self.catch_ups, registers, batches
+        )
         self._decisions = DecisionCopier(replicas, batches, outbox)
         self._peers = [voter for voter in self._membership.voters if voter != replicas.node_name]
         self._summit_site = config.get_site(SiteRole.SOURCE)
@@ -272,6 +277,8 @@ class Voter:
             self._advance_commit(commit, now)
 
     def may_vote(self, partner: Partner | None) -> bool:
+        if partner is not None and self.batch_record.is_stale:
+            return False
         sites = list_quorum_sites(self._config, partner)
         others = (self.catch_ups[site] for site in sites if site != self._replicas.site)
         return self._replicas.site in sites and all(catch_up.is_caught_up for catch_up in others)
@@ -376,7 +383,7 @@ class Voter:
             self._sync_time = now + self._config.settings.link_timeout_s
             self._registers.request_sync()
         catch_up = self.catch_ups.get(self._summit_site)
-        can_vote = catch_up is not None and catch_up.is_caught_up
+        can_vote = catch_up is not None and catch_up.is_caught_up and not self.batch_record.is_stale
         self._outbox.send(source, ContactReply(probe.probe_time, can_vote, 1 + len(self._replicas.siblings)))
 
     def _handle_candidate(self, envelope: Envelope, candidate: Candidate, now: float) -> None:
@@ -434,7 +441,7 @@ class Voter:
             return
         if isinstance(request, AcceptRequest) and request.batch:
             self._forward_to_siblings(source, request)
-        if not (self.may_vote(request.partner) and self._record_vote(request)):
+        if not (self.may_vote(request.partner) and self._record_vote(request, now)):
             for catch_up in self.catch_ups.values():
                 catch_up.timer.reset_backoff()
             return
@@ -446,17 +453,21 @@ class Voter:
                 commit.proposer.other_request_time = now
             self._advance_commit(commit, now)
 
-    def _record_vote(self, request: VoteRequest) -> bool:
-        """A ballot of all three sites overlaps every other quorum at two sites, and ignores the vote log."""
+    def _record_vote(self, request: VoteRequest, now: float) -> bool:
+        """A ballot of all three sites overlaps every other quorum at two sites, and needs no record."""
         if request.needs_synchronization and not (
             self._baseline and self._baseline.covers_image(request.image_id)
         ):
             absent_sites = self.catch_ups.keys() - list_quorum_sites(self._config, request.partner)
             if not all(self.catch_ups[site].is_synchronized for site in absent_sites):
                 return False
-        if self.vote_log is None or request.partner is None or self._acceptor.would_refuse(request):
+        if request.partner is None or self._acceptor.would_refuse(request):
             return True
-        return self.vote_log.record_vote(request.partner, request.image_id)
+        if self.vote_log and not self.vote_log.record_vote(request.partner, request.image_id):
+            return False
+        return isinstance(request, PrepareRequest) or self.batch_record.record_acceptance(
+            request.proposal, now
+        )
 
     def _handle_vote_reply(self, reply: VoteReply, now: float) -> None:
         if (commit := self._commits.get(reply.image_id)) and commit.proposer:

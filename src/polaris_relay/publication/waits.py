@@ -22,6 +22,10 @@ def explain_quorum_wait(
     sites = list_quorum_sites(config, partner)
     if reasons := list(filter(None, (_explain_site_wait(config, replicas, site) for site in sites))):
         return "; and ".join(reasons)
+    for site in sites if partner else ():
+        if not replicas.has_voting_majority(site):
+            names = ", ".join(replicas.list_abstaining_ledgers(site))
+            return f"it waits until {names} can write credentials/membership/: make that directory writable"
     for site in sites if replicas.site in sites else ():
         if site in catch_ups and not catch_ups[site].is_caught_up:
             action = "joins" if catch_ups[site].is_joining else "catches up with"

@@ -15,7 +15,7 @@ from collections.abc import Mapping
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.runtime.digest_log import DigestLog, FileDigestLog
-from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.runtime.durable import sync_directory, write_atomically
 from polaris_relay.security.credentials import get_credential_path
 
 MEMBERSHIP_DIRECTORY_NAME = "membership"
@@ -59,6 +59,17 @@ class MembershipRecords:
                 logger.error("cannot store a membership record: directory=%s: %s", self.directory, error)
             self._has_warned = True
             return False
+        return True
+
+    def delete_record(self, node_name: str, record_name: str) -> bool:
+        """Return whether the record is absent."""
+        path = self.directory / f"{node_name}.{record_name}"
+        try:
+            path.lstat()  # On a read-only file system, unlink also fails for an absent file.
+            path.unlink()
+            sync_directory(self.directory)
+        except OSError as error:
+            return isinstance(error, FileNotFoundError | NotADirectoryError)
         return True
 
     def open_log(self, node_name: str, record_name: str) -> DigestLog:

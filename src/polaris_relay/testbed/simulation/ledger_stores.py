@@ -189,6 +189,9 @@ class MemoryMembershipRecords(MembershipRecords):
         self.records[node_name, record_name] = record
         return True
 
+    def delete_record(self, node_name: str, record_name: str) -> bool:
+        return not self.load_record(node_name, record_name) or self.store_record(node_name, record_name, b"")
+
 
 class MemoryBatchStore(BatchStore):
     def __init__(self, disk: LedgerDisk, on_put: Callable[[CommittedBatch], None]) -> None:
