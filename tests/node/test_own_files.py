@@ -152,6 +152,26 @@ async def test_ledger_without_its_siblings_serves_only_clients_that_compare_dige
                 await second.wait_until_saved(timeout_s=0)
 
 
+@pytest.mark.xfail(strict=True, reason="K331")
+async def test_abandoned_file_that_only_one_summit_host_knows_is_not_acknowledged(start_cluster, tmp_path):
+    cluster = await start_cluster(ledgers_per_site=3)
+    async with open_camera(cluster, tmp_path) as (client, _):
+        with contextlib.closing(ConnectionPool(cluster.config, "ingest")) as pool:
+            camera = HttpCamera(pool, "image", "camera")
+            await camera.declare_image()
+            await camera.upload_files(NAMES[1:])
+            await client.abandon_files("image", force=True)
+            await camera.wait_until_saved()
+
+            # When they return without the third host, the siblings report the image as saved.
+            for sibling in cluster.config.list_ledgers("summit")[1:]:
+                await cluster.kill_nodes(sibling)
+            with pytest.raises(RetryableError):
+                await camera.upload_files(NAMES[:1])
+            with pytest.raises(RetryableError, match="no other summit ledger"):
+                await camera.repeat_declaration()
+
+
 async def test_resumed_ledger_does_not_report_an_image_with_an_added_file_as_saved(start_cluster, tmp_path):
     cluster = await start_cluster(ledgers_per_site=3)
     async with open_camera(cluster, tmp_path):

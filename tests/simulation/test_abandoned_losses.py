@@ -6,6 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.download import download_object
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import Abandonment, CopyState, ObjectStatus
@@ -123,3 +124,15 @@ async def test_reply_to_an_abandonment_names_the_other_lost_file(monkeypatch):
     response = await api._abandon_files(Mock(match_info={"id": image.key.object_id}))
     status = msgspec.json.decode(response.body, type=ObjectStatus)
     assert (status.abandoned_files, status.lost_files) == (NAMES[:1], NAMES[1:2])
+
+
+@pytest.mark.xfail(strict=True, reason="K334")
+async def test_fetch_of_an_image_whose_files_are_all_abandoned_succeeds_with_a_warning(tmp_path, caplog):
+    cluster, image = lose_sealed_file(lost_names=NAMES)
+    wait_for_loss(cluster, image)
+    abandon_files(cluster, image, NAMES)
+    wait_until_saved(cluster, image)
+    statuses = {"summit": get_status(cluster, image)}
+    client = Mock(config=cluster.config, query_sites=AsyncMock(return_value=statuses))
+    assert await download_object(client, image.key, tmp_path) == []
+    assert f"abandoned {', '.join(NAMES)}" in caplog.text

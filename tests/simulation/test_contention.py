@@ -312,3 +312,26 @@ def test_resubmitted_files_do_not_join_an_exposure_with_another_label(label):
         declare_again(cluster, create_labeled_host("second", NAMES[1:], camera_id="host"), SUMMIT)
     for value in ("first", None):
         assert declare_again(cluster, create_labeled_host(value, NAMES[1:], camera_id="host"), SUMMIT).uploads
+
+
+@pytest.mark.parametrize(
+    "field", [None, pytest.param("other", marks=pytest.mark.xfail(strict=True, reason="K332"))]
+)
+def test_files_resubmitted_to_an_emptied_summit_join_an_image_unless_their_field_differs(field):
+    def upload_labeled_files(camera, label, names, stalled=(), **fields):
+        host = create_host(cluster, camera, 0, files=list(map(DeclaredFile, names)), **fields)
+        host.declaration = replace(host.declaration, exposure=replace(host.declaration.exposure, field=label))
+        host.is_first = bool(stalled)  # A resubmission has no token.
+        return upload_once(cluster, host, stalled=stalled)
+
+    cluster, first, second = create_exposures()
+    wait_for_batch(cluster, upload_labeled_files(first, "first", NAMES, NAMES[2:], camera_id="coordinator"))
+    empty_isolated_summit(cluster)
+    wait_for_manifest(cluster, upload_labeled_files(second, field, NAMES[2:], camera_id="host"))
+    cluster.cut_links()
+    image_id = first.key.object_id + ("+rival1" if field else "+supp1")
+    cluster.wait_until(
+        lambda: image_id in cluster.checker.published, "the batch of the resubmitted files", 30
+    )
+    status = get_status(cluster, first)
+    assert (status.missing_files, status.summary.saved) == ((NAMES[2:], False) if field else ([], True))

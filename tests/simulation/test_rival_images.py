@@ -17,6 +17,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.supplements import ReprocessRequest
 from polaris_relay.protocol.custody_messages import InventoryUpdate, ManifestDelivery, ProcessResults
+from polaris_relay.protocol.ingest_messages import UploadReport
 from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
@@ -38,6 +39,7 @@ from tests.simulation.test_rival_sidecar import (
 )
 from tests.simulation.test_sealing import (
     RELAY,
+    REPLICAS,
     create_cluster,
     create_rival,
     get_status,
@@ -238,13 +240,13 @@ def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
     assert not is_wait_ambiguous(core, rival.key)
 
 
-def submit_copy(cluster, rival, **labels):
+def submit_copy(cluster, rival, ledger=SUMMIT, **labels):
     """Submit the files of `rival` under another ID."""
     key = ObjectKey(ObjectKind.IMAGE, "copy")
     exposure = replace(rival.declaration.exposure, **labels)
     declaration = replace(rival.declaration, object_key=key, exposure=exposure, reference_id=None)
     files = {name: replace(file, object_key=key) for name, file in rival.files.items()}
-    return upload_once(cluster, Submission(key, files, declaration=declaration))
+    return upload_once(cluster, Submission(key, files, declaration=declaration), ledger=ledger)
 
 
 def seal_labeled_rival(reference_id=None, **labels):
@@ -382,3 +384,19 @@ def test_summit_that_gets_the_batch_before_its_manifest_reports_the_winners_expo
     cluster.wait_until(lambda: get_status(cluster, winner).summary.batch, "the batch")
     for summary in (get_status(cluster, winner).summary, get_listed_summary(cluster, winner)):
         assert summary.exposure == winner.declaration.exposure
+
+
+@pytest.mark.xfail(strict=True, reason="K336")
+def test_late_file_of_a_rival_and_its_copy_at_an_isolated_ledger_get_alerts_once():
+    cluster, winner, rival = create_exposures(ledger_count=3)
+    publish_rival_without_files(cluster, winner, rival, NAMES[3:])
+    cluster.isolate_only(isolated := REPLICAS[2])
+    cluster.network.add_filter(ManifestDelivery, destination=isolated)
+    cluster.network.add_filter(UploadReport, destination=isolated)
+    upload_once(cluster, rival)
+    wait_for_image(cluster, supplement_id := f"{rival.key.object_id}+rival1+supp1")
+    cluster.network.filters.pop()
+    copy = submit_copy(cluster, rival, ledger=isolated)
+    wait_for_manifest(cluster, copy, isolated)
+    cluster.network.filters.clear()
+    assert list_subtracted_names(cluster, "copy", supplement_id) == NAMES[3:]

@@ -138,17 +138,19 @@ def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_r
     assert status.get_site_status(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now).partial_count == 0
 
 
-def test_image_that_is_declared_late_waits_for_the_seal_timeout_and_is_listed_meanwhile():
-    cluster = create_cluster(seal_timeout_s=100.0)
+@pytest.mark.xfail(strict=True, reason="K333")
+@pytest.mark.parametrize("missing_names", [("D3.fits",), ("D2.fits", "D3.fits")])
+def test_image_that_is_declared_late_waits_50_s_for_a_file_and_is_listed_meanwhile(missing_names):
+    cluster = create_cluster()
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     exposure = Exposure(cluster.ledgers[SUMMIT].get_wall_time() - 3600)
     submission.declaration = Declaration(submission.key, exposure, list(map(DeclaredFile, FILE_SIZES)))
-    upload_once(cluster, submission, stalled=["D2.fits", "D3.fits"])
-    cluster.scheduler.advance_clock(95.0)
+    upload_once(cluster, submission, stalled=missing_names)
+    cluster.scheduler.advance_clock(48.0)
     assert not list_manifests(cluster, submission)
     (summary,) = status.list_objects(cluster.ledgers[SUMMIT].machine, ObjectKind.IMAGE, None, None, 10)
-    assert (summary.partial, summary.missing_file_count) == (True, 2)
-    assert wait_for_manifest(cluster, submission, timeout_s=10).missing_files == ("D2.fits", "D3.fits")
+    assert (summary.partial, summary.missing_file_count) == (True, len(missing_names))
+    assert wait_for_manifest(cluster, submission, timeout_s=4).missing_files == missing_names
 
 
 @pytest.mark.parametrize("delay_s", [0.0, 70.0, 200.0], ids=["unsealed", "sealed", "closed"])
