@@ -13,6 +13,7 @@ from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.own_files import list_sealed_files
+from polaris_relay.client.upload import FileUploader
 from polaris_relay.model.api import (
     DIGEST_HEADER,
     TICKET_HEADER,
@@ -152,7 +153,6 @@ async def test_ledger_without_its_siblings_serves_only_clients_that_compare_dige
                 await second.wait_until_saved(timeout_s=0)
 
 
-@pytest.mark.xfail(strict=True, reason="K331")
 async def test_abandoned_file_that_only_one_summit_host_knows_is_not_acknowledged(start_cluster, tmp_path):
     cluster = await start_cluster(ledgers_per_site=3)
     async with open_camera(cluster, tmp_path) as (client, _):
@@ -428,3 +428,59 @@ async def test_resubmitted_file_joins_a_sealed_retake(tiny_cluster, tmp_path):
         await camera.wait_for_milestone(retake.object_key, Milestone.SAVED, timeout_s=TIMEOUT_S)
         status = await camera.ingest_image(paths[-1:], "image", resubmit=True, timeout_s=TIMEOUT_S)
         assert not status.missing_files and not status.abandoned_files
+
+
+@pytest.mark.xfail(strict=True, reason="K339")
+async def test_wait_after_a_submission_covers_the_submitted_files(tiny_cluster, tmp_path, monkeypatch):
+    async def submit_without_summit(files):
+        """The summit holds `files`, and then loses them with its disks."""
+
+        async def read_files(declaration, uploader):
+            for file in uploader._files.values():
+                file.compute_digest()
+
+        with monkeypatch.context() as patch, pytest.raises(RetryableError):
+            patch.setattr(camera, "_upload_declared_files", read_files)
+            await camera.ingest_image(files, "image", timeout_s=1)
+
+    async def wait_until_saved(timeout_s=TIMEOUT_S):
+        await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=timeout_s)
+
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
+        await camera.ingest_image(paths[:-1], "image", wait=Milestone.SAVED)
+        await submit_without_summit(paths)
+        with pytest.raises(RetryableError):
+            await wait_until_saved(1)
+        await camera.ingest_image(paths, "image")
+        await wait_until_saved()
+
+        await submit_without_summit(other_paths)
+        with pytest.raises(ConflictError, match="other bytes"):
+            await wait_until_saved()
+
+
+@pytest.mark.xfail(strict=True, reason="K339")
+async def test_abandonment_after_a_failed_submission_permits_a_wait_only_for_its_files(
+    tiny_cluster, tmp_path, monkeypatch
+):
+    async def fail_and_abandon(files, method, replacement):
+        with monkeypatch.context() as patch, pytest.raises(OSError):
+            patch.setattr(*method, replacement)
+            await camera.ingest_image(files, "image")
+        await camera.abandon_files("image")
+        return await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
+
+    async def upload_first_file(uploader, uploads):
+        await upload_files(uploader, uploads[:1])
+        while not (await camera.get_object_status(create_key("image"))).unsealed_files:
+            await asyncio.sleep(0.05)
+        raise OSError
+
+    upload_files = FileUploader.upload_files
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        status = await fail_and_abandon(paths, (FileUploader, "upload_files"), upload_first_file)
+        assert len(status.abandoned_files) == len(paths) - 1
+        other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
+        with pytest.raises(ConflictError):
+            await fail_and_abandon(other_paths, (camera, "_request_plan"), AsyncMock(side_effect=OSError))

@@ -30,3 +30,21 @@ async def test_upload_is_not_confirmed_while_one_ledger_reports_it_as_contested(
         await confirmations.confirm_upload(
             b"", FileKey(ObjectKey(ObjectKind.IMAGE, "image"), "a", 1, bytes(32))
         )
+
+
+async def test_upload_that_needs_a_majority_asks_a_lagging_ledger_again():
+    replies = {"first": [True], "lagging": [False, True], "dead": []}
+
+    def send_report(ledger, report, priority):
+        if replies[ledger]:
+            confirmations.handle_message(
+                ledger, UploadConfirmation(report.request_id, replies[ledger].pop(0))
+            )
+
+    config = SimpleNamespace(
+        list_ledgers=lambda site: list(replies), settings=SimpleNamespace(link_timeout_s=60)
+    )
+    confirmations = UploadConfirmations(config, "summit", send_report)
+    file = FileKey(ObjectKey(ObjectKind.IMAGE, "image"), "a", 1, bytes(32))
+    await confirmations.confirm_upload(b"", file, needs_majority=True)
+    assert not any(replies.values())

@@ -25,8 +25,16 @@ def carries_batch(message):
 
 
 class RecordingCluster(ScriptedCluster):
-    def __init__(self, scope=Scope.COMMIT, ledger_count=1, relay_count=1, has_bypass=False, **settings):
-        ledger_counts = dict.fromkeys(STANDARD_SITES, ledger_count)
+    def __init__(
+        self,
+        scope=Scope.COMMIT,
+        ledger_count=1,
+        relay_count=1,
+        has_bypass=False,
+        ledger_counts=None,
+        **settings,
+    ):
+        ledger_counts = ledger_counts or dict.fromkeys(STANDARD_SITES, ledger_count)
         super().__init__(
             SimulationOptions(
                 scope,

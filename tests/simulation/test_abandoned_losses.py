@@ -126,7 +126,6 @@ async def test_reply_to_an_abandonment_names_the_other_lost_file(monkeypatch):
     assert (status.abandoned_files, status.lost_files) == (NAMES[:1], NAMES[1:2])
 
 
-@pytest.mark.xfail(strict=True, reason="K334")
 async def test_fetch_of_an_image_whose_files_are_all_abandoned_succeeds_with_a_warning(tmp_path, caplog):
     cluster, image = lose_sealed_file(lost_names=NAMES)
     wait_for_loss(cluster, image)

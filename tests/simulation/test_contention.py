@@ -314,9 +314,7 @@ def test_resubmitted_files_do_not_join_an_exposure_with_another_label(label):
         assert declare_again(cluster, create_labeled_host(value, NAMES[1:], camera_id="host"), SUMMIT).uploads
 
 
-@pytest.mark.parametrize(
-    "field", [None, pytest.param("other", marks=pytest.mark.xfail(strict=True, reason="K332"))]
-)
+@pytest.mark.parametrize("field", [None, "other"])
 def test_files_resubmitted_to_an_emptied_summit_join_an_image_unless_their_field_differs(field):
     def upload_labeled_files(camera, label, names, stalled=(), **fields):
         host = create_host(cluster, camera, 0, files=list(map(DeclaredFile, names)), **fields)

@@ -386,17 +386,32 @@ def test_summit_that_gets_the_batch_before_its_manifest_reports_the_winners_expo
         assert summary.exposure == winner.declaration.exposure
 
 
-@pytest.mark.xfail(strict=True, reason="K336")
-def test_late_file_of_a_rival_and_its_copy_at_an_isolated_ledger_get_alerts_once():
-    cluster, winner, rival = create_exposures(ledger_count=3)
-    publish_rival_without_files(cluster, winner, rival, NAMES[3:])
-    cluster.isolate_only(isolated := REPLICAS[2])
-    cluster.network.add_filter(ManifestDelivery, destination=isolated)
-    cluster.network.add_filter(UploadReport, destination=isolated)
+def isolate_last_replica(cluster):
+    """Like a ledger on a host that is cut off, it gets no manifest from a relay either."""
+    cluster.isolate_only(REPLICAS[-1])
+    cluster.network.add_filter(ManifestDelivery, destination=REPLICAS[-1])
+    return cluster.network.add_filter(UploadReport, destination=REPLICAS[-1])
+
+
+@pytest.mark.parametrize(
+    "knows_rival",
+    [
+        True,
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="K336: it is like any new image")),
+    ],
+)
+def test_copy_of_a_rival_at_an_isolated_ledger_repeats_no_alerts(knows_rival):
+    cluster, winner, rival = create_exposures({"summit": 3})
+    if knows_rival:
+        publish_rival_without_files(cluster, winner, rival, NAMES[3:])
+        reports = isolate_last_replica(cluster)
+    else:
+        reports = isolate_last_replica(cluster)
+        publish_rival_without_files(cluster, winner, rival, NAMES[3:])
     upload_once(cluster, rival)
-    wait_for_image(cluster, supplement_id := f"{rival.key.object_id}+rival1+supp1")
-    cluster.network.filters.pop()
-    copy = submit_copy(cluster, rival, ledger=isolated)
-    wait_for_manifest(cluster, copy, isolated)
+    wait_for_image(cluster, f"{rival.key.object_id}+rival1+supp1")
+    cluster.network.filters.remove(reports)
+    submit_copy(cluster, rival, ledger=REPLICAS[-1])
+    cluster.scheduler.advance_clock(5.0)
     cluster.network.filters.clear()
-    assert list_subtracted_names(cluster, "copy", supplement_id) == NAMES[3:]
+    assert list_subtracted_names(cluster, "copy") == []

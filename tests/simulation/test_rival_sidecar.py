@@ -13,8 +13,8 @@ from tests.simulation.test_sealing import FILE_SIZES, create_rival, get_status, 
 NAMES, SIDECAR_NAME = sorted(FILE_SIZES), "camera.json"
 
 
-def create_exposures(ledger_count=1):
-    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=ledger_count, seal_timeout_s=5.0)
+def create_exposures(ledger_counts=None):
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_counts=ledger_counts, seal_timeout_s=5.0)
     cluster.camera.submit_until_finished(cluster.camera.create_submission(ObjectKind.REFERENCE, FILE_SIZES))
     cluster.wait_for_convergence()
     winner = cluster.camera.create_submission(file_sizes=FILE_SIZES | {SIDECAR_NAME: 100})

@@ -138,7 +138,6 @@ def test_most_files_are_published_in_time_and_the_image_is_saved_only_with_the_r
     assert status.get_site_status(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now).partial_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="K333")
 @pytest.mark.parametrize("missing_names", [("D3.fits",), ("D2.fits", "D3.fits")])
 def test_image_that_is_declared_late_waits_50_s_for_a_file_and_is_listed_meanwhile(missing_names):
     cluster = create_cluster()

@@ -66,7 +66,8 @@ async def download_object(
     sealed_files = {entry.file for manifest in chosen.manifests for entry in manifest.batch_entries}
     files = sorted(sealed_files.union(chosen.unsealed_files))
     files = [file for file in files if file_names is None or file.name in file_names]
-    if not files:
+    is_all_abandoned = bool(chosen.manifests and chosen.abandoned_files) and file_names is None
+    if not files and not is_all_abandoned:
         raise RetryableError(
             ": ".join(filter(None, (f"{object_key} is not sealed yet", chosen.waiting_reason)))
         )

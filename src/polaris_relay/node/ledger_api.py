@@ -101,15 +101,20 @@ class LedgerApi:
 
     async def _declare_object(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
+        relies_on_id = "compares_digests" not in request.query
 
         def declare_object(core: LedgerCore, now: float) -> UploadPlan:
-            return _require_ingest(core).declare_object(declaration, now)
+            return _require_ingest(core).declare_object(declaration, now, needs_majority=relies_on_id)
 
         def is_replicated(core: LedgerCore) -> bool:
-            return _require_ingest(core).is_declaration_replicated(declaration.object_key, plan.submission_id)
+            """A plan with a stored file acknowledges its upload, and the client may wait at a sibling."""
+            ingest, key = _require_ingest(core), declaration.object_key
+            return ingest.is_declaration_replicated(key, plan.submission_id) and (
+                not any(upload.stored for upload in plan.uploads) or ingest.are_manifests_replicated(key)
+            )
 
         plan = await self._driver.call_core(declare_object, is_write=True)
-        if "compares_digests" in request.query:
+        if not relies_on_id:
             return create_json_response(plan)
         if not await self._driver.call_core(lambda core, now: is_replicated(core)):
             await self._driver.wait_until(is_replicated, _SIBLING_TIMEOUT_S)

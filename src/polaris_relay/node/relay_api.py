@@ -70,7 +70,9 @@ class RelayApi:
             await self.store_file(start, _read_parts(request.content, size), lambda: start.digest)
         ticket = decode_ticket(start.ticket)
         file = _identify_file(ticket, size, digest)
-        await self._get_uploads().confirmations.confirm_upload(ticket.submission_id, file)
+        await self._get_uploads().confirmations.confirm_upload(
+            ticket.submission_id, file, needs_majority=ticket.needs_majority
+        )
         return web.Response(status=204)
 
     async def store_file(

@@ -49,8 +49,14 @@ class UploadConfirmations:
                 if len(request.replies) == len(self._ledgers):
                     request.has_all_replies.set()
 
-    async def confirm_upload(self, submission_id: bytes, file: FileKey) -> None:
-        """Return once a ledger has recorded the durable `file`. Raises ConflictError or RetryableError."""
+    async def confirm_upload(
+        self, submission_id: bytes, file: FileKey, *, needs_majority: bool = False
+    ) -> None:
+        """Return once a ledger, or with `needs_majority` most ledgers, have recorded the durable `file`.
+
+        Raises ConflictError or RetryableError.
+        """
+        required_count = len(self._ledgers) // 2 + 1 if needs_majority else 1
         request_id, end_time = secrets.token_bytes(16), time.monotonic() + self._timeout_s
         report = UploadReport(file.object_key, {submission_id: [file]}, False, request_id=request_id)
         request = self._requests[request_id] = _Request()
@@ -61,6 +67,7 @@ class UploadConfirmations:
                 with contextlib.suppress(TimeoutError):
                     await asyncio.wait_for(request.has_all_replies.wait(), _REQUEST_INTERVAL_S)
                 replies = request.replies.values()
+                recorded = {ledger: reply for ledger, reply in request.replies.items() if reply.is_recorded}
                 if any(reply.is_conflict for reply in replies):
                     raise ConflictError(
                         f"{file.object_key} already has a file {file.name!r} with other bytes"
@@ -68,8 +75,13 @@ class UploadConfirmations:
                 if any(reply.is_contested for reply in replies):
                     await asyncio.sleep(_REQUEST_INTERVAL_S)
                     request = self._requests[request_id] = _Request()
-                elif any(reply.is_recorded for reply in replies) or (self._outdated_ledgers and not replies):
-                    return
+                elif recorded or (self._outdated_ledgers and not replies):
+                    if not recorded or len(recorded.keys() | self._outdated_ledgers) >= required_count:
+                        return
+                    if len(replies) > len(recorded):  # The others may get the submission from a sibling.
+                        request = self._requests[request_id] = _Request(recorded)
+                        await asyncio.sleep(_REQUEST_INTERVAL_S)
         finally:
             del self._requests[request_id]
-        raise RetryableError(f"no summit ledger has recorded {file} for this ticket: repeat the declaration")
+        subject = "no majority of the summit ledgers" if required_count > 1 else "no summit ledger"
+        raise RetryableError(f"{subject} has recorded {file} for this ticket: repeat the declaration")

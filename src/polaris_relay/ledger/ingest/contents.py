@@ -141,6 +141,8 @@ def _is_continuation(manifest: _CameraManifest, earlier: _CameraManifest) -> boo
         # Release 0.4 did not record `adds_files`. A file without a detector header may be a renamed copy.
         has_unnamed_detector = any(entry.detector == entry.file.name for entry in manifest.entries)
         return is_declared or is_late or (earlier.provenance is None and not has_unnamed_detector)
+    if manifest.exposure.has_other_labels(earlier.exposure):  # As in `identity.can_join`.
+        provenance = structs.replace(provenance, is_resubmission=False)
     if earlier.provenance and is_retake(provenance, manifest.exposure, earlier.provenance, earlier.exposure):
         return False
     if provenance.adds_files or (is_late and provenance == earlier.provenance):

@@ -115,6 +115,7 @@ class IngestCore:
             self._open_objects,
             sequences,
             self._find_lost_files,
+            self._has_sibling_manifests,
         )
         self._space_grants = SpaceGrants(
             self._count_missing_files,
@@ -162,6 +163,22 @@ class IngestCore:
         return any(
             (submission_id, is_single_host) in open_object.replicated_ids
             for is_single_host in (False, submission.is_single_host)
+        )
+
+    def are_manifests_replicated(self, key: ObjectKey) -> bool:
+        """Whether there is no sibling, or one that responds has every manifest of `key`."""
+        sequences = SequenceSet.from_numbers(self._manifests.list_sequences(key))
+        return not self._context.replicas.siblings or any(
+            name in self._context.view.responsive_peers and not sequences - inventory.manifests
+            for name, inventory in self._inventories.sibling_inventories.items()
+        )
+
+    def _has_sibling_manifests(self, start_time: float) -> bool:
+        """Whether there is no sibling, or this ledger has every manifest that one had after `start_time`."""
+        return not self._context.replicas.siblings or any(
+            self._inventories.get_sent_time(name) >= start_time
+            and not inventory.manifests - self._manifests.sequences
+            for name, inventory in self._inventories.sibling_inventories.items()
         )
 
     def has_majority_state(self, key: ObjectKey, start_time: float) -> bool:
@@ -218,7 +235,10 @@ class IngestCore:
             raise RetryableError("the summit ledger is reading the references of its relays and peers")
         return reference
 
-    def declare_object(self, declaration: Declaration, now: float) -> UploadPlan:
+    def declare_object(
+        self, declaration: Declaration, now: float, *, needs_majority: bool = False
+    ) -> UploadPlan:
+        """`needs_majority` is copied to the tickets of an exposure that is not a sealed rival."""
         names = self._list_validated_names(declaration)
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
             self._context.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
@@ -241,7 +261,8 @@ class IngestCore:
                 raise RetryableError(
                     f"{declaration.object_key} has several submissions, and none is sealed yet"
                 )
-        return self._grant_space(declaration, self._create_upload_plan(names, submission, contents, now), now)
+        plan = self._create_upload_plan(names, submission, contents, now, needs_majority=needs_majority)
+        return self._grant_space(declaration, plan, now)
 
     def _is_racing(self, submission: Submission, contents: ObjectContents) -> bool:
         """Whether the open `submission` has all its files, and one with other bytes may be sealed first."""
@@ -662,7 +683,13 @@ class IngestCore:
         return plan
 
     def _create_upload_plan(
-        self, names: list[str], submission: Submission, contents: ObjectContents, now: float
+        self,
+        names: list[str],
+        submission: Submission,
+        contents: ObjectContents,
+        now: float,
+        *,
+        needs_majority: bool = False,
     ) -> UploadPlan:
         key = submission.object_key
         relays = self._holdings.reports.keys() & self._context.view.responsive_peers
@@ -690,6 +717,7 @@ class IngestCore:
                 ),
                 submission_id=submission.submission_id,
                 digest=stored.digest if stored else None,
+                needs_majority=needs_majority,
             )
             uploads.append(Upload(name, encode_ticket(ticket), ranking, stored, stored not in held_files))
         return UploadPlan(uploads, submission.submission_id)

@@ -3,6 +3,7 @@
 Invariants:
 - A manifest lists the files of one submission, which also has every file that was sealed before.
 - Any replica may seal. They take turns only to avoid duplicate manifests, which are harmless.
+- A rival's late files, and a copy of a rival, are sealed only by a replica that has a sibling's manifests.
 - An image is sealed without a declared file only if that is abandoned, if the deadline is near, or after
   `seal_timeout_s`. The timeout runs only while the summit can take files.
 - A sealed image is closed only after a manifest has recorded each of its declared files.
@@ -83,6 +84,7 @@ class Sealer:
         open_objects: OpenObjects,
         sequences: SequenceAllocator,
         find_lost_files: Callable[[ObjectContents], set[FileKey]],
+        has_sibling_manifests: Callable[[float], bool],
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -93,6 +95,7 @@ class Sealer:
         self._open_objects = open_objects
         self._sequences = sequences
         self._find_lost_files = find_lost_files
+        self._has_sibling_manifests = has_sibling_manifests
         self._ledgers = context.config.list_ledgers(context.site)
         self._step_time = context.start_time
         self._resume_time = context.start_time
@@ -157,9 +160,18 @@ class Sealer:
         if now < (turn_time := self._compute_turn_time(open_object, submission, open_object.due_time)):
             open_object.check_time = min(open_object.check_time, turn_time)
             return None
+        if self._shares_files_with_rival(submission) and not self._has_sibling_manifests(
+            open_object.due_time
+        ):
+            return None
         if self._open_objects.refresh_contents(open_object.key):
             return None  # Another replica's manifest has arrived in this step.
         return submission
+
+    def _shares_files_with_rival(self, submission: Submission) -> bool:
+        return submission.storage_key != submission.object_key or bool(
+            self._find_repeated_digests(submission)
+        )
 
     def _is_manifest_due(
         self, open_object: OpenObject, submission: Submission, idle_s: float, now: float
@@ -182,12 +194,12 @@ class Sealer:
         age_s = self._context.timeline.estimate_age(open_object.key, submission.exposure, now)
         # After an outage that outlasted the deadline, a camera gets that long again to send most files.
         is_resuming = age_s >= settings.deadline_s and 2 * file_count <= declared_count
-        waited_s = idle_s if is_resuming else age_s
+        waited_s = idle_s if is_resuming or submission.was_declared_late else age_s
         is_deadline_near = waited_s >= settings.deadline_s * (1 - DEADLINE_RESERVE_SHARE)
         return has_new_files and (
             idle_s >= settings.seal_timeout_s
             or submission.assignments.keys() - submission.files.keys() <= submission.abandoned_names
-            or (is_deadline_near and not submission.was_declared_late)
+            or is_deadline_near
         )
 
     def _compute_turn_time(self, open_object: OpenObject, submission: Submission, due_time: float) -> float:

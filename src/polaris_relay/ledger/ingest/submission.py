@@ -44,7 +44,7 @@ class Submission(msgspec.Struct):
     declaring_ledger: str | None = None
     """The replica that seals first. A submission inherits it, so that one replica chooses among rivals."""
     was_declared_late: bool = False
-    """The deadline had passed at the first declaration, so sealing without some files cannot meet it."""
+    """The deadline had passed at the first declaration, so the wait for a file counts from the last one."""
     abandoned_names: set[str] = set()
     provenance: Provenance | None = None
     file_count: int = 0
