@@ -430,7 +430,6 @@ async def test_resubmitted_file_joins_a_sealed_retake(tiny_cluster, tmp_path):
         assert not status.missing_files and not status.abandoned_files
 
 
-@pytest.mark.xfail(strict=True, reason="K339")
 async def test_wait_after_a_submission_covers_the_submitted_files(tiny_cluster, tmp_path, monkeypatch):
     async def submit_without_summit(files):
         """The summit holds `files`, and then loses them with its disks."""
@@ -460,7 +459,6 @@ async def test_wait_after_a_submission_covers_the_submitted_files(tiny_cluster, 
             await wait_until_saved()
 
 
-@pytest.mark.xfail(strict=True, reason="K339")
 async def test_abandonment_after_a_failed_submission_permits_a_wait_only_for_its_files(
     tiny_cluster, tmp_path, monkeypatch
 ):

@@ -11,7 +11,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -29,7 +29,7 @@ from polaris_relay.client.declaration import (
 )
 from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.ledgers import LedgerSelector
-from polaris_relay.client.own_files import OwnFiles, list_sealed_files
+from polaris_relay.client.own_files import OwnFiles, check_digests, list_sealed_files
 from polaris_relay.client.progress import ProgressCallback
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, FileUploader, UploadClass, UploadScheduler
 from polaris_relay.client.upload_guard import UploadGuard
@@ -165,13 +165,22 @@ class AsyncIngestClient(AsyncClient):
             self._connections, lambda key: self._poll_milestone(key, Milestone.SAVED), self.get_object_status
         )
         self._own_files: FIFOCache[ObjectKey, OwnFiles] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
+        """What `declare_object` and `upload_files` have sent, which `wait_for_milestone` checks."""
         self._unconfirmed: FIFOCache[ObjectKey, tuple[Declaration, bool]] = FIFOCache(
             _MAX_REMEMBERED_DECLARATIONS
         )
         """The declaration and `resubmit` of each `declare_object` or first `upload_files` that has failed."""
-        self._failed_keys: FIFOCache[ObjectKey, None] = FIFOCache(_MAX_REMEMBERED_DECLARATIONS)
-        """The objects whose last submission has failed without storing its files under their ID."""
-        """What `declare_object` and `upload_files` have sent, which `wait_for_milestone` checks."""
+        self._failed_keys: FIFOCache[ObjectKey, dict[str, FileKey | None]] = FIFOCache(
+            _MAX_REMEMBERED_DECLARATIONS
+        )
+        """The objects whose last submission has failed without storing its files under their ID.
+
+        Each has the files of that submission by name. None is a file that was not read.
+        """
+        self._submitted_files: FIFOCache[ObjectKey, dict[str, FileKey]] = FIFOCache(
+            _MAX_REMEMBERED_DECLARATIONS
+        )
+        """By name, the files that submissions have stored and have not seen saved. A wait checks them too."""
 
     async def finish_background_work(self) -> None:
         await self._guard.close()
@@ -373,8 +382,8 @@ class AsyncIngestClient(AsyncClient):
         """Return the summit's view of `object_key` when it reaches `milestone`. Uploads nothing.
 
         An image reaches no milestone while a declared file is missing and not abandoned. Raises
-        ConflictError if the ID names another exposure than this client has declared or uploaded. If it
-        has done neither, it raises ConflictError for an ID with several exposures, unless `force` is set.
+        ConflictError if the ID names another exposure than this client has submitted, declared or
+        uploaded. Without a declaration or an upload, it raises ConflictError for an ID with several exposures, unless `force` is set.
         The same applies after a submission of this client has failed without storing its files.
         """
 
@@ -396,14 +405,31 @@ class AsyncIngestClient(AsyncClient):
                 own.declaration
             )  # Raises ConflictError if another camera has won.
             stored_files = {upload.stored for upload in plan.uploads if upload.stored}
-            own.check_digests(stored_files)
+            check_digests(own.uploaded_files, stored_files)
             if unsealed := (own.uploaded_files | stored_files) - list_sealed_files(status):
                 await self._check_rival_images(status, unsealed)
                 raise _MilestonePendingError(f"no manifest lists the file {min(unsealed).name!r} yet")
             own.check_exposure(status)
             return status
 
-        return await _retry_operation(attempt_wait, object_key, timeout_s)
+        async def attempt_verified_wait() -> ObjectStatus:
+            status = await attempt_wait()
+            submitted_files = set(() if force else self._submitted_files.get(object_key, {}).values())
+            check_digests(submitted_files, sealed_files := list_sealed_files(status))
+            if unsealed := submitted_files - sealed_files:
+                raise RetryableError(
+                    f"no manifest of {object_key} lists the submitted file {min(unsealed).name!r}: submit it again"
+                )
+            return status
+
+        return await _retry_operation(attempt_verified_wait, object_key, timeout_s)
+
+    def _update_submitted_files(
+        self, object_key: ObjectKey, added: Iterable[FileKey], removed_names: Container[str]
+    ) -> None:
+        files = self._submitted_files.pop(object_key, {}) | {file.name: file for file in added}
+        if files := {name: file for name, file in files.items() if name not in removed_names}:
+            self._submitted_files[object_key] = files
 
     async def _check_rival_images(self, status: ObjectStatus, files: set[FileKey]) -> None:
         """Raise ConflictError if a saved rival image of `status` has all of `files`."""
@@ -436,9 +462,14 @@ class AsyncIngestClient(AsyncClient):
             return await self._request_json(request, ObjectStatus)
 
         status = await _retry_operation(attempt_abandonment, object_key, timeout_s)
-        self._failed_keys.pop(object_key, None)
+        failed_files = self._failed_keys.get(object_key, {})
+        kept_files = [file for name, file in failed_files.items() if name not in status.abandoned_files]
+        if None not in kept_files:  # Otherwise no digest can show that the ID names the failed submission.
+            self._failed_keys.pop(object_key, None)
+            self._update_submitted_files(object_key, filter(None, kept_files), ())
+        abandoned = set(status.abandoned_files).intersection(names or ())
+        self._update_submitted_files(object_key, (), abandoned)
         if own := self._own_files.get(object_key):
-            abandoned = set(status.abandoned_files).intersection(names or ())
             own.uploaded_files = {file for file in own.uploaded_files if file.name not in abandoned}
         return status
 
@@ -531,13 +562,21 @@ class AsyncIngestClient(AsyncClient):
         with contextlib.closing(self._create_uploader(declaration, files, on_progress)) as uploader:
             self._unfinished_file_count += len(declaration.files)
             try:
-                return await _retry_operation(attempt_submission, object_key, timeout_s, uploader)
+                status = await _retry_operation(attempt_submission, object_key, timeout_s, uploader)
             except BaseException as error:
                 if not is_stored or isinstance(error, ConflictError):
-                    self._failed_keys[object_key] = None
+                    read_files = {file.name: file for file in uploader.list_file_keys()}
+                    self._failed_keys[object_key] = {
+                        name: read_files.get(name) for name in uploader.paths_by_name
+                    }
+                else:
+                    self._update_submitted_files(object_key, uploader.list_file_keys(), ())
                 raise
             finally:
                 self._unfinished_file_count -= len(declaration.files)
+            saved_names = uploader.paths_by_name if Milestone.SAVED in status.milestones else ()
+            self._update_submitted_files(object_key, uploader.list_file_keys(), saved_names)
+            return status
 
     def _complete_declaration(self, declaration: Declaration, resubmit: bool) -> Declaration:
         """Return `declaration` with every file that this journal's camera has declared for the image."""

@@ -12,6 +12,13 @@ def list_sealed_files(status: ObjectStatus) -> set[FileKey]:
     return {entry.file for manifest in status.manifests for entry in manifest.entries}
 
 
+def check_digests(own_files: set[FileKey], stored_files: set[FileKey]) -> None:
+    """Raise ConflictError if one of `stored_files` has the name of one of `own_files`, and other bytes."""
+    names = {file.name for file in stored_files}
+    if file := min((file for file in own_files - stored_files if file.name in names), default=None):
+        raise ConflictError(f"{file.object_key} already has a file {file.name!r} with other bytes")
+
+
 @dataclass
 class OwnFiles:
     declaration: Declaration
@@ -20,14 +27,6 @@ class OwnFiles:
     earlier_files: set[FileKey] = field(default_factory=set)
     """The files that the summit already had when this host declared the object."""
     uploaded_files: set[FileKey] = field(default_factory=set)
-
-    def check_digests(self, stored_files: set[FileKey]) -> None:
-        """Raise ConflictError if one of `stored_files` has the name of an uploaded file and other bytes."""
-        names = {file.name for file in stored_files}
-        if file := min(
-            (file for file in self.uploaded_files - stored_files if file.name in names), default=None
-        ):
-            raise ConflictError(f"{file.object_key} already has a file {file.name!r} with other bytes")
 
     def check_exposure(self, status: ObjectStatus) -> None:
         """Raise ConflictError if all files precede the declaration, and nothing shows that they are its."""
