@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.own_files import OwnFiles
+from polaris_relay.client.own_files import OwnFiles, check_digests
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
@@ -55,7 +55,7 @@ def check_stored_digests(plan, submission):
     """Apply the client's check of an upload plan, which the simulated camera omits."""
     own_files = OwnFiles(submission.declaration, submission.declaration.exposure)
     own_files.uploaded_files.update(submission.files.values())
-    own_files.check_digests({upload.stored for upload in plan.uploads if upload.stored})
+    check_digests(own_files.uploaded_files, {upload.stored for upload in plan.uploads if upload.stored})
 
 
 @pytest.mark.parametrize("name_prefix", ["", "other-"])

@@ -383,8 +383,9 @@ class AsyncIngestClient(AsyncClient):
 
         An image reaches no milestone while a declared file is missing and not abandoned. Raises
         ConflictError if the ID names another exposure than this client has submitted, declared or
-        uploaded. Without a declaration or an upload, it raises ConflictError for an ID with several exposures, unless `force` is set.
-        The same applies after a submission of this client has failed without storing its files.
+        uploaded. Without a declaration or an upload, it raises ConflictError for an ID with several
+        exposures, unless `force` is set. The same applies after a submission of this client has failed
+        without storing its files.
         """
 
         async def attempt_wait() -> ObjectStatus:
@@ -418,7 +419,7 @@ class AsyncIngestClient(AsyncClient):
             check_digests(submitted_files, sealed_files := list_sealed_files(status))
             if unsealed := submitted_files - sealed_files:
                 raise RetryableError(
-                    f"no manifest of {object_key} lists the submitted file {min(unsealed).name!r}: submit it again"
+                    f"no manifest of {object_key} lists the file {min(unsealed).name!r}: submit it again"
                 )
             return status
 
