@@ -12,7 +12,7 @@ could also run before the copy's manifest had reached the processing site.
 manifests, and the processing site has every manifest of that inventory. A copy is thus either sealed earlier and found, or sealed later by
 a summit that omits the file itself.
 
-**Not covered.** Two summit ledgers that cannot reach each other can seal the late file and the copy independently. That was not tried.
+**Not covered.** Two summit ledgers that cannot reach each other can seal the late file and the copy independently. That is K336.
 
 **Tests.** In `tests/simulation/test_rival_images.py`: `test_late_file_that_reaches_a_rival_just_before_its_copy_is_sealed_gets_alerts_once` and
 `test_late_file_of_a_rival_that_overtakes_the_manifest_of_its_copy_gets_alerts_once`.

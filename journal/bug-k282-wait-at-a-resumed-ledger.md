@@ -11,7 +11,7 @@ Found by an independent tester.
 that inventory. After a pause or a reconnection, the inventory must be 0.25 s newer, so that the sibling's open submissions precede it. Without
 `compares_digests=1`, a declaration for a sealed image also needs a sibling's copy (K262).
 
-**Not covered.** An abandoned file that is uploaded with an old ticket, to a host that is cut off from both others, was not tried.
+**Not covered.** An abandoned file that is uploaded with an old ticket, to a host that is cut off from both others, is K331.
 
 **Test.** `tests/node/test_own_files.py::test_resumed_ledger_does_not_report_an_image_with_an_added_file_as_saved`.
 

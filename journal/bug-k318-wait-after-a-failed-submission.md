@@ -7,7 +7,7 @@
 **Cause.** K311 covered only `declare_object`.
 
 **Fix.** After a failed `upload_files`, the wait first repeats its declaration. After a submission that has not stored its files, or has got a conflict, the wait
-raises `ConflictError` until a later declaration, upload or abandonment succeeds. A submission that timed out only in its own wait can still be awaited.
+raises `ConflictError` until a later declaration or upload succeeds, or an abandonment that K339 permits. A submission that timed out only in its own wait can still be awaited.
 
 **Test.** `tests/node/test_own_files.py::test_wait_after_a_failed_submission_is_not_told_saved`.
 

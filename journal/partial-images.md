@@ -32,8 +32,8 @@ deadline if more than half of the files are present and the upload has been idle
 of 189 files, subscribers had the batch 50.7 s after readout, since the detectors had been processed long before.
 
 The rule as first drafted, "age above 50 s and most files present", would have split every backlog image whose upload paused
-for 2 s, because such an image is old from the start. An image that is declared after its deadline gains nothing from haste, and waits for
-the ten-minute timeout.
+for 2 s, because such an image is old from the start. An image that is declared after its deadline waits for 50 s without a file
+([K333](bug-k333-late-partial-image-waited.md)).
 
 ## Result
 
