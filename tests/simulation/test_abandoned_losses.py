@@ -8,15 +8,17 @@ from msgspec.structs import replace
 
 from polaris_relay.client.download import download_object
 from polaris_relay.config.cluster import Settings
-from polaris_relay.ledger.status import get_site_status
+from polaris_relay.ledger.status import get_site_status, is_wait_ambiguous
 from polaris_relay.model.api import Abandonment, CopyState, ObjectStatus
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.supplements import ReprocessRequest
 from polaris_relay.node import ledger_api
-from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_declarations import NAMES
 from tests.simulation.test_repair import cut_links
+from tests.simulation.test_rival_images import seal_labeled_rival, wait_for_image
 from tests.simulation.test_sealing import (
     RELAY,
     get_status,
@@ -135,3 +137,50 @@ async def test_fetch_of_an_image_whose_files_are_all_abandoned_succeeds_with_a_w
     client = Mock(config=cluster.config, query_sites=AsyncMock(return_value=statuses))
     assert await download_object(client, image.key, tmp_path) == []
     assert f"abandoned {', '.join(NAMES)}" in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="K347")
+def test_site_restores_an_image_with_a_lost_file_from_the_records_that_a_bucket_has():
+    cluster, image = lose_sealed_file()
+    wait_for_loss(cluster, image)
+    abandon_files(cluster, image, [LOST_NAME])
+    wait_until_saved(cluster, image)
+    expected = get_status(cluster, image)
+    batch = cluster.ledgers[SUMMIT].batches.get_batch(expected.committed_sequence)
+    cut_links(cluster, list(cluster.config.links))
+    for process in cluster.list_site_processes("archive"):
+        process.replace_disk(None)
+        process.start_process()
+    core = cluster.ledgers[ARCHIVE].machine
+    core.publisher.restore_batch(batch, cluster.scheduler.now)
+    cluster.scheduler.advance_clock(1.0)
+    core.manifests.add_manifest(expected.manifests[-1])  # A bucket has no manifest that lists a lost file.
+    cluster.scheduler.advance_clock(1.0)
+    actual = get_status(cluster, image, ARCHIVE)
+    assert (actual.manifests, actual.abandoned_files) == (expected.manifests, [LOST_NAME])
+
+
+@pytest.mark.xfail(strict=True, reason="K348")
+def test_rival_image_is_saved_without_a_lost_file_after_it_is_abandoned():
+    cluster, rival, rival_id = seal_labeled_rival()
+    cluster.relays[RELAY].corrupt_file(rival.files[LOST_NAME])
+    cluster.checker.failing_files.add(rival.files[LOST_NAME])
+    cluster.cut_links()
+    rival_image = Mock(key=ObjectKey(ObjectKind.IMAGE, rival_id))
+    core = cluster.ledgers[SUMMIT].machine
+    cluster.wait_until(
+        lambda: core.batches.find_sequence(rival_id) and core.losses.find_lost(), "the loss", 120
+    )
+    abandon_files(cluster, rival_image, [LOST_NAME])
+    status, _ = wait_for_image(cluster, rival_id)
+    cluster.scheduler.advance_clock(10.0)
+    listed_files = {entry.file for manifest in status.manifests for entry in manifest.batch_entries}
+    assert listed_files == {rival.files[name] for name in NAMES[1:]}
+    assert status.abandoned_files == [LOST_NAME]
+    assert not is_wait_ambiguous(core, rival.key)
+    assert sorted(cluster.checker.published) == [rival.key.object_id, rival_id]
+    for ledger in cluster.ledgers.values():
+        site = get_site_status(ledger.machine, 0.0)
+        assert (site.lost_files, site.backlog_count) == ({}, 0)
+        assert not any(site.lacking_image_counts.values())
+        assert not ledger.machine.acquirer.acquisitions
