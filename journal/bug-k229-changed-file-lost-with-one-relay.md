@@ -18,8 +18,7 @@ no client takes it for saved. Without the name, `abandon` exits with 1 and names
 such receipts as copies of every file, and report them as saved.
 
 **What remains.** The lost bytes are gone, so the camera's new version is an image of its own, and no one image has the whole exposure. The tester's script
-reports that, and so still exits with 1. A rival image refuses to abandon a sealed file. A bucket gets the remaining files, but not the damaged manifest
-or its batch, which only the other sites can restore.
+reports that, and so still exits with 1. K347 and K348 cover buckets and rival images.
 
 **Cost.** A watcher stores the remaining files twice. A node of release 0.5.0 drops `replaced_sequences`, so every node must be upgraded before a sealed
 file is abandoned.

@@ -139,7 +139,6 @@ async def test_fetch_of_an_image_whose_files_are_all_abandoned_succeeds_with_a_w
     assert f"abandoned {', '.join(NAMES)}" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="K347")
 def test_site_restores_an_image_with_a_lost_file_from_the_records_that_a_bucket_has():
     cluster, image = lose_sealed_file()
     wait_for_loss(cluster, image)
@@ -160,7 +159,6 @@ def test_site_restores_an_image_with_a_lost_file_from_the_records_that_a_bucket_
     assert (actual.manifests, actual.abandoned_files) == (expected.manifests, [LOST_NAME])
 
 
-@pytest.mark.xfail(strict=True, reason="K348")
 def test_rival_image_is_saved_without_a_lost_file_after_it_is_abandoned():
     cluster, rival, rival_id = seal_labeled_rival()
     cluster.relays[RELAY].corrupt_file(rival.files[LOST_NAME])

@@ -45,7 +45,7 @@ from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, Manifest
+from polaris_relay.model.manifest import BatchManifest, LateFilesManifest, Manifest
 from polaris_relay.model.retirement import RetirementReply
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
@@ -401,6 +401,8 @@ class LedgerCore:
         self.losses.admit_manifest(manifest, now)
         if self.ingest is not None:
             self.ingest.handle_manifest(manifest)
+        if isinstance(manifest, LateFilesManifest) and manifest.replaced_sequences:
+            self._record_committed_manifest(manifest.object_key)  # A bucket has it only in the batch.
         if not isinstance(manifest, BatchManifest):
             return
         self._readout_records.store_readout(manifest, self.batches.decided | self.images.superseded, now)

@@ -73,6 +73,7 @@ def is_wait_ambiguous(core: LedgerCore, key: ObjectKey) -> bool:
     contents = core.contents.get_contents(key)
     if rivals := SequenceSet.from_numbers(manifest.sequence for manifest in contents.rivals):
         rivals -= core.contents.find_rival_manifests(contents.sequences[0]) - core.losses.find_lost()
+        rivals -= core.context.sets.replaced
     return bool(rivals) or core.ingest.find_contention(key, contents) is Contention.MULTI_HOST
 
 

@@ -293,9 +293,8 @@ class ContentsIndex:
             contents = _merge_manifests([item for item in known if item.sequence not in refused], None)
             return replace(contents, rivals=[item for item in known if item.sequence in refused])
         contents = _merge_manifests(_omit_dropped_files(known), committed_sequence)
-        if sequences := contents.replaced_sequences:
-            files = frozenset(e.file for item in known if item.sequence in sequences for e in item.entries)
-            contents = replace(contents, dropped_files=files - {e.file for e in contents.entries.values()})
+        if dropped_files := self._find_dropped_files(contents):
+            contents = replace(contents, dropped_files=dropped_files)
         first = next(iter(contents.manifests), None)
         if not (isinstance(first, SupplementaryManifest) and is_rival_id(key.object_id)):
             return contents
@@ -303,13 +302,23 @@ class ContentsIndex:
         # A ledger that lacks the batch of the original ID may still take this exposure for the winner.
         for exposure in (*stored.list_complete_rivals(), stored):
             if exposure.is_described_by(first):
+                dropped_files = self._find_dropped_files(exposure)
+                kept_entries = tuple(
+                    entry for entry in first.parent_entries if entry.file not in dropped_files
+                )
                 return replace(
                     contents,
-                    manifests=[first, *exposure.manifests],
+                    manifests=[structs.replace(first, parent_entries=kept_entries), *exposure.manifests],
+                    dropped_files=dropped_files,
                     entries=exposure.entries,
                     abandoned_names=exposure.absent_names,
                 )
         return replace(contents, missing_names=frozenset(entry.file.name for entry in first.parent_entries))
+
+    def _find_dropped_files(self, contents: ObjectContents) -> frozenset[FileKey]:
+        replaced = filter(None, map(self._manifests.get_manifest, contents.replaced_sequences))
+        files = frozenset(entry.file for item in replaced for entry in item.entries)
+        return files and files - {entry.file for entry in contents.entries.values()}
 
     def find_rival_id(self, rival: ObjectContents) -> str | None:
         """Return the committed rival image of `rival`, which is from `list_complete_rivals`."""
@@ -366,7 +375,8 @@ class ContentsIndex:
             rivals = SequenceSet.from_numbers(rival.sequence for rival in contents.rivals)
             complete = rivals and self.find_rival_manifests(contents.sequences[0])
             examined = SequenceSet.from_numbers(sequences)
-            replaced = SequenceSet.from_numbers(contents.replaced_sequences)
+            replacements = map(_get_replaced_sequences, (*contents.manifests, *contents.rivals))
+            replaced = SequenceSet.from_numbers(item for items in replacements for item in items)
             sets.defeated = (sets.defeated - examined) | (rivals - complete) | replaced
             sets.replaced = (sets.replaced - examined) | replaced
             sets.complete_rivals = (sets.complete_rivals - examined) | complete

@@ -332,8 +332,6 @@ class IngestCore:
     def _abandon_lost_files(self, key: ObjectKey, contents: ObjectContents, names: set[str]) -> None:
         """Their camera has uploaded them and may still have them, so only explicit `names` count."""
         lost_files = {file for file in self.find_abandonable_files(contents) if file.name in names}
-        if lost_files and is_rival_id(key.object_id):
-            raise ConflictError(f"cannot abandon {min(lost_files).name!r}: {key} is a rival image")
         unheld_files = self._find_lost_files(contents) if self._holdings.has_no_pending_relays else set()
         pending_files = unheld_files - lost_files if contents.has_batch else unheld_files | lost_files
         if pending_names := names.intersection(file.name for file in pending_files):

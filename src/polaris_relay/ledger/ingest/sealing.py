@@ -127,7 +127,7 @@ class Sealer:
         kept_names = {entry.file.name for item in replaced for entry in item.entries} - names
         manifest = LateFilesManifest(
             sequence=self._sequences.create_sequence(needs_batch=False),
-            object_key=first.object_key,
+            object_key=replaced[0].object_key,  # For a rival image, it is the original ID.
             exposure=first.exposure,
             entries=tuple(contents.entries[name] for name in sorted(kept_names)),
             missing_files=tuple(sorted(contents.absent_names | names)),
