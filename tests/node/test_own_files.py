@@ -482,3 +482,24 @@ async def test_abandonment_after_a_failed_submission_permits_a_wait_only_for_its
         other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
         with pytest.raises(ConflictError):
             await fail_and_abandon(other_paths, (camera, "_request_plan"), AsyncMock(side_effect=OSError))
+
+
+@pytest.mark.xfail(strict=True, reason="K354")
+async def test_milestone_from_a_ledger_that_missed_a_declared_file_is_not_accepted(
+    tiny_cluster, tmp_path, monkeypatch
+):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        key = create_key("image")
+        stale_status = await camera.ingest_image(paths[:-1], "image", wait=Milestone.SAVED)
+        addition = Declaration(
+            key, stale_status.summary.exposure, [DeclaredFile(paths[-1].name)], adds_files=True
+        )
+        await camera.declare_object(addition)
+        with monkeypatch.context() as patch:
+            patch.setattr(camera, "_poll_milestone", AsyncMock(return_value=stale_status))
+            with pytest.raises(RetryableError):
+                await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=1)
+            with pytest.raises(RetryableError):
+                await camera.ingest_image(paths[:1], "image", wait=Milestone.SAVED, timeout_s=1)
+        await camera.abandon_files("image")
+        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
