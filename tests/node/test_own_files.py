@@ -484,7 +484,6 @@ async def test_abandonment_after_a_failed_submission_permits_a_wait_only_for_its
             await fail_and_abandon(other_paths, (camera, "_request_plan"), AsyncMock(side_effect=OSError))
 
 
-@pytest.mark.xfail(strict=True, reason="K354")
 async def test_milestone_from_a_ledger_that_missed_a_declared_file_is_not_accepted(
     tiny_cluster, tmp_path, monkeypatch
 ):

@@ -135,6 +135,13 @@ def _warn_of_unknown_declaration(status: ObjectStatus) -> None:
         )
 
 
+def _check_declared_files(declaration: Declaration, status: ObjectStatus) -> None:
+    """Refuse the milestone of a ledger that has missed `declaration`, because it was paused or cut off."""
+    known_names = {file.name for file in list_sealed_files(status)}.union(status.abandoned_files)
+    if absent_names := {file.name for file in declaration.files} - known_names:
+        raise _MilestonePendingError(f"still without the file {min(absent_names)!r}")
+
+
 def _check_labels(status: ObjectStatus, **labels: str | bool | None) -> None:
     """Raise ConflictError if one of `labels` is given, and differs from that of the sealed exposure."""
     key, exposure = status.summary.object_key, status.summary.exposure
@@ -411,6 +418,7 @@ class AsyncIngestClient(AsyncClient):
                 await self._check_rival_images(status, unsealed)
                 raise _MilestonePendingError(f"no manifest lists the file {min(unsealed).name!r} yet")
             own.check_exposure(status)
+            _check_declared_files(own.declaration, status)
             return status
 
         async def attempt_verified_wait() -> ObjectStatus:
@@ -555,6 +563,7 @@ class AsyncIngestClient(AsyncClient):
                 raise _MilestonePendingError(f"contested: {error}") from error
             if unsealed := uploader.paths_by_name.keys() - {file.name for file in sealed_files}:
                 raise _MilestonePendingError(f"no manifest lists the file {min(unsealed)!r} yet")
+            _check_declared_files(declaration, status)
             if resubmit:
                 _warn_of_unknown_declaration(status)
             self._unconfirmed.pop(object_key, None)
