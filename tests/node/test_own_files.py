@@ -25,7 +25,7 @@ from polaris_relay.model.api import (
     UploadPlan,
 )
 from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import Exposure, FileEntry
 from tests.node.test_sealing import (
     SKY,
     TIMEOUT_S,
@@ -437,17 +437,21 @@ async def test_wait_after_a_submission_covers_the_submitted_files(tiny_cluster, 
         async def read_files(declaration, uploader):
             for file in uploader._files.values():
                 file.compute_digest()
+            entries = tuple(FileEntry(file, 0) for file in uploader.list_file_keys())
+            manifests = [replace(first_status.manifests[0], entries=entries)]
+            held_status = replace(first_status, milestones=[Milestone.HELD], manifests=manifests)
+            patch.setattr(camera, "_poll_milestone", AsyncMock(return_value=held_status))
 
-        with monkeypatch.context() as patch, pytest.raises(RetryableError):
+        with monkeypatch.context() as patch:
             patch.setattr(camera, "_upload_declared_files", read_files)
-            await camera.ingest_image(files, "image", timeout_s=1)
+            await camera.ingest_image(files, "image")
 
     async def wait_until_saved(timeout_s=TIMEOUT_S):
         await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=timeout_s)
 
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
-        await camera.ingest_image(paths[:-1], "image", wait=Milestone.SAVED)
+        first_status = await camera.ingest_image(paths[:-1], "image", wait=Milestone.SAVED)
         await submit_without_summit(paths)
         with pytest.raises(RetryableError):
             await wait_until_saved(1)
@@ -495,10 +499,11 @@ async def test_milestone_from_a_ledger_that_missed_a_declared_file_is_not_accept
         )
         await camera.declare_object(addition)
         with monkeypatch.context() as patch:
-            patch.setattr(camera, "_poll_milestone", AsyncMock(return_value=stale_status))
-            with pytest.raises(RetryableError):
-                await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=1)
-            with pytest.raises(RetryableError):
-                await camera.ingest_image(paths[:1], "image", wait=Milestone.SAVED, timeout_s=1)
+            replies = [stale_status, OSError("second poll")] * 2
+            patch.setattr(camera, "_poll_milestone", AsyncMock(side_effect=replies))
+            with pytest.raises(OSError, match="second poll"):
+                await camera.wait_for_milestone(key, Milestone.SAVED)
+            with pytest.raises(OSError, match="second poll"):
+                await camera.ingest_image(paths[:1], "image", wait=Milestone.SAVED)
         await camera.abandon_files("image")
         await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
