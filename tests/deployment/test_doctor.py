@@ -63,6 +63,23 @@ async def test_replaced_node_is_an_error(config):
     assert (await describe_check(config, "membership")).startswith(f"error: {NODE_NAME} has been replaced")
 
 
+@pytest.mark.parametrize(
+    ("node_name", "expected"),
+    [
+        ("summit-ledger", "error"),
+        ("base-ledger", "error"),
+        ("main-ledger", "error"),
+        ("archive-ledger", "warning"),
+        ("main-relay-0", "warning"),
+    ],
+)
+def test_read_only_membership_directory_is_an_error_at_a_voting_ledger(
+    config, monkeypatch, node_name, expected
+):
+    monkeypatch.setattr(host_checks.os, "access", lambda *arguments: False)
+    assert host_checks.check_membership(config, node_name).severity == expected
+
+
 def test_ledgers_that_share_a_host_are_a_warning(tmp_path):
     config = load_config(
         write_loopback_config(tmp_path, {"summit": 3, "base": 2, "main": 4}, ledgers_per_site=3)

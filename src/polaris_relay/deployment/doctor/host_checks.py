@@ -72,8 +72,11 @@ def check_membership(config: ClusterConfig, node_name: str) -> CheckResult:
         return create_result(Severity.ERROR, str(error))
     directory = generations.records.directory
     if not os.access(directory if directory.exists() else directory.parent, os.W_OK | os.X_OK):
-        if node_name in config.list_ledgers(config.get_site(SiteRole.SOURCE)):
-            detail = f"this user cannot write {directory}, and the ledger cannot vote without its log there"
+        voting_sites = config.get_site(SiteRole.SOURCE), *config.processing_sites
+        if any(node_name in config.list_ledgers(site) for site in voting_sites):
+            detail = (
+                f"this user cannot write {directory}, and the ledger cannot vote without its records there"
+            )
             return create_result(Severity.ERROR, detail)
         return create_result(
             Severity.WARNING, f"this user cannot write {directory}, where the node records replaced hosts"
