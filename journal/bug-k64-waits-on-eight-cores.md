@@ -14,4 +14,4 @@ drained after 150 s, images waited up to 314 s, and every check that needs a dra
 At b134a68, both seeds ran on 8 cores while most other work was confined to the other 24. Seed 904 passed with a wait of 38 s. In seed 921, 61 images waited 60 to 87 s, its last fault
 ended at the drain timeout, and `main` then lacked seven images. No check of saving, batches or alerts failed. At 20dca5e on all 32 cores, seed 921 passed with a wait of 17 s.
 
-**Test.** No test in the suite shows it. `taskset -c 0-7 benchmarks/promise_audit.py DIRECTORY --ledgers-per-site 3` did.
+**Test.** `tests/testbed/test_audit_on_eight_cores.py` runs seed 921 if `POLARIS_AUDIT` is set. Its expected failure is not strict, because the result depends on the speed of the cores.

@@ -1,6 +1,6 @@
 # Suspected bugs
 
-A lead that reproduced has a bug ID and a file of its own. K252 to K255 are unused. This page records the rest.
+A lead that reproduced has a bug ID and a file of its own. K252 to K255, K335 and K340 are unused. This page records the rest.
 
 | Lead | Reproduced as | Tried without a bug, or not tried |
 | --- | --- | --- |
@@ -27,41 +27,35 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
   after the driver began to kill the site.
 - One history had three late deliveries with `late=false`. Under overload, another run of release 0.5.0 had 393 that were 1 to 3 s late without the flag.
 - After a refused reference, `reference add` of the confirmed files by release 0.5.0 once exited with 75.
-- A small `base` that refills another site from its bucket seems to release restored files before it has sent them. One image stalled for over 80 s.
 - `base` evicted some images three or four times, until 160 s after the faults had ended.
 - `object_count` was 0 at relays that held files of an unsealed reference, after its seal timeout.
-- After every file of an image has been lost and abandoned, it is "saved (0 files)", and `fetch` exits with 75.
-- Under summit faults, a watched dead detector's file in a reused path was once split from its image. In that run, an image without files stayed overdue
-  after its `ID+2` was saved.
 - `verify` exited with 1 in four of six polls during a rolling upgrade under load. Images in transit count as missing, but that was not confirmed as the cause.
 - With both gateways incomplete, `polaris alerts` once used the reply of the cut-off one, with a warning, although the other had six newer batches.
-- An image with a file named " .." never reached MinIO.
+- A watched dead detector's gzipped file in a reused path was once split from its image under summit faults.
+- `abandon` exited with 1 before an emptied summit had listed its bucket.
 
 ## Seen outside a cluster
 
-- Seeing that varies over a frame biased fluxes by 25%.
-- Poisson sky of 0.02 to 0.1 counts gave up to 5 false alerts in 400 by 400 pixels. Gaussian noise of 0.2 counts, rounded to integers, gave 30.
-- HCOMPRESS with a scale and 1% of NaN pixels gave 9 to 11 false alerts without a warning.
-- With stars of sigma 0.4 in both images and a shift, the tolerance of 30% hides transients on bright galaxies without a warning.
-- In a nebula with a peak of 30,000 counts, 3 of 4 transients of 20,000 counts had no alert and no warning. The cause was not examined.
+- With the adjacent detector's reference, `builtin-1` returned a result for 1 of 60 pairs of the `tiny` sky: seed 0, exposure 4, science file 3, reference file 2.
+- Fluxes were 20 to 30% too low without a warning in two crowded fields.
+- A TPV header with `CDELT` and `CROTA2` gave positions that were tens of degrees off without a warning, as it does in astropy.
 - A padded pair of 85 megapixels at `-q 1` takes 13 s of CPU time to read and mask, of the 18 s that its compressed size allows.
 
 ## Examined, and left as they are
 
 - Simulator seeds 20180, 40566 and 40670 were K63's first wait, on a supplementary ID. Seed 40265 is K303.
 - An image whose first result has crashes at an age of 50 to 60 s can be late, and is flagged. The alternative is a batch without those alerts (K195).
-- A partial image that is declared after its deadline waits `seal_timeout_s` for a named file, as in release 0.5.0 and in the manual. It is late in any case.
 - `verify` does not read the batches of a ledger that is down, as the manual says. Its siblings have the site's verified copy.
 - A reader whom a restored `deployment/` lacks must be added again before `revoke-reader`, which fails clearly until then. The manual has that step.
 - A watched mosaic whose every detector was previewed first becomes no image. Each detector has its alerts once, in its preview.
 - A file that a watcher of release 0.5.0 saved gets no further notice when it moves, because that journal has no digest to verify.
+- In an ocean outage, a burst can fill a small `base` with incomplete images, which it can neither upload to its bucket nor evict. They stay unsaved meanwhile, and `status` names the lack of space.
 
 ## From reading the code, not yet tried
 
-- Two summit ledgers that cannot reach each other may seal a rival's late file and its copy, and so publish its alerts twice (K261).
-- An abandoned file that is uploaded with an old ticket to an isolated summit host may be reported as saved by the other two (K282).
-- A rival image refuses to abandon a lost sealed file, and a bucket gets neither the first manifest nor the batch of an image that has abandoned one (K229).
-- Files of another field that an emptied, isolated summit takes with `--resubmit` may join an earlier partial manifest of the ID (K263).
-- K296 keeps an accepted value that a later ballot has replaced only in memory.
-- A watcher with a new journal may take an undated, quantized exposure of a crowded field for the previous one under its path (K280, K26).
-- Two bands with distinct detector cards in one watched subdirectory become one image, and one of them loses its alerts, with a stated reason.
+- A Python client of release 0.5.0 may be told "saved" for an abandoned file that it streamed to a summit host within a second of that host's isolation (K331).
+- With three ledgers at a processing site, a proposer that serves a batch and fails before its siblings learn of the commit may leave the other site's gateway current without it while the summit is absent (K296).
+- One exposure that becomes a rival under two IDs may get no alerts.
+- A retired token key still verifies revocations, so its holder may be able to retire the current key.
+- `token list` shows a token as revoked even if no gateway has received the revocation.
+- The manual's steps for applying a change omit the readers' new bundles after a rotation of the certificate authority.
