@@ -1,14 +1,14 @@
-# K361: A link to a dead detector's file splits its image (open)
+# K361: A link to a dead detector's file split its image, or repeated its alerts
 
 **Found by.** An independent tester's random camera.
 
-**Symptom.** A camera reused its paths, and linked each file into another directory before the exposure was submitted. The dead detector's link became an image of its own. Both images stayed
-partial and were not saved. The other detectors had their alerts once.
+**Symptom.** A camera reused its paths, and linked each file into another directory before the exposure was submitted. The dead detector's link became an image of its own, and both images stayed
+partial. With the reference's file names, the other links joined it, so every alert came twice.
 
-**Cause.** Under its reused path the constant file has an earlier version, and under the link's path it has none. So the link counts as the original, whereas the other detectors' links count as copies.
+**Cause.** Under its reused path the constant file has an earlier version, and under the link's path it has none. So that link counted as the original, whereas the other links counted as copies.
 
-**Attempts.** None. A fix must change how `VersionSelector.select_files` chooses among copies, on which previews and dead detectors both depend.
+**Fix.** Equal files of one scan are all new if one of them is, so every detector's original is chosen by the same order.
 
-**Cost.** None, because nothing has changed.
+**Cost.** None.
 
-**Test.** `tests/client/test_watch_timing.py::test_dead_detector_of_a_reused_path_stays_in_its_image_if_the_files_are_linked`, which is expected to fail.
+**Test.** `tests/client/test_watch_timing.py::test_dead_detector_of_a_reused_path_stays_in_its_image_if_the_files_are_linked`.

@@ -140,9 +140,12 @@ def test_moved_exposure_leaves_the_constant_sidecar_of_the_next(watch, seconds, 
         assert list(watch.plan_changes().values()) == [[*NAMES, "config.json"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K361: only the link has no earlier version")
-def test_dead_detector_of_a_reused_path_stays_in_its_image_if_the_files_are_linked(watch):
-    watch.start(NAMES)
+@pytest.mark.parametrize("suffix", ["", ".fz"])
+@pytest.mark.parametrize("link_directory", ["A", "done"])
+def test_dead_detector_of_a_reused_path_stays_in_its_image_if_the_files_are_linked(
+    watch, suffix, link_directory
+):
+    watch.start([name + suffix for name in NAMES])
     for second in (0, 30):
         for name in NAMES:
             pixels = 0 * PIXELS if name == "c.fits" else None
@@ -150,6 +153,6 @@ def test_dead_detector_of_a_reused_path_stays_in_its_image_if_the_files_are_link
                 path := watch.write(f"E/{name}", second, pixels, CCDNAME=name[0].upper()), (second, second)
             )
             if second:
-                (watch.directory / "done").mkdir(exist_ok=True)
-                os.link(path, watch.directory / "done" / name)
+                (watch.directory / link_directory).mkdir(exist_ok=True)
+                os.link(path, watch.directory / link_directory / name)
         assert list((watch.plan_changes() | watch.plan_after(45)).values()) == [NAMES]

@@ -81,13 +81,19 @@ class VersionSelector:
             return record.stem_path in selected or any(map(record.has_same_exposure, others))
 
         ranks = self._rank_copies(inspections)
+        # A path can give one of several equal files an earlier version. The choice among them ignores that.
+        new_digests = {
+            item.digest
+            for item in inspections.values()
+            if item.record and not self._journal.list_versions(item.record)
+        }
         unsettled_headers = {inspections[file].header for file in ranks if not file.is_checked}
         files = sorted(inspections, key=lambda file: (len(file.path.name), file.path))
         for file in sorted(files, key=lambda file: ranks.get(file, ()), reverse=True):
             inspections[file].has_processed_preview = False  # The summit may have lost the preview.
             if (record := inspections[file].record) is None:
                 yield file, False
-            elif is_selected(record) or self._journal.list_versions(record):
+            elif is_selected(record) or inspections[file].digest not in new_digests:
                 repeated.append((file, record))
             elif file not in ranks and record.header in unsettled_headers and self.may_precede_exposure(file):
                 continue  # It may be the preview of a detector whose file has not settled.
