@@ -4,6 +4,7 @@ import os
 
 import pytest
 from astropy.io import fits
+from blake3 import blake3
 
 from polaris_relay.client.watch import scanner
 from tests.client import test_watch_layouts, test_watch_planner
@@ -156,3 +157,55 @@ def test_dead_detector_of_a_reused_path_stays_in_its_image_if_the_files_are_link
                 (watch.directory / link_directory).mkdir(exist_ok=True)
                 os.link(path, watch.directory / link_directory / name)
         assert list((watch.plan_changes() | watch.plan_after(45)).values()) == [NAMES]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K363")
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_slowly_written_exposure_keeps_the_sidecar_that_the_next_exposure_overwrites(watch, is_restarted):
+    content = (path := watch.write("night/a.fits", 0)).read_bytes()
+    path.unlink()
+    watch.pending = []
+    watch.start(NAMES)
+    (sidecar := watch.directory / "night/status.json").write_bytes(b"first")
+    path.write_bytes(content[:3000])
+    assert watch.plan_after(0) == watch.plan_after(8) == {}
+    path.write_bytes(content)
+    assert watch.plan_changes() == watch.plan_after(13) == {}
+    if is_restarted:
+        watch.start(NAMES)
+    sidecar.write_bytes(b"second")
+    plan_and_hold(watch, 0, *[1] * 30)
+    digests = {file.name: file.digest for file in watch.pending[0].files}
+    assert digests == {"a.fits": blake3(content).digest(), "status.json": blake3(b"first").digest()}
+
+
+def write_constant_sidecar(watch, name):
+    (sidecar := watch.directory / name).parent.mkdir(parents=True, exist_ok=True)
+    sidecar.write_text("{}")
+    os.utime(sidecar, (1, 1))
+
+
+@pytest.mark.parametrize(
+    ("exposure_count", "sidecar_names"), [(3, ["config.json"]), (1, ["ready", "logs/errors.txt"])]
+)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K364")
+def test_equal_sidecars_of_a_renamed_directory_are_reported_at_once(
+    watch, monkeypatch, exposure_count, sidecar_names
+):
+    watch.start(NAMES, file_count=len(NAMES) + len(sidecar_names))
+    for index in range(exposure_count):
+        for name in NAMES:
+            watch.write(f"night/E{index}/{name}", 20 * index)
+        for name in sidecar_names:
+            write_constant_sidecar(watch, f"night/E{index}/{name}")
+        assert len(watch.plan_changes()) == 1
+    reported_paths = set()
+
+    def report_saved_files(image_id, files):
+        reported_paths.update(file.local_path for file in files)
+        return files
+
+    monkeypatch.setattr(watch.planner._versions, "_report_saved_files", report_saved_files)
+    directory = (watch.directory / "night").rename(watch.directory / "night_done")
+    assert watch.plan_changes() == watch.plan_after(2) == {}
+    assert reported_paths == {path for path in directory.rglob("*") if path.is_file()}
