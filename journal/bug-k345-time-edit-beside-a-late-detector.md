@@ -8,6 +8,8 @@
 
 **Fix.** Repeated noise needs evidence of another exposure: one of the new files repeats a detector of an image that has those pixels.
 
+**Open.** K365, with a dead detector or an extra FITS file.
+
 **Cost.** If every other file of an exposure is of a detector that the earlier images lacked, a stuck detector's file is archived alone. Its pixels have had their alerts.
 
 **Tests.** In `tests/client/test_watch_timing.py`, `test_file_with_a_corrected_time_does_not_join_a_late_detector` and

@@ -8,8 +8,8 @@
 
 **Fix.** Of several equal sidecars, only the nearest to the moved FITS files counts as moved.
 
-**Open.** Undated files with the reference's names wait 42 s after a move (K31), but their sidecar is reported at once. An early copy is then the only one, and counts as moved.
+**Open.** Undated files with the reference's names wait 42 s after a move (K31), but their sidecar is reported at once. An early copy is then the only one, and counts as moved. K366 is a further trigger.
 
-**Cost.** None.
+**Cost.** A moved sidecar waits `seal_timeout_s` for its notice if an equal one is nearer to the moved FITS files, unless it is in or below their directory (K364).
 
 **Test.** `tests/client/test_watch_timing.py::test_moved_exposure_leaves_the_constant_sidecar_of_the_next`, with an expected failure for the open trigger.

@@ -732,3 +732,28 @@ async def test_simultaneous_exposure_of_a_watcher_with_a_cloned_journal_is_proce
     camera.start_watcher()
     await wait_until(lambda: camera.has_notice(path))
     assert camera.list_processed_files() == {"first": ["image.fits.fz"], "second": ["image.fits.fz"]}
+
+
+@pytest.mark.parametrize(
+    "quantize_level",
+    [
+        4,
+        pytest.param(
+            1,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K367: no sample key is queried"
+            ),
+        ),
+    ],
+)
+async def test_watcher_without_its_journal_does_not_process_quantized_files_again(camera, quantize_level):
+    def quantize_file(path):
+        hdu = fits.CompImageHDU(
+            *fits.getdata(path, header=True), quantize_level=quantize_level, dither_seed=1
+        )
+        hdu.writeto(compressed_path := path.with_suffix(".fits.fz"))
+        path.unlink()
+        return compressed_path
+
+    await change_files_without_journal(camera, TIME_CARDS, quantize_file)
+    assert camera.list_processed_files() == {"E": ["a.fits", "b.fits", "c.fits"]}

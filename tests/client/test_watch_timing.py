@@ -159,7 +159,6 @@ def test_dead_detector_of_a_reused_path_stays_in_its_image_if_the_files_are_link
         assert list((watch.plan_changes() | watch.plan_after(45)).values()) == [NAMES]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K363")
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_slowly_written_exposure_keeps_the_sidecar_that_the_next_exposure_overwrites(watch, is_restarted):
     content = (path := watch.write("night/a.fits", 0)).read_bytes()
@@ -188,7 +187,6 @@ def write_constant_sidecar(watch, name):
 @pytest.mark.parametrize(
     ("exposure_count", "sidecar_names"), [(3, ["config.json"]), (1, ["ready", "logs/errors.txt"])]
 )
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K364")
 def test_equal_sidecars_of_a_renamed_directory_are_reported_at_once(
     watch, monkeypatch, exposure_count, sidecar_names
 ):
@@ -209,3 +207,62 @@ def test_equal_sidecars_of_a_renamed_directory_are_reported_at_once(
     directory = (watch.directory / "night").rename(watch.directory / "night_done")
     assert watch.plan_changes() == watch.plan_after(2) == {}
     assert reported_paths == {path for path in directory.rglob("*") if path.is_file()}
+
+
+@pytest.mark.parametrize(
+    "extra_kind",
+    [
+        None,
+        *(
+            pytest.param(
+                kind,
+                marks=pytest.mark.xfail(
+                    strict=True, raises=AssertionError, reason="K365: it joins the late detector"
+                ),
+            )
+            for kind in ("dead", "guider")
+        ),
+    ],
+)
+def test_time_correction_beside_a_late_detector_is_not_processed_again(watch, extra_kind):
+    watch.pending = []
+    watch.start(NAMES)
+    paths = [
+        watch.write("E/a.fits", 0, 0 * PIXELS if extra_kind == "dead" else None, CCDNAME="A"),
+        watch.write("E/b.fits", 0, CCDNAME="B"),
+    ]
+    if extra_kind == "guider":
+        watch.write("E/guider.fits", 0)
+    plan_and_hold(watch, 0, 2, 50)
+    for path in paths:
+        fits.setval(path, "DATE-OBS", value="2027-01-08T03:00:00.800")
+    watch.write("E/c.fits", 0.8, CCDNAME="C")
+    plan_and_hold(watch, 0, 2, *[5] * 20)
+    assert [item for item in list_processed_files(watch) if item[1] in NAMES] == [
+        ("E", name) for name in NAMES
+    ]
+
+
+@pytest.mark.parametrize(
+    "is_moved",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="K366: both sidecars are equally near"
+            ),
+        ),
+    ],
+)
+def test_exposure_that_moves_into_a_subdirectory_leaves_the_constant_sidecar_of_the_next(watch, is_moved):
+    watch.start(NAMES, file_count=4)
+    (directory := watch.directory / "night/done").mkdir(parents=True)
+    for index in (1, 2):
+        for path in list(directory.parent.glob("E*")) if is_moved else ():
+            path.rename(directory / path.name)
+        write_constant_sidecar(watch, f"night/E{index}_config.json")
+        for name in NAMES:
+            watch.write(f"night/E{index}_{name}", 20 * index, CCDNAME=name[0].upper())
+        expected_names = [f"E{index}_{name}" for name in sorted([*NAMES, "config.json"])]
+        assert list(watch.plan_changes().values()) == [expected_names]

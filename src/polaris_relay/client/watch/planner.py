@@ -276,16 +276,22 @@ class ImagePlanner:
         }
         # A camera may also link one sidecar to each exposure, so only a FITS file shows a move.
         sources = {file.source for file in saved_ids}
-        moved_directories: dict[tuple[str, str | None], set[Path]] = {}
-        for file, item in inspections.items():
-            if file.source in sources and item.record and item.record.pixels.has_noise:
-                directories = moved_directories.setdefault((file.source, find_saved_image(file)), set())
-                directories.update(file.path.parents)
-        # Of several equal sidecars, the one that has moved is the nearest to those FITS files.
+        moved_ids = {
+            file: image_id
+            for file, item in inspections.items()
+            if file.source in sources and item.record and item.record.pixels.has_noise
+            if (image_id := find_saved_image(file))
+        }
+        moved_images = {(file.source, image_id) for file, image_id in moved_ids.items()}
+        fits_directories = {file.path.parent for file in moved_ids} - {self._directory}
+        ancestors = fits_directories.union(*(directory.parents for directory in fits_directories))
+        # Of several equal sidecars, those that have moved are the nearest to any moved FITS file.
         distances = {
-            file: sum(parent not in moved_directories[key] for parent in file.path.parents)
+            file: sum(parent not in ancestors for parent in file.path.parents)
+            if fits_directories.isdisjoint(file.path.parents)
+            else 0
             for file, image_id in saved_ids.items()
-            if (key := (file.source, image_id)) in moved_directories
+            if (file.source, image_id) in moved_images
         }
         min_distances: dict[tuple[str, bytes], int] = {}
         moved_files = {
@@ -446,9 +452,8 @@ class ImagePlanner:
         is_paused = all(file.is_checked for file in exposure.images)
         if age_s > self._exposure_timeout_s or not is_paused or files.keys().isdisjoint(exposure.images):
             return True
-        return self._spool.add_snapshot(
-            ExposureSnapshot(source, files, now + self._exposure_timeout_s - age_s)
-        )
+        remaining_s = exposure.deadline_start_time + self._exposure_timeout_s - time.time()
+        return self._spool.add_snapshot(ExposureSnapshot(source, files, now + remaining_s))
 
     def _find_earlier_images(
         self, files: dict[WatchedFile, Inspection], keys: LookupKeys, now: float, *, can_wait: bool

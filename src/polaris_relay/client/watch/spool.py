@@ -113,7 +113,11 @@ class ExposureSpool:
                 for item in journaled.files
                 if not self._journal.has_record(item.file.fingerprint)  # A crash can follow `add_image`.
             }
-            age_s = time.time() - min(item.readout_time for item in journaled.files if item.inspection.header)
+            age_s = time.time() - min(
+                item.write_start_time or item.readout_time
+                for item in journaled.files
+                if item.inspection.header
+            )
             snapshot = ExposureSnapshot(
                 os.fsdecode(journaled.source), files, now + exposure_timeout_s - age_s
             )
