@@ -24,7 +24,7 @@ from polaris_relay.model.api import (
     SummitIdentity,
     UploadPlan,
 )
-from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
+from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.manifest import Exposure, FileEntry
 from tests.node.test_sealing import (
     SKY,
@@ -256,6 +256,30 @@ async def test_wait_after_an_unanswered_declaration_is_not_told_saved(tiny_clust
                     await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
                 await restarted.declare_object(first)
                 await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+
+
+@pytest.mark.xfail(strict=True, reason="K362: only a failure after the declaration is recorded")
+async def test_wait_after_unreadable_or_refused_files_is_not_told_saved(tiny_cluster, tmp_path):
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        key, other_paths = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths
+        files = [DeclaredFile(path.name) for path in paths]
+        declaration = await camera.declare_object(Declaration(key, Exposure(time.time()), files))
+        await camera.upload_files(declaration, paths)
+        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        absent_path = tmp_path / "absent.json"
+        calls = [
+            (InvalidInputError, lambda client: client.ingest_image([*other_paths, absent_path], "image")),
+            (InvalidInputError, lambda client: client.ingest_image(other_paths, "image", field="\n")),
+            (ConflictError, lambda client: client.upload_files(declaration, other_paths)),
+        ]
+        for index, (expected_error, call) in enumerate(calls):
+            async with AsyncIngestClient(tiny_cluster.config, tmp_path / f"journal-{index}") as client:
+                with pytest.raises(expected_error):
+                    await call(client)
+                with pytest.raises(ConflictError):
+                    await client.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+                await client.upload_files(declaration, paths)
+                await client.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
 async def test_wait_after_a_failed_submission_is_not_told_saved(tiny_cluster, tmp_path, monkeypatch):
