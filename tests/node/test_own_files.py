@@ -258,7 +258,6 @@ async def test_wait_after_an_unanswered_declaration_is_not_told_saved(tiny_clust
                 await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
-@pytest.mark.xfail(strict=True, reason="K362: only a failure after the declaration is recorded")
 async def test_wait_after_unreadable_or_refused_files_is_not_told_saved(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         key, other_paths = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths
@@ -269,7 +268,10 @@ async def test_wait_after_unreadable_or_refused_files_is_not_told_saved(tiny_clu
         absent_path = tmp_path / "absent.json"
         calls = [
             (InvalidInputError, lambda client: client.ingest_image([*other_paths, absent_path], "image")),
-            (InvalidInputError, lambda client: client.ingest_image(other_paths, "image", field="\n")),
+            (
+                InvalidInputError,
+                lambda client: client.ingest_image(other_paths, "image", reference_id="a b/"),
+            ),
             (ConflictError, lambda client: client.upload_files(declaration, other_paths)),
         ]
         for index, (expected_error, call) in enumerate(calls):

@@ -11,7 +11,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Container, Iterable
+from collections.abc import Awaitable, Callable, Container, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -231,7 +231,7 @@ class AsyncIngestClient(AsyncClient):
         """
         readout_time = time.time() if readout_time is None else readout_time
         object_key = ObjectKey(ObjectKind.IMAGE, image_id)
-        files = await asyncio.to_thread(list_input_files, paths)
+        files = await self._list_submitted_paths(object_key, paths)
         describe_files = partial(
             create_declaration,
             object_key,
@@ -262,13 +262,29 @@ class AsyncIngestClient(AsyncClient):
     ) -> ObjectStatus:
         """Register a reference. By default, return when both processing sites hold it."""
         object_key = ObjectKey(ObjectKind.REFERENCE, reference_id)
-        files = await asyncio.to_thread(list_input_files, paths)
-        declaration = await asyncio.to_thread(
-            create_declaration, object_key, files, field=field, band=band, keywords=self.config.keywords
-        )
+        files = await self._list_submitted_paths(object_key, paths)
+        with self._record_failure(object_key, files):
+            declaration = await asyncio.to_thread(
+                create_declaration, object_key, files, field=field, band=band, keywords=self.config.keywords
+            )
         status = await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
         _check_labels(status, field=field, band=band)
         return status
+
+    async def _list_submitted_paths(self, object_key: ObjectKey, paths: InputPaths) -> list[Path]:
+        with self._record_failure(object_key, [Path()]):  # No abandonment can name the unlisted files.
+            return await asyncio.to_thread(list_input_files, paths)
+
+    @contextlib.contextmanager
+    def _record_failure(
+        self, object_key: ObjectKey, files: list[Path], error_type: type[BaseException] = BaseException
+    ) -> Iterator[None]:
+        """After an `error_type`, refuse a wait for `object_key`, because no digest describes `files`."""
+        try:
+            yield
+        except error_type:
+            self._failed_keys[object_key] = dict.fromkeys(path.name for path in files)
+            raise
 
     async def declare_object(
         self, declaration: Declaration, *, resubmit: bool = False, timeout_s: float | None = None
@@ -345,6 +361,9 @@ class AsyncIngestClient(AsyncClient):
 
         `digests` has BLAKE3 digests by name. A file with other bytes is not stored, and raises an error.
         """
+        unconfirmed, own = self._unconfirmed.get(key := declaration.object_key), self._own_files.get(key)
+        if not unconfirmed and (own is None or own.declaration != declaration):
+            unconfirmed = self._unconfirmed[key] = declaration, False
         files = await asyncio.to_thread(list_input_files, paths)
         if undeclared := {path.name for path in files} - {file.name for file in declaration.files}:
             raise InvalidInputError(f"{declaration.object_key} does not declare the file {min(undeclared)!r}")
@@ -364,10 +383,10 @@ class AsyncIngestClient(AsyncClient):
                 await asyncio.sleep(delay_s)  # The relay's report has not reached this ledger yet.
                 delay_s *= 2
 
-        unconfirmed, own = self._unconfirmed.get(key := declaration.object_key), self._own_files.get(key)
-        if not unconfirmed and (own is None or own.declaration != declaration):
-            unconfirmed = self._unconfirmed[key] = declaration, False
-        with contextlib.closing(self._create_uploader(declaration, files, None)) as uploader:
+        with (
+            self._record_failure(key, files, ConflictError),
+            contextlib.closing(self._create_uploader(declaration, files, None)) as uploader,
+        ):
             uploader.require_digests(digests or {})
             await _retry_operation(attempt_upload, declaration.object_key, timeout_s, uploader)
         own = self._own_files.get(declaration.object_key)
@@ -530,9 +549,10 @@ class AsyncIngestClient(AsyncClient):
         # Marks the exception as retrieved, in case `describe_files` fails too.
         token_requests[0].add_done_callback(lambda task: task.cancelled() or task.exception())
         try:
-            declaration = await asyncio.to_thread(
-                lambda: self._complete_declaration(describe_files(), resubmit)
-            )
+            with self._record_failure(object_key, files):
+                declaration = await asyncio.to_thread(
+                    lambda: self._complete_declaration(describe_files(), resubmit)
+                )
         except BaseException:
             token_requests[0].cancel()
             raise
