@@ -8,6 +8,7 @@ import os
 import shutil
 import socket
 import sqlite3
+import threading
 import subprocess
 import sys
 import threading
@@ -637,6 +638,39 @@ async def test_camera_id_of_a_large_mosaic_is_valid(camera):
     (camera.root / "staging").rename(camera.directory / "E")
     await wait_until(camera.read_notices)
     assert len(camera.summit.camera_ids["E"]) == 200  # The limit of a declaration since release 0.5.
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: the scan's thread outlives the lock")
+async def test_stopped_watcher_keeps_its_journal_until_its_scan_has_ended(camera, monkeypatch):
+    has_started, may_end = threading.Event(), threading.Event()
+
+    def plan_images(*arguments):
+        has_started.set()
+        may_end.wait(30)
+        return []
+
+    monkeypatch.setattr(watcher.ImagePlanner, "plan_images", plan_images)
+    await wait_until(has_started.is_set)
+    (task,) = camera.tasks
+    task.cancel()
+    stopped_tasks, _ = await asyncio.wait([task], timeout=0.2)
+    may_end.set()
+    assert not stopped_tasks
+    await wait_until(task.cancelled)
+
+
+async def test_stopped_watcher_does_not_wait_for_a_silent_summit(camera, monkeypatch):
+    request = mock.AsyncMock()
+
+    async def wait_forever(declaration):
+        await request()
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(camera.summit, "list_reference_files", wait_forever)
+    camera.write_exposure("E")
+    await wait_until(lambda: request.called)
+    async with asyncio.timeout(30):
+        await camera.stop_watchers()
 
 
 async def test_watched_link_is_followed_to_its_next_target(camera):

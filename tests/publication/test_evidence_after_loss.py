@@ -2,6 +2,8 @@
 
 import pytest
 
+from polaris_relay.health.problems import ProblemKind
+from polaris_relay.health.site_problems import find_site_problems
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.publication_messages import AcceptReply, BatchAdvertisement, VoteRequest
@@ -224,6 +226,22 @@ def test_images_commit_without_the_ledgers_whose_record_is_read_only(
     cluster.wait_until(lambda: cluster.checker.published, "the first batch", 20)
     cluster.submit_image_once()
     cluster.wait_until(lambda: len(cluster.checker.published) == 2, "the second batch", 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K369: no node status has the cause")
+def test_abstaining_ledger_reports_failing_storage(monkeypatch):
+    def list_problem_kinds():
+        status = get_site_status(cluster.ledgers[BASE].machine, cluster.scheduler.now)
+        return [problem.kind for problem in find_site_problems(cluster.config, status)]
+
+    cluster = RecordingCluster(Scope.SYSTEM)
+    make_records_read_only(monkeypatch, cluster, BASE)
+    cluster.submit_object()
+    cluster.wait_until(lambda: cluster.checker.published, "the batch", 20)
+    assert ProblemKind.STORAGE_FAILING in list_problem_kinds()
+    monkeypatch.undo()
+    cluster.scheduler.advance_clock(10.0)
+    assert ProblemKind.STORAGE_FAILING not in list_problem_kinds()
 
 
 @pytest.mark.parametrize("ledger", [BASE, SUMMIT])
