@@ -8,7 +8,6 @@ import os
 import shutil
 import socket
 import sqlite3
-import threading
 import subprocess
 import sys
 import threading
@@ -640,7 +639,6 @@ async def test_camera_id_of_a_large_mosaic_is_valid(camera):
     assert len(camera.summit.camera_ids["E"]) == 200  # The limit of a declaration since release 0.5.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K368: the scan's thread outlives the lock")
 async def test_stopped_watcher_keeps_its_journal_until_its_scan_has_ended(camera, monkeypatch):
     has_started, may_end = threading.Event(), threading.Event()
 

@@ -228,7 +228,6 @@ def test_images_commit_without_the_ledgers_whose_record_is_read_only(
     cluster.wait_until(lambda: len(cluster.checker.published) == 2, "the second batch", 6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K369: no node status has the cause")
 def test_abstaining_ledger_reports_failing_storage(monkeypatch):
     def list_problem_kinds():
         status = get_site_status(cluster.ledgers[BASE].machine, cluster.scheduler.now)

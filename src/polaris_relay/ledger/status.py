@@ -401,6 +401,8 @@ def _get_node_status(core: LedgerCore, name: str) -> NodeStatus:
     )
     if name == core.context.replicas.node_name:
         status.is_up, status.counters = True, {**core.publisher.counters, **core.deliveries.counters}
+        if core.context.replicas.is_abstaining:
+            status.storage_error = "cannot write credentials/membership/, so it does not vote"
     elif status.is_up and not core.deliveries.is_writable_by_gateway.get(name, True):
         status.storage_error = "cannot store batches"
     elif status.role is NodeRole.RELAY:

@@ -82,7 +82,7 @@ class Ledger:
         links: dict[str, list[LinkStatus]] = {}
         for node in status.nodes:
             if node.name == self._node_name:
-                node.storage_error = self.driver.storage_error
+                node.storage_error = self.driver.storage_error or node.storage_error
             elif node.is_up and (telemetry := self._telemetry.get(node.name)):
                 node.counters, node.pipeline_errors = telemetry.counters, telemetry.pipeline_errors
                 node.disk_history = telemetry.disk_history

@@ -14,6 +14,7 @@ Invariants:
 """
 
 import asyncio
+import concurrent.futures
 import contextlib
 import logging
 import os
@@ -21,7 +22,7 @@ import re
 import time
 from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -190,9 +191,16 @@ class DirectoryWatcher:
         """
         loop = asyncio.get_running_loop()
 
+        stop_future = concurrent.futures.Future[None]()
+
         def run_request(request: Coroutine[None, None, T], default: T) -> T:
+            reply = asyncio.run_coroutine_threadsafe(request, loop)
+            futures: list[concurrent.futures.Future[Any]] = [reply, stop_future]
+            concurrent.futures.wait(futures, return_when=concurrent.futures.FIRST_COMPLETED)
+            if reply.cancel():
+                raise RetryableError("the watcher is stopping")
             try:
-                return asyncio.run_coroutine_threadsafe(request, loop).result()
+                return reply.result()
             except NotFoundError:
                 return default  # The submission reports an unknown reference ID. Release 0.5 has no lookups.
             except AuthenticationError as error:
@@ -252,6 +260,17 @@ class DirectoryWatcher:
                 images += planner.plan_images([*pending, *images], held_ids, time.monotonic(), published_ids)
             return images, time.thread_time() - start_time
 
+        async def run_scan() -> tuple[list[PendingImage], float]:
+            """A thread cannot be cancelled, and must not write the journal after its lock is released."""
+            state = list(self._pending.values()), set(self._held_ids), set(self._published_ids)
+            scan = loop.run_in_executor(None, plan_images, *state)
+            try:
+                return await asyncio.shield(scan)
+            except asyncio.CancelledError:
+                stop_future.set_result(None)
+                await asyncio.wait([scan])
+                raise
+
         with journal.acquire_lock():
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._client.open_connections())
@@ -259,8 +278,7 @@ class DirectoryWatcher:
                 start_deliveries(journal.list_pending_images(), is_declared=True)
                 while True:
                     async with self._planning_lock:
-                        state = list(self._pending.values()), set(self._held_ids), set(self._published_ids)
-                        images, cpu_time_s = await asyncio.to_thread(plan_images, *state)
+                        images, cpu_time_s = await run_scan()
                     start_deliveries(images, is_declared=False)
                     # The scans of a large directory leave half of the interpreter's time to the uploads.
                     await asyncio.sleep(min(max(_SCAN_INTERVAL_S, cpu_time_s), _MAX_SCAN_INTERVAL_S))
