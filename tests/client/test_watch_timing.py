@@ -266,3 +266,19 @@ def test_exposure_that_moves_into_a_subdirectory_leaves_the_constant_sidecar_of_
             watch.write(f"night/E{index}_{name}", 20 * index, CCDNAME=name[0].upper())
         expected_names = [f"E{index}_{name}" for name in sorted([*NAMES, "config.json"])]
         assert list(watch.plan_changes().values()) == [expected_names]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K370")
+def test_slowly_written_exposure_with_every_detector_waits_for_its_sidecar(watch):
+    paths = [watch.write(f"night/E1_{name}", 0, CCDNAME=name[0].upper()) for name in NAMES]
+    contents = {path: path.read_bytes() for path in paths}
+    for path in paths:
+        path.unlink()
+    watch.start(NAMES, file_count=4)
+    for size in (3000, 4000, 5000, 7000, None):
+        for path, content in contents.items():
+            path.write_bytes(content[:size])
+        assert watch.plan_after(0) == watch.plan_after(8) == {}
+    assert watch.plan_after(5) == {}
+    write_sidecar(watch, "night/E1_meta.json")
+    assert list(watch.plan_changes().values()) == [[*(path.name for path in paths), "E1_meta.json"]]
