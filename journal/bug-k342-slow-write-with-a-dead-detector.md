@@ -6,7 +6,7 @@
 
 **Cause.** The declaration counted from the first write, and the wait for other detectors from the last.
 
-**Fix.** Both count from `ExposureFiles.deadline_start_time`.
+**Fix.** Both count from `ExposureFiles.deadline_start_time`. An exposure that lacks only sidecars still waits from the last write (K370).
 
 **Cost.** A detector that follows a slow write has less time to be in the first batch. A write of over about 48 s still ends in a declaration after the deadline, which waits as the manual says.
 

@@ -268,13 +268,16 @@ def test_exposure_that_moves_into_a_subdirectory_leaves_the_constant_sidecar_of_
         assert list(watch.plan_changes().values()) == [expected_names]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K370")
-def test_slowly_written_exposure_with_every_detector_waits_for_its_sidecar(watch):
+LACKS_DETECTOR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K370: a detector is missing")
+
+
+@pytest.mark.parametrize("reference_names", [NAMES, pytest.param([*NAMES, "d.fits"], marks=LACKS_DETECTOR)])
+def test_slowly_written_exposure_waits_for_its_sidecar(watch, reference_names):
     paths = [watch.write(f"night/E1_{name}", 0, CCDNAME=name[0].upper()) for name in NAMES]
     contents = {path: path.read_bytes() for path in paths}
     for path in paths:
         path.unlink()
-    watch.start(NAMES, file_count=4)
+    watch.start(reference_names, file_count=4)
     for size in (3000, 4000, 5000, 7000, None):
         for path, content in contents.items():
             path.write_bytes(content[:size])

@@ -729,7 +729,19 @@ class ImagePlanner:
         ):
             return True
         is_quiet = now - max(file.change_monotonic for file in final_files) > QUIET_PERIOD_S
-        return is_quiet and (missing_count <= 0 or age_s > self._exposure_timeout_s)
+        if not is_quiet or missing_count <= 0:
+            return is_quiet
+        # A late sidecar may be unable to join its image, so its wait counts from the end of the write.
+        return age_s > self._exposure_timeout_s and not (is_fresh and self._lacks_only_sidecars(exposure))
+
+    def _lacks_only_sidecars(self, exposure: ExposureFiles) -> bool:
+        """Whether `exposure`, which has fewer files than expected, has every detector of its reference."""
+        if self._options.file_count == 1 or not exposure.images:
+            return False
+        if not all(file.is_final for file in exposure.images):
+            return False
+        detector_count = len(exposure.images) - len(self._list_extra_images(exposure))
+        return detector_count >= len(self._get_reference_files(next(iter(exposure.images))))
 
     def _count_expected_images(self, exposure: ExposureFiles) -> int:
         if self._options.file_count > 1:

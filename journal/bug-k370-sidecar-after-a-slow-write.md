@@ -1,0 +1,15 @@
+# K370: A sidecar that followed a slow write by over 10 s missed its image (partly open)
+
+**Found by.** An independent tester. It was a regression from K342.
+
+**Symptom.** With `--file-count 4`, `night/E1_D00n.fits.fz` grew for 35 s, and `night/E1_meta.json` followed 13 s later. The image had been submitted 3 s earlier. The sidecar was archived alone, and the image stayed partial without notices.
+
+**Cause.** K342 counted the 42 s from the first write for every missing file. Late detectors join their image, but a late sidecar joins only if its stem or directory names it.
+
+**Fix.** K342's change is undone for an exposure that has every detector of its reference, or no reference: it waits 42 s from the end of the write.
+
+**Open.** An exposure that also lacks a detector, as with a `--file-count` that is lowered for a dead one, waits from the first write. The longer wait would bring back K342, because the missing file may be the detector. From reading the code, the shorter wait also applies if another of its sidecars is rewritten meanwhile (K363).
+
+**Cost.** As before K342, if the sidecar never comes after a write of about 17 s or more, the image is declared after its deadline, and its batch waits `seal_timeout_s`.
+
+**Test.** `tests/client/test_watch_timing.py::test_slowly_written_exposure_waits_for_its_sidecar`, with an expected failure for a missing detector.
