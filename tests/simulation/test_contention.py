@@ -151,6 +151,20 @@ def test_wait_for_an_exposure_that_an_emptied_summit_has_forgotten_is_refused(is
     assert not get_status(cluster, first).summary.saved or is_ambiguous(cluster, first)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K371: only the host knows of its upload")
+def test_image_is_not_saved_after_the_summit_has_lost_a_file_that_arrived_after_its_abandonment():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    submission = upload_once(cluster, stalled=NAMES[3:])
+    abandon_files(cluster, submission)
+    wait_until_saved(cluster, submission)
+    cluster.cut_links("summit-base", "public-internet")
+    upload_once(cluster, submission)
+    empty_isolated_summit(cluster)
+    restore_links(cluster)
+    cluster.scheduler.advance_clock(30.0)
+    assert not get_status(cluster, submission).summary.saved
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="K193: a retake looks like another host's clock"
 )
