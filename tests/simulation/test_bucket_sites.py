@@ -315,7 +315,6 @@ def test_site_releases_the_files_that_another_site_fetches_last(create_bucket_cl
     assert [count_files(cluster, "base", [file]) for file in (files[0], files[-1])] == [1, 0]
 
 
-@pytest.mark.xfail(strict=True, reason="K372: no release makes space for an arriving file")
 def test_site_makes_space_for_a_large_arriving_file(create_bucket_cluster):
     cluster = create_bucket_cluster("base", retention_s=1e6, deadline_s=10.0)
     limit_capacity(cluster, "base", 33_000_000)

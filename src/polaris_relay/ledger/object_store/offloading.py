@@ -204,6 +204,8 @@ class Offloader:
         """An evicted object reaches the bucket only through a refill, which needs more free space."""
         holdings = self._holdings
         spare_bytes = holdings.compute_spare_bytes(PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction)
+        if shortage_bytes := holdings.compute_shortage_bytes(1.0):  # The next arriving file does not fit.
+            spare_bytes = min(spare_bytes, -shortage_bytes)
         if restore_bytes := len(holdings.reports) * self._find_next_restore_bytes():
             spare_bytes = min(
                 spare_bytes, holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE) - restore_bytes
