@@ -1,6 +1,6 @@
 # K303: a burst of images waits for evictions at a nearly full summit
 
-Found by a review of a simulator sweep (`polaris simulate --seed 40265`). It is open, and has no fix.
+Found by a review of a simulator sweep (`polaris simulate --seed 40265`). Seeds 61092 and 61191 show it too. It is open, and has no fix.
 
 **Symptom.** A summit with little space took one image for each round of eviction. With ticks of 0.5 s, a round took 8 s, and the last of 9 images
 missed its deadline. No data is lost.

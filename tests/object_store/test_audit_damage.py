@@ -46,3 +46,5 @@ async def test_damaged_object_counts_only_until_the_site_has_marked_it(minio, tm
     site_bucket.write_record(RecordKind.DAMAGE, manifest.sequence, None)
     assert inspector.has_object(BUCKET_SITE, key, time_before_marker - 0.01)
     assert not inspector.has_object(BUCKET_SITE, key, time.monotonic())
+    site_bucket.delete_record(RecordKind.DAMAGE, manifest.sequence)
+    assert not inspector.has_object(BUCKET_SITE, key, time.monotonic())

@@ -96,7 +96,7 @@ class CopyInspector:
             self.has_copy(site, key, original, read_copy)
             or self._loss_times.get((site, original), -math.inf) > since
             or (site, original) in rotten_copies
-            or self._detection_time_readers.get((site, original), lambda: -math.inf)() > since
+            or self._find_detection_time(site, original) > since
             for original in originals or self.originals[key]
         )
 
@@ -189,6 +189,13 @@ class CopyInspector:
             for image_id, batches in list(stores[0].items())
             if all(store[image_id] == batches[:1] for store in stores)
         }
+
+    def _find_detection_time(self, site: str, original: Path) -> float:
+        """The first detection is kept, because a repair deletes its evidence."""
+        detection_time = self._detection_time_readers.get((site, original), lambda: -math.inf)()
+        if math.isfinite(detection_time):
+            self._detection_time_readers[site, original] = lambda: detection_time
+        return detection_time
 
     def _update_undetected_rot(self) -> set[tuple[str, Path]]:
         """Count each rotten copy that has left its path as lost. Return the others' sites and originals."""
