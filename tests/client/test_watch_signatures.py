@@ -6,15 +6,23 @@ import pytest
 from polaris_relay.client.watch.signatures import compute_signature, matches_signature
 from polaris_relay.fits.pixel_samples import PixelSample
 
+QUANTIZED_TWICE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="K280: a signature tolerates only one quantization"
+)
+
 
 @pytest.mark.parametrize("file_count", [1, 3, 40])
-@pytest.mark.parametrize("step", [0.0, 0.6, 2.5, 10.0])
-def test_only_the_same_noise_matches(file_count, step):
+@pytest.mark.parametrize(
+    ("step", "quantization_count"),
+    [(0.0, 1), (0.6, 1), (2.5, 1), (10.0, 1), (10.0, 2)]
+    + [pytest.param(step, 2, marks=QUANTIZED_TWICE) for step in (0.6, 2.5)],
+)
+def test_only_the_same_noise_matches(file_count, step, quantization_count):
     """The noise is 10, and `fpack` uses a step of 2.5. Every exposure has the same hot column."""
     generator = np.random.default_rng(4)
 
     def create_samples(pixels, step):
-        errors = generator.uniform(-step / 2, step / 2, pixels.shape)
+        errors = generator.uniform(-step / 2, step / 2, (quantization_count, *pixels.shape)).sum(axis=0)
         return [PixelSample(tuple(row), step) for row in (pixels + errors).tolist()]
 
     for _ in range(100):
