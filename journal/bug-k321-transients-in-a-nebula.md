@@ -25,5 +25,9 @@ estimate gave a false alert on a knot's photon noise. The width of the peak afte
 
 **Test.** `tests/pipeline/test_difficult_frames.py::test_transients_among_the_knots_of_a_nebula_are_reported`.
 
-**Open.** A transient that is a few percent of a knot beside it can still be missed without a warning (that test's seed 5). If the seeing differs, the knots measure it badly, and
+**Open.** A transient that is a few percent of a knot beside it can still be missed without a warning (that test's seeds 0 and 5). If the seeing differs, the knots measure it badly, and
 constant stars get false alerts, with a warning, as they did before (`test_constant_stars_among_the_knots_of_a_nebula_give_no_alert`).
+
+**Changed tests.** The test first showed the bug with seed 0. The fix's commit replaced that by seeds 1, 7 and 5, and tightened the flux tolerance from 25% to 15%. An independent tester found that
+seed 0 still gives 3 of 4 transients with either sign, so it is back as an expected failure. Five of the ten seeds 0 to 9 fail: 0, 2, 3, 5 and 8, the last on the flux tolerance.
+The same commit widened the position tolerance of K323's `test_poisson_sky_of_few_counts_gives_no_alert` from 1.0 to 1.5 pixels. Its sky of 0.05 needs 1.17.

@@ -15,6 +15,7 @@ were found, against 607.
 **Cost.** In such images an alert needs at least about 11 counts, and more with wide stars. Nine of those pairs lost a transient of 25 to 125 counts. Other images give the same bytes.
 
 **Test.** `tests/pipeline/test_difficult_frames.py`: `test_poisson_sky_of_few_counts_gives_no_alert` and `test_sky_noise_below_the_rounding_step_gives_no_alert`.
+The fix's commit widened the first one's position tolerance from 1.0 to 1.5 pixels, because the source of 40 counts is 1.17 pixels off on a sky of 0.05.
 
 **Open.** The false alerts that were examined after the fix lie on stars, whose photon noise far exceeds this sky's. That is K103 (`test_stars_on_poisson_sky_of_few_counts_give_no_alert`).
 Counts that a gain or lossy compression has turned into fractions are not recognized (`test_scaled_poisson_sky_of_few_counts_gives_no_alert`).

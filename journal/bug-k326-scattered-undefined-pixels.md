@@ -15,3 +15,5 @@ from those of the same frame without undefined pixels, against 46 before.
 **Cost.** None in time. In those 200 pairs, 732 of 800 transients were found, against 735; the lost ones were the faintest.
 
 **Test.** `tests/pipeline/test_difficult_frames.py::test_scattered_undefined_pixels_do_not_bias_fluxes`.
+
+**Regression.** Among galaxies, this fix made some fluxes too high. K374 corrects that.

@@ -47,11 +47,25 @@ def find_star_candidates(pixels: Pixels, pixel_noise: float) -> NDArray[np.float
     return _search_strips(pixels, pixel_noise, 1)
 
 
+def _interpolate_isolated_pixels(strips: Pixels) -> Pixels:
+    """Return a copy in which each NaN whose neighbors in its strip are defined has the mean of the four."""
+    filled = strips.copy()
+    for strip in filled:
+        padded = np.pad(strip, 1, mode="reflect")
+        means = (padded[:-2, 1:-1] + padded[2:, 1:-1] + padded[1:-1, :-2] + padded[1:-1, 2:]) / 4
+        np.copyto(strip, means, where=np.isnan(strip))
+    return filled
+
+
 def _search_strips(pixels: Pixels, pixel_noise: float, stride: int) -> NDArray[np.float64]:
     size = min(_BLOCK_PIXELS, *pixels.shape)
     row_count, column_count = pixels.shape[0] // size, pixels.shape[1] // size
     strips = pixels[: row_count * size].reshape(row_count, size, -1)[::stride]
-    column_maxima = strips.max(axis=1)[:, : column_count * size].reshape(-1, size)
+    maxima = strips.max(axis=1)
+    if np.isnan(maxima).any():  # One NaN would exclude its whole block.
+        strips = _interpolate_isolated_pixels(strips)
+        maxima = strips.max(axis=1)
+    column_maxima = maxima[:, : column_count * size].reshape(-1, size)
     transposed = np.ascontiguousarray(column_maxima.T)  # numpy reduces a short last axis slowly.
     contrast = np.ptp(transposed, axis=0)
     blocks = np.flatnonzero(contrast > _MIN_CONTRAST_SIGMA * pixel_noise)

@@ -5,6 +5,7 @@ import pytest
 from astropy.io import fits
 from scipy import ndimage
 
+from polaris_subtraction.stars import find_star_candidates
 from tests.pipeline.frames import (
     SIDE,
     TRANSIENT,
@@ -43,7 +44,13 @@ def render_nebula(seed):
 ON_A_KNOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321: a knot hides one of them")
 
 
-@pytest.mark.parametrize(("seed", "sign"), [(1, 1), (1, -1), (7, 1), pytest.param(5, 1, marks=ON_A_KNOT)])
+@pytest.mark.parametrize(
+    ("seed", "sign"),
+    [
+        *[(1, 1), (1, -1), (7, 1)],
+        *(pytest.param(seed, sign, marks=ON_A_KNOT) for seed, sign in [(0, 1), (0, -1), (5, 1)]),
+    ],
+)
 def test_transients_among_the_knots_of_a_nebula_are_reported(tmp_path, seed, sign):
     nebula = render_nebula(seed)
     frames = np.random.default_rng(0).poisson([nebula + render_gaussians(SIDE, SOURCES), nebula])
@@ -85,6 +92,37 @@ def test_saturated_stars_are_not_taken_for_undefined_pixels_with_an_hcompress_sc
     decoded = read_masked_pixels(tmp_path, hdu)
     assert np.isnan(decoded[100:110, 20:40]).all()
     assert np.mean(decoded[pixels == 32767] > 32700) > 0.4
+
+
+def read_hcompress_pixels(directory, pixels, blank):
+    header = fits.Header({"BLANK": blank})
+    hdu = fits.CompImageHDU(pixels, header, compression_type="HCOMPRESS_1", hcomp_scale=40)
+    return read_masked_pixels(directory, hdu)
+
+
+@pytest.mark.parametrize("sky", [30, 40])
+def test_sky_near_the_blank_value_stays_defined_with_an_hcompress_scale(tmp_path, sky):
+    pixels = add_noise(render_gaussians(SIDE, create_faint_stars(0, 40, 3e4)), 0) - 1000 + sky
+    assert np.isnan(read_hcompress_pixels(tmp_path, pixels.astype("i2"), 0)).mean() < 0.01
+
+
+NEAR_SKY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K322: the marker is near the sky")
+
+
+@pytest.mark.parametrize(("sky", "width"), [(200, 21), (200, 151), pytest.param(50, 21, marks=NEAR_SKY)])
+def test_block_of_blank_values_stays_undefined_with_an_hcompress_scale(tmp_path, sky, width):
+    pixels = (add_noise(np.zeros((SIDE, SIDE)), 0) - 1000 + sky).astype("i2")
+    pixels[:, 3:width] = 0
+    assert np.isnan(read_hcompress_pixels(tmp_path, pixels, 0)[:, 3:width]).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K375: the darker part is near the marker")
+def test_darker_part_of_a_floating_point_tile_stays_defined_with_an_hcompress_scale(tmp_path):
+    pixels = add_noise(np.zeros((SIDE, SIDE)), 0)
+    pixels[:, :75] -= 200
+    pixels[:, 160] = np.nan
+    hdu = fits.CompImageHDU(pixels, compression_type="HCOMPRESS_1", hcomp_scale=128, quantize_level=16)
+    assert np.isnan(read_masked_pixels(tmp_path, hdu)[:, :75]).mean() < 0.03
 
 
 @pytest.mark.parametrize("sky", [0.005, 0.02, 0.05])
@@ -160,6 +198,13 @@ def test_scattered_undefined_pixels_do_not_bias_fluxes(tmp_path):
     frames = add_noise([render_gaussians(SIDE, [*stars, *SOURCES]), render_gaussians(SIDE, stars)], 0)
     frames[np.random.default_rng(0).random(frames.shape) < 0.02] = np.nan
     assert get_fluxes(detect_in_arrays(tmp_path, *frames), SOURCES) == pytest.approx([2e4] * 4, rel=0.04)
+
+
+def test_isolated_undefined_pixels_do_not_exclude_star_candidates():
+    pixels = add_noise(render_gaussians(SIDE, create_faint_stars(0, 30, 3e4)), 0)
+    expected_count = len(find_star_candidates(pixels, 10))
+    pixels[np.random.default_rng(0).random(pixels.shape) < 0.008] = np.nan
+    assert len(find_star_candidates(pixels, 10)) >= 0.85 * expected_count > 20
 
 
 FAINT_SCALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K359: the stars are too faint")

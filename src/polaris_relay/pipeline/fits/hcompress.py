@@ -18,6 +18,16 @@ _MAX_ERROR_PER_SKY_DISTANCE = 0.4
 """A value that is farther from the marker than this share of the sky's distance may be sky."""
 _MIN_SATURATED_EDGE_SHARE = 0.1
 """The mean of the pixels around a saturated core, from 0 at the sky's level to 1 at the largest integer."""
+_MAX_BLOCK_ERROR_PER_SCALE = 0.05
+"""The interior of a block of markers decodes to within this share of the scale."""
+_MAX_NEAR_SKY_DISTANCE_PER_SCALE = 4.0
+
+
+def _is_sky_near_marker(offsets: NDArray[np.float64], scale: int) -> bool:
+    """Whether the sky's noise, to two interquartile ranges, is within `scale` of an integer tile's marker."""
+    lower, upper = np.percentile(np.abs(offsets), [25, 75])
+    is_sky = lower > _MAX_BLOCK_ERROR_PER_SCALE * scale and upper <= _MAX_NEAR_SKY_DISTANCE_PER_SCALE * scale
+    return bool(is_sky and lower - 2 * (upper - lower) <= scale)
 
 
 def _flag_tile(offsets: NDArray[np.float64], rounding_errors: Any, scale: int, period: int) -> Any:
@@ -65,7 +75,10 @@ def flag_altered_blanks(
         tile = np.s_[top : top + tile_height, left : left + tile_width]
         values = stored[tile].astype(np.float64)
         if not is_quantized:
-            is_blank[tile] = _flag_tile(values - marker, 0, scale, 256**stored.itemsize)
+            offsets = values - marker
+            is_blank[tile] = _flag_tile(offsets, 0, scale, 256**stored.itemsize)
+            if is_blank[tile].any() and _is_sky_near_marker(offsets, scale):
+                is_blank[tile] &= (offsets == 0) | (np.abs(offsets) > scale)  # Exact or overflowed.
         elif step := get_tile_value("ZSCALE", index):
             offsets = (values - (get_tile_value("ZZERO", index) or 0)) / step - marker
             rounding_errors = np.finfo(stored.dtype).eps * np.abs(values / step)
