@@ -1,4 +1,4 @@
-# K353: `reprocess` could not pair an image from before `keywords.detector` was set
+# K353: `reprocess` could not pair an image from before `keywords.detector` was set (partly open)
 
 **Found by.** An independent tester, at e4ab00d.
 
@@ -11,3 +11,7 @@
 **Test.** `tests/references/test_cluster_supplements.py`, `test_reprocessing_names_unpaired_files_by_a_detector_keyword_that_was_set_later`.
 
 **Cost.** Each `reprocess` of such an image downloads those files to a temporary directory, within its `--timeout`.
+
+**Open.** An independent tester found that one `reprocess` with a wrong keyword stores that keyword's names. The files are then no longer named by their file names, so a corrected keyword is not read,
+and each later `reprocess` exits with status 1. No fix was attempted: renaming files that have a header's name risks K351. The expected failure is
+`test_reprocessing_names_unpaired_files_again_after_a_wrong_detector_keyword`.

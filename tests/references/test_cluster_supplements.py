@@ -263,3 +263,20 @@ async def test_reprocessing_names_unpaired_files_by_a_detector_keyword_that_was_
         await reprocess_image(operator, "image", timeout_s=TIMEOUT_S)
         assert list_sources(await survey.wait_for_batch("image+supp1")) == expected_sources
         assert (await reprocess_image(operator, "image", timeout_s=TIMEOUT_S)).image_id is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K353: the wrong keyword's names stay")
+async def test_reprocessing_names_unpaired_files_again_after_a_wrong_detector_keyword(start_survey):
+    survey = await start_survey(relays_per_site=1)
+    paths = [survey.directory / f"image-{index}.fits.fz" for index in range(len(survey.paths))]
+    for index, (source_path, path) in enumerate(zip(survey.paths, paths, strict=True)):
+        with fits.open(source_path, disable_image_compression=True) as hdus:
+            hdus[0].header.rename_keyword("DETECTOR", "SLOT")
+            hdus[0].header["SERIAL"] = f"serial{index}"
+            hdus.writeto(path)
+    await survey.publish_image("image", paths)
+    for keyword in "SERIAL", "SLOT":
+        config = replace(survey.cluster.config, keywords=KeywordMap(detector=keyword))
+        async with AsyncOperatorClient(config) as operator:
+            await reprocess_image(operator, "image", timeout_s=TIMEOUT_S)
+    assert (await survey.wait_for_batch("image+supp2")).alerts
