@@ -30,6 +30,10 @@ async def retry_assertions(check):
         await asyncio.sleep(0.3)
 
 
+def list_messages(status):
+    return [problem["message"] for problem in status["problems"]]
+
+
 class Displays:
     def __init__(self, cluster, page):
         self.cluster = cluster
@@ -93,13 +97,15 @@ class Displays:
             try:
                 return await compare_with_status(status)
             except AssertionError:
-                if next(failure_counts) == MAX_COMPARISON_COUNT:
+                # A message can have a count that falls, such as that of a refill, between two samples.
+                has_changed = list_messages(await self.read_json("status")) != list_messages(status)
+                if not has_changed and next(failure_counts) == MAX_COMPARISON_COUNT:
                     pytest.fail(f"a display differed from status in {MAX_COMPARISON_COUNT} comparisons")
                 raise
 
         async def compare_with_status(status):
             text, report = await asyncio.gather(self.read_output("status"), self.read_json("report"))
-            messages = [problem["message"] for problem in status["problems"]]
+            messages = list_messages(status)
             assert all(message in text for message in messages)
             assert await self.page.locator("#problems p").all_text_contents() == messages
             assert (await self.read_page("#health .badge")).lower() == status["health"]
