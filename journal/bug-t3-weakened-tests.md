@@ -16,5 +16,5 @@ left six hedges in 600 s, and were undone: doubling the interval across streams,
 `bug-k144-hedges-saturate-slow-link.md`.
 The effect is wasted capacity on a link of 30 kB/s. No data is lost.
 
-**A comparison of displays.** At a load average of 150, a refill's count fell between the samples of all ten comparisons. A comparison now counts toward
-that limit only if `status` has the same messages afterwards. One comparison must still match exactly, within the same timeout.
+**A comparison of displays.** At a load average of 150, a refill's count fell between the samples of all ten comparisons. A mismatch of messages now counts
+toward that limit only if `status` has the same messages afterwards. One comparison must still match exactly, within the same timeout.

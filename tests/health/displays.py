@@ -14,6 +14,7 @@ from tests.deployment.servers import fetch_text
 from tests.end_to_end.cli_cluster import POLARIS
 
 TIMEOUT_S = 120
+MESSAGE_MISMATCH = "a display has other problem messages"
 MAX_COMPARISON_COUNT = 10
 """Displays sample at different times, so a few comparisons may fail after `status` shows a change."""
 
@@ -96,9 +97,11 @@ class Displays:
                 pytest.fail(f"health={status['health']} contradicts problems={status['problems']}")
             try:
                 return await compare_with_status(status)
-            except AssertionError:
+            except AssertionError as error:
                 # A message can have a count that falls, such as that of a refill, between two samples.
-                has_changed = list_messages(await self.read_json("status")) != list_messages(status)
+                has_changed = str(error).startswith(MESSAGE_MISMATCH) and list_messages(
+                    status
+                ) != list_messages(await self.read_json("status"))
                 if not has_changed and next(failure_counts) == MAX_COMPARISON_COUNT:
                     pytest.fail(f"a display differed from status in {MAX_COMPARISON_COUNT} comparisons")
                 raise
@@ -106,8 +109,8 @@ class Displays:
         async def compare_with_status(status):
             text, report = await asyncio.gather(self.read_output("status"), self.read_json("report"))
             messages = list_messages(status)
-            assert all(message in text for message in messages)
-            assert await self.page.locator("#problems p").all_text_contents() == messages
+            assert all(message in text for message in messages), MESSAGE_MISMATCH
+            assert await self.page.locator("#problems p").all_text_contents() == messages, MESSAGE_MISMATCH
             assert (await self.read_page("#health .badge")).lower() == status["health"]
             assert (status["health"] == "healthy") == (not expected_kinds)
             for name, site in status["site_health"].items():
@@ -124,7 +127,7 @@ class Displays:
             assert all(
                 message in [row["detail"][: len(message)] for row in json.loads(output)]
                 for message in messages
-            )
+            ), MESSAGE_MISMATCH
             assert exit_status == (status["health"] == "critical")
             return status
 

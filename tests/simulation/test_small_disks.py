@@ -613,6 +613,15 @@ def test_summit_with_space_for_one_image_takes_a_burst_without_a_stall():
         cluster.wait_until(lambda count=count: len(cluster.checker.published) >= count, "the next batch", 5.0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K174: partial images fill the summit")
+def test_burst_that_is_granted_on_an_outdated_capacity_is_published():
+    cluster = create_cluster(deadline_s=10.0)
+    limit_capacity(cluster, "summit", 15_000_000)
+    submissions = [cluster.submit_object() for _ in range(9)]
+    cluster.scheduler.advance_clock(60.0)
+    assert len(cluster.checker.published) == len(submissions)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K303: each image waits for an eviction")
 def test_burst_at_a_summit_with_space_for_one_image_meets_the_deadline():
     cluster = create_cluster(deadline_s=10.0)
