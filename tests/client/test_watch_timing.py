@@ -285,3 +285,67 @@ def test_slowly_written_exposure_waits_for_its_sidecar(watch, reference_names):
     assert watch.plan_after(5) == {}
     write_sidecar(watch, "night/E1_meta.json")
     assert list(watch.plan_changes().values()) == [[*(path.name for path in paths), "E1_meta.json"]]
+
+
+HAS_CHANGED_SIDECAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K370: a sidecar changed")
+
+
+@pytest.mark.parametrize("is_appended", [False, pytest.param(True, marks=HAS_CHANGED_SIDECAR)])
+def test_slowly_written_exposure_with_a_log_waits_for_its_last_sidecar(watch, is_appended):
+    paths = [watch.write(f"night/E1_{name}", 0, CCDNAME=name[0].upper()) for name in NAMES]
+    contents = {path: path.read_bytes() for path in paths}
+    for path in paths:
+        path.unlink()
+    watch.start(NAMES, file_count=5)
+    log_path = write_sidecar(watch, "night/E1_log.txt")
+    for size in (3000, 4000, 5000, 7000, None):
+        for path, content in contents.items():
+            path.write_bytes(content[:size])
+        assert watch.plan_after(0) == watch.plan_after(7) == {}
+    if is_appended:
+        with log_path.open("a") as log_file:
+            log_file.write("readout complete")
+    assert watch.plan_changes() == watch.plan_after(5) == {}
+    write_sidecar(watch, "night/E1_meta.json")
+    expected_names = [*(path.name for path in paths), "E1_log.txt", "E1_meta.json"]
+    assert list(watch.plan_changes().values()) == [expected_names]
+
+
+IS_TOP_LEVEL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K364: the sources differ")
+
+
+@pytest.mark.parametrize("prefix", ["night/", pytest.param("", marks=IS_TOP_LEVEL)])
+def test_equal_sidecars_of_renamed_exposure_directories_are_reported_at_once(watch, monkeypatch, prefix):
+    watch.start(NAMES, file_count=4)
+    for index in range(3):
+        for name in NAMES:
+            watch.write(f"{prefix}E{index}/{name}", 20 * index)
+        write_constant_sidecar(watch, f"{prefix}E{index}/config.json")
+        assert len(watch.plan_changes()) == 1
+    reported_paths = set()
+
+    def report_saved_files(image_id, files):
+        reported_paths.update(file.local_path for file in files)
+        return files
+
+    monkeypatch.setattr(watch.planner._versions, "_report_saved_files", report_saved_files)
+    for index in range(3):
+        (watch.directory / f"{prefix}E{index}").rename(watch.directory / f"{prefix}E{index}_done")
+    assert watch.plan_changes() == watch.plan_after(2) == {}
+    assert reported_paths == {path for path in watch.directory.rglob("*") if path.is_file()}
+
+
+HAS_OTHER_SUFFIX = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K376: the suffixes differ")
+
+
+@pytest.mark.parametrize("reference_suffix", ["", pytest.param(".fz", marks=HAS_OTHER_SUFFIX)])
+@pytest.mark.parametrize("has_exposure_id", [True, False])
+def test_undated_dead_detector_of_a_reused_path_stays_in_its_image(watch, reference_suffix, has_exposure_id):
+    watch.start([name + reference_suffix for name in NAMES], file_count=3)
+    for index in range(2):
+        cards = {"OBSID": index} if has_exposure_id else {}
+        for name in NAMES:
+            pixels = 0 * PIXELS if name == "a.fits" else None
+            path = watch.write(f"E/{name}", None, pixels, CCDNAME=name[0].upper(), **cards)
+            os.utime(path, (16 * index, 16 * index))
+        assert list((watch.plan_changes() | watch.plan_after(45)).values()) == [NAMES]
