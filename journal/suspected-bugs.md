@@ -43,7 +43,7 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 
 ## Examined, and left as they are
 
-- Simulator seeds 20180, 40566 and 40670 were K63's first wait, on a supplementary ID. Seed 40265 is K303.
+- Simulator seeds 20180, 40566 and 40670 were K63's first wait, on a supplementary ID. Seeds 40265, 61092 and 61191 are K303.
 - An image whose first result has crashes at an age of 50 to 60 s can be late, and is flagged. The alternative is a batch without those alerts (K195).
 - `verify` does not read the batches of a ledger that is down, as the manual says. Its siblings have the site's verified copy.
 - A reader whom a restored `deployment/` lacks must be added again before `revoke-reader`, which fails clearly until then. The manual has that step.
