@@ -14,7 +14,7 @@ drained after 150 s, images waited up to 314 s, and every check that needs a dra
 At b134a68, both seeds ran on 8 cores while most other work was confined to the other 24. Seed 904 passed with a wait of 38 s. In seed 921, 61 images waited 60 to 87 s, its last fault
 ended at the drain timeout, and `main` then lacked seven images. No check of saving, batches or alerts failed. At 20dca5e on all 32 cores, seed 921 passed with a wait of 17 s.
 
-At 03be329, an independent tester ran seeds 904, 921, 10751 and 10752 in pairs, while the host withheld 29 to 36% of the 32 cores and other clusters ran beside three of them.
+At 03be329, an independent tester ran seeds 904, 921, 10751 and 10752 in pairs, while the host withheld 29 to 36% of the 32 cores and other clusters ran beside them.
 None drained in time (`docs/guarantees.md`). In seed 921, the last host was replaced at the timeout, and the Ingest check then read that host's empty disk.
 At a load average of 175, the two longer runs took 26 minutes, and never saved most of their images. None was repeated on an idle machine.
 
