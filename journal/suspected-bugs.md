@@ -33,6 +33,7 @@ All of these come from a machine with a load average of 50 to 260 on 32 cores.
 - With both gateways incomplete, `polaris alerts` once used the reply of the cut-off one, with a warning, although the other had six newer batches.
 - A watched dead detector's gzipped file in a reused path was once split from its image under summit faults.
 - `abandon` exited with 1 before an emptied summit had listed its bucket.
+- At 03be329, the case of K61 failed twice under load: the reference timed out once, and the image had no batch after 240 s once. It took 211 s at b134a68, also under load.
 
 ## Seen outside a cluster
 
