@@ -1,7 +1,7 @@
 """Recovers the point sources that a filter for much wider sources has diluted.
 
 If the knots of a nebula pass for stars, a transient falls below the tolerance for a knot beside it.
-See journal/bug-k321-transients-in-a-nebula.md.
+See journal/bugs/subtraction/k321-transients-in-a-nebula.md.
 """
 
 import math

@@ -1,7 +1,7 @@
 """The pipeline "builtin-1": register, match, subtract, filter, and report the peaks of both signs.
 
 Stored manifests pin this ID. A correction of wrong results keeps it; a change to the meaning of a parameter
-or of an alert's fields needs a new one. See journal/registration.md.
+or of an alert's fields needs a new one. See journal/decisions/registration.md.
 """
 
 import math

@@ -1,4 +1,7 @@
-"""A separable filter that blurs, moves and scales an image in one pass. See journal/pipeline-vectors.md."""
+"""A separable filter that blurs, moves and scales an image in one pass.
+
+See journal/decisions/pipeline-vectors.md.
+"""
 
 import numpy as np
 from numpy.typing import NDArray

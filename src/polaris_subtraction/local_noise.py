@@ -1,7 +1,7 @@
 """The noise around a faint peak, which shows a noisy region that is narrower than a cell of the noise map.
 
 It comes from the second difference along y of the second differences along x, which sources barely affect.
-See journal/bug-k204-narrow-noisy-region.md.
+See journal/bugs/subtraction/k204-narrow-noisy-region.md.
 """
 
 import math

@@ -1,7 +1,7 @@
 """Checks the point-source profile, which the fluxes assume, against the shapes of the alerts.
 
 The profile comes from the narrowest sources of both images. If those are galaxies, it is too wide, and the
-flux of a point source is too high. See journal/galaxy-profiles.md.
+flux of a point source is too high. See journal/decisions/galaxy-profiles.md.
 """
 
 import math

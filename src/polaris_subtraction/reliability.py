@@ -1,4 +1,4 @@
-"""Rates how much each peak of a difference resembles a point source. See journal/reliability.md.
+"""Rates how much each peak of a difference resembles a point source. See journal/decisions/reliability.md.
 
 Three measures of shape enter. *Sharpness* is high if a few pixels hold the signal, as with a cosmic ray or a
 hot pixel, which the optics did not blur. *Elongation* is high if the signal continues along a line, as with

@@ -1,7 +1,7 @@
 """Chooses the stars that give the flux scale of a field with few bright stars.
 
 A median over mostly faint stars has an error that hides a large change of a bright one.
-See journal/bug-k302-bright-variable-among-faint-stars.md.
+See journal/bugs/subtraction/k302-bright-variable-among-faint-stars.md.
 """
 
 import numpy as np

@@ -1,6 +1,6 @@
 """Variation of the stars' width across an image, as a tilted detector or field curvature causes it.
 
-See journal/bug-k324-varying-seeing.md.
+See journal/bugs/subtraction/k324-varying-seeing.md.
 """
 
 from collections.abc import Callable

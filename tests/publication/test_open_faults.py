@@ -1,4 +1,4 @@
-"""States in which the commit still breaks a promise. See journal/bug-k48-two-batches.md."""
+"""States in which the commit still breaks a promise. See journal/bugs/commit/k48-two-batches.md."""
 
 import copy
 

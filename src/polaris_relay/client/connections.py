@@ -1,7 +1,7 @@
 """Pooled HTTPS connections to the cluster's nodes, authenticated by a client certificate.
 
 Requests use blocking sockets in threads. OpenSSL releases the interpreter lock, so concurrent uploads
-encrypt on several cores, and the pool is not tied to one event loop. See journal/ingest-client.md.
+encrypt on several cores, and the pool is not tied to one event loop. See journal/decisions/ingest-client.md.
 """
 
 import asyncio

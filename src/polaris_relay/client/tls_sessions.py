@@ -1,6 +1,6 @@
 """Lowers the cost of a subscriber's TLS handshakes: a fast key exchange, and session resumption.
 
-See journal/reconnection-storms.md.
+See journal/decisions/reconnection-storms.md.
 """
 
 import contextlib

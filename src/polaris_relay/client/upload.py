@@ -30,7 +30,7 @@ MAX_UPLOADS_PER_RELAY = 4
 """Enough to overlap one upload's sync with the next transfers, and few enough that files finish in order."""
 _MIN_BATCH_BYTES = 256 * 1024
 MAX_BATCH_BYTES = 2 * 1024**2
-"""No file of a batch is forwarded before all are durable (journal/ingest-client.md)."""
+"""No file of a batch is forwarded before all are durable (journal/decisions/ingest-client.md)."""
 _MAX_HASH_THREADS = min(8, os.cpu_count() or 1)
 HEALTH_CHECK_INTERVAL_S = 0.1
 _STALL_TIMEOUT_S = 10.0

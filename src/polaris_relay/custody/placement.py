@@ -1,7 +1,7 @@
 """The placement function: which relays of a site should hold a file.
 
 Consecutive placement indexes spread evenly over the relays, and appending a relay to a site moves only
-the files that the new relay takes. See journal/placement.md.
+the files that the new relay takes. See journal/decisions/placement.md.
 """
 
 import functools

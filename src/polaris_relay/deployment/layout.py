@@ -16,7 +16,7 @@ FIRST_HTTP_PORT = 8400
 DEFAULT_DATA_ROOT = "/var/lib/polaris"
 LOOPBACK_HOST = "127.0.0.1"
 MIN_RELAYS_PER_SITE = 4
-"""One relay's interpreter lock limits it to about half of 10 Gb/s (journal/data-path-designs.md)."""
+"""One relay's interpreter lock limits it to about 5 Gb/s (journal/decisions/data-path-designs.md)."""
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,7 @@
 """Reads the headers and the HDU structure of local FITS files, without decoding pixels.
 
 Ingest needs a few keywords of every file before the first byte moves, and cannot afford astropy's import
-and parsing time (journal/ingest-client.md).
+and parsing time (journal/decisions/ingest-client.md).
 """
 
 import contextlib

@@ -30,7 +30,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.security.tokens import TokenClaims
 
 ANNOUNCEMENT_DELAY_S = 0.3
-"""Exceeds the fan-out of a healthy gateway (journal/standby-announcements.md)."""
+"""Exceeds the fan-out of a healthy gateway (journal/decisions/standby-announcements.md)."""
 _MAX_EXTRA_DELAY_S = 1.0
 _CONNECTIONS_PER_STEP = 16
 _STEP_INTERVAL_S = 0.001

@@ -1,7 +1,8 @@
 """An asyncio transport that runs TLS directly on a non-blocking socket.
 
 The TLS transports of asyncio and uvloop encrypt into memory buffers that keep their peak size. This one
-encrypts only what the kernel accepts, and an idle connection holds no buffer. See journal/fan-out.md.
+encrypts only what the kernel accepts, and an idle connection holds no buffer.
+See journal/decisions/fan-out.md.
 """
 
 import asyncio

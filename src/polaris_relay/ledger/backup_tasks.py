@@ -3,7 +3,8 @@
 The straggler keeps its work, and the first result for a detector counts, so a wrong decision costs only the
 repeated work. Timeouts are relative to the siblings' progress, so equally loaded relays start no backup.
 A relay that has just fallen silent or restarted gets no such time: its unfinished tasks are repeated at once.
-Only the standby site needs this, because it publishes in place of a slow primary. See journal/slow-relay.md.
+Only the standby site needs this, because it publishes in place of a slow primary.
+See journal/decisions/slow-relay.md.
 """
 
 import dataclasses

@@ -2,7 +2,7 @@
 
 Sites are ranked: archives, primary, source, standby. An object's second copy belongs at the first site that
 is reachable and has the object, two hosts and space. No message assigns it: each site decides from the
-current inventories. See journal/second-copy.md.
+current inventories. See journal/decisions/second-copy.md.
 
 A site starts a copy in the gap between two images, and only while no other site lists it as planned. It
 drops a plan that it has not started when a preceding site has one. So one site copies at a time, until an

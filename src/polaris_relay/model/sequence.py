@@ -39,7 +39,7 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
     """An immutable set of sequence numbers. Iteration is lazy, oldest first.
 
     After years a set has a thousand epochs, and the other operand is either small or nearly equal. The
-    operators do no range arithmetic on the remaining epochs (journal/catalog-scale.md).
+    operators do no range arithmetic on the remaining epochs (journal/decisions/catalog-scale.md).
     """
 
     epochs: dict[int, RangeSet] = {}

@@ -3,7 +3,7 @@
 The ledger's thread summarizes at most _MAX_INLINE_OBJECTS objects in one step, which costs as much as a
 status request. The query process reads and encodes a longer listing from read-only connections. It takes
 one listing at a time, and none while a fresh image is in progress: even at the lowest priority, it slows down
-the pipeline on a host that they share (journal/query-isolation.md).
+the pipeline on a host that they share (journal/decisions/query-isolation.md).
 """
 
 import asyncio

@@ -1,7 +1,7 @@
 """The relay process.
 
 The workers and the store take longest to become ready, so they start before this process has imported
-the transport and the HTTP server (journal/site-recovery.md).
+the transport and the HTTP server (journal/decisions/site-recovery.md).
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 A decompressed file keeps its dither and loses its quantization step. Dither is uniform and uncorrelated,
 which the noise of sky is not. HCOMPRESS with a scale also changes the padding's pixels near its edge.
-See journal/bug-k239-padding-with-unknown-error.md.
+See journal/bugs/subtraction/k239-padding-with-unknown-error.md.
 """
 
 from collections.abc import Iterator

@@ -1,6 +1,6 @@
 """Sets the pixels that are not sky to NaN: overscan, and padding with a constant value.
 
-See journal/pixels-that-are-not-sky.md.
+See journal/decisions/pixels-that-are-not-sky.md.
 """
 
 import math

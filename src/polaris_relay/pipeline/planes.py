@@ -1,6 +1,6 @@
 """Tells from the pixels whether an unlabelled HDU is a mask or variance map of another, or shows other sky.
 
-See journal/extension-selection.md.
+See journal/decisions/extension-selection.md.
 """
 
 from dataclasses import dataclass

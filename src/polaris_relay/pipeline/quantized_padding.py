@@ -3,7 +3,7 @@
 Invariant: every pixel of padding is within its quantization error of one value. Noise moves a share of the
 sky's pixels out of that range, so sky fills only small blocks, and has outliers between them. A region whose
 noise the quantization may have removed is ambiguous, and gets a warning.
-See journal/bug-k178-quiet-sky-masked.md.
+See journal/bugs/subtraction/k178-quiet-sky-masked.md.
 """
 
 import math

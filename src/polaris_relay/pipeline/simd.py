@@ -2,7 +2,8 @@
 
 LLVM splits a vector into as many registers as the processor needs, so the code and its results are the same
 on every processor. The operators work lane by lane, on two vectors of one type or on a vector and a scalar.
-A shift by the lane's width or more is undefined. No function checks bounds. See journal/pipeline-vectors.md.
+A shift by the lane's width or more is undefined. No function checks bounds.
+See journal/decisions/pipeline-vectors.md.
 """
 
 # mypy: allow-untyped-calls

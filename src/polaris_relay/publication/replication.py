@@ -61,7 +61,7 @@ logger = logging.getLogger(__name__)
 _RECENT_BATCH_COUNT = 2
 """Batches that can be within their deadline at once, at a 35 s cadence and a 60 s deadline."""
 _FETCH_BATCH_COUNT = 8
-"""The source loads every batch of a request at once, for each requester (journal/ledger-memory.md)."""
+"""The source loads all batches of a request at once, per requester (journal/decisions/ledger-memory.md)."""
 _MAX_TIMEOUT_DOUBLINGS = 3
 _GATEWAY_OVERDUE_MARGIN_S = 0.1
 """Subscribers wait for this, and a needless copy costs only one batch on a link."""

@@ -170,7 +170,8 @@ class FileStore:
         """Make a fresh file that arrived as one chunk readable while it is written. Yields whether it is.
 
         The write takes many system calls, each of which waits for the interpreter lock behind the event
-        loop. Neither the next hop nor the pipeline needs to wait for that (journal/headline-latency.md).
+        loop. Neither the next hop nor the pipeline needs to wait for that.
+        See journal/decisions/headline-latency.md.
         """
         file = chunk.file
         is_served = (

@@ -1,4 +1,4 @@
-"""Fills numba's cache before a local cluster starts. See journal/first-start.md."""
+"""Fills numba's cache before a local cluster starts. See journal/decisions/first-start.md."""
 
 import asyncio
 import contextlib

@@ -1,4 +1,4 @@
-"""Decides when pixels give way to more urgent work. Sans-I/O. journal/bulk-pause.md has the measurements.
+"""Decides when pixels give way to more urgent work. Sans-I/O. See journal/decisions/bulk-pause.md.
 
 Class order alone is not enough: bulk that has started shares the link's queue and the relay's event loop with
 whatever comes later. So the policy has three levels:

@@ -1,7 +1,7 @@
 """Rate estimation of one channel, and the transfer limits that follow from it. Sans-I/O.
 
 Invariant: an estimate falls only while the sender is saturating the channel, so it survives idle periods.
-journal/transport-streams.md has the measurements behind the constants.
+journal/decisions/transport-streams.md has the measurements behind the constants.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Corrects two failure modes of BBR in a pool of streams. See journal/transport-congestion.md.
+"""Corrects two failure modes of BBR in a pool of streams. See journal/decisions/transport-congestion.md.
 
 A stream that left start-up early, because a host stalled or the link was slower then, gains only 25% in
 eight round trips, so it is returned to start-up. A stream that its send buffer limits never leaves start-up

@@ -1,4 +1,4 @@
-"""Keeps TLS handshakes from delaying heartbeats. journal/handshake-storms.md has the measurements.
+"""Keeps TLS handshakes from delaying heartbeats. journal/decisions/handshake-storms.md has the measurements.
 
 A relay that opens all its streams at once can stay silent past the link timeout. Its peers then end their
 sessions, which makes it open all its streams again.

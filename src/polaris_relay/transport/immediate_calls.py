@@ -1,7 +1,7 @@
 """Socket calls that never block, and therefore keep the interpreter lock.
 
 The `socket` module releases the lock around every call. Behind a relay's busy threads, the event loop then
-waits far longer to get it back than the call took. See journal/encrypted-streams.md.
+waits far longer to get it back than the call took. See journal/decisions/encrypted-streams.md.
 """
 
 import ctypes

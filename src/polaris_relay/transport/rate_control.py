@@ -28,7 +28,7 @@ _RESTART_SAMPLE_COUNT = 3
 _MIN_STREAM_BYTES_PER_S = 32 * 1024
 """At this rate a stream still delivers a block in 2 s."""
 _THROTTLED_LINK_BYTES_PER_S = 250_000
-"""A fifth of a 10 Mb/s link. A lower rate delays the streams' return (journal/racing-messages.md)."""
+"""A fifth of 10 Mb/s. A lower rate delays the streams' return (journal/decisions/racing-messages.md)."""
 _MAX_MODEL_AGE_S = 8.0
 """After 10 s, BBR's PROBE_RTT would stop all streams together for 0.2 s and two round trips.
 

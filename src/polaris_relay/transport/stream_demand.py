@@ -1,7 +1,7 @@
 """The number of data streams that one end of a session requires for sending. Sans-I/O.
 
 Invariant: the count is a minimum that follows from the topology and the kind of link, plus what the traffic
-of the last _URGENT_RETENTION_S required. journal/transport-pools.md has the measurements.
+of the last _URGENT_RETENTION_S required. journal/decisions/transport-pools.md has the measurements.
 """
 
 import math

@@ -4,7 +4,7 @@ A timeout cannot tell a stopped stream from a slow link. So the oldest transfer 
 *hedge*: a transfer of the same size on another stream. The hedge's delivery time is what the link needs.
 
 Invariant: a stream is closed only if it delivered nothing in _CLOSE_DELIVERY_COUNT times the delivery time of
-a hedge, so no link is reset for being slow. journal/stopped-streams.md has the measurements.
+a hedge, so no link is reset for being slow. journal/decisions/stopped-streams.md has the measurements.
 """
 
 import weakref

@@ -1,4 +1,4 @@
-"""Brings a reference onto the pixel grid of a science image. See journal/registration.md."""
+"""Brings a reference onto the pixel grid of a science image. See journal/decisions/registration.md."""
 
 import contextlib
 from collections.abc import Iterator

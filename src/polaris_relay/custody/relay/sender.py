@@ -36,7 +36,8 @@ SUBSTITUTION_DELAY_S = 5.0
 RECONNECTION_GRACE_S = 2.0
 """The relays of a site reconnect one by one. For this long after the first, a push waits for its own relay.
 
-Otherwise the first relay would get every waiting file, and lack most references (journal/site-recovery.md).
+Otherwise the first relay would get every waiting file, and lack most references.
+See journal/decisions/site-recovery.md.
 """
 RESUMPTION_TIMEOUT_S = 10.0
 """Requested files resume by themselves after an outage this brief, without waiting for a new request."""

@@ -1,6 +1,6 @@
 """Finds the undefined pixels whose marker HCOMPRESS with a scale has changed like any other value.
 
-See journal/bug-k322-hcompress-undefined-pixels.md.
+See journal/bugs/subtraction/k322-hcompress-undefined-pixels.md.
 """
 
 import itertools

@@ -5,7 +5,7 @@ that gives the number of low bits per difference; the high bits are unary.
 
 The decoders of astropy and imagecodecs read one byte at a time and would use the whole CPU budget of a
 detector. The codes of one tile depend on each other, so this one decodes several tiles in step, one in each
-SIMD lane. See journal/rice-decoding.md.
+SIMD lane. See journal/decisions/rice-decoding.md.
 """
 
 import itertools

@@ -80,7 +80,7 @@ class AuditOptions(NamedTuple):
     """Whether ledgers still lose disks after a host has died, as the fault model allows.
 
     It changes the faults of a seed, so it is off to keep earlier results comparable. Set it for every new
-    seed. See journal/extra-faults.md.
+    seed. See journal/decisions/extra-faults.md.
     """
     has_object_store: bool = False
     """Whether the archive keeps its images in a MinIO bucket, which has faults of its own.

@@ -6,7 +6,7 @@ from polaris_relay.testbed.network.netns import NetnsEmulator, check_netns_suppo
 from polaris_relay.testbed.network.proxy import PROXY_LIMITATIONS, ProxyEmulator
 
 _MIN_NETNS_CORE_COUNT = 4
-"""With fewer cores, packet forwarding starves the nodes. See journal/first-start.md."""
+"""With fewer cores, packet forwarding starves the nodes. See journal/decisions/first-start.md."""
 
 
 async def select_emulator(requested: NetworkName | None) -> tuple[type[NetworkEmulator], str | None]:

@@ -1,0 +1,21 @@
+# K64: Images wait with 30 nodes on 8 cores (open)
+
+**Found by.** The audit.
+
+**Symptom.** At commit afd3b95, images waited 62 to 185 s with a path up (`../../decisions/backlog-overload.md`).
+
+**Cause.** Probably a lack of CPU time: in a 20 s sample of seed 904, the 8 cores were 6% idle and the host withheld 10%. No single wait was traced. K13, K57, K58 and K65 each made fresh images wait behind late work, and may explain it.
+
+**Fix.** None of its own. At commit 1eed537, seeds 904 and 921 each ran once on 8 cores that other processes also used, at a load average of 71 to 78 on 32.
+The longest waits were 31 and 53 s. Seed 904 passed every check. In seed 921, every batch was delivered, but the first comparison of the copies had not ended 150 s after the
+last readout. On all cores at 2c0c43f, seed 27461 failed P2, P4 (96 s) and Recovery at a load average of 125, and passed at 89. At 9cb0340, seed 921 ran on 8 cores that it shared, at a load average of 143. It had not
+drained after 150 s, images waited up to 314 s, and every check that needs a drained cluster failed. None has run on 8 cores of an idle machine.
+
+At b134a68, both seeds ran on 8 cores while most other work was confined to the other 24. Seed 904 passed with a wait of 38 s. In seed 921, 61 images waited 60 to 87 s, its last fault
+ended at the drain timeout, and `main` then lacked seven images. No check of saving, batches or alerts failed. At 20dca5e on all 32 cores, seed 921 passed with a wait of 17 s.
+
+At 03be329, an independent tester ran seeds 904, 921, 10751 and 10752 in pairs, while the host withheld 29 to 36% of the 32 cores and other clusters ran beside them.
+None drained in time (`docs/guarantees.md`). In seed 921, the last host was replaced at the timeout, and the Ingest check then read that host's empty disk.
+At a load average of 175, the two longer runs took 26 minutes, and never saved most of their images. None was repeated on an idle machine.
+
+**Test.** `tests/testbed/test_audit_on_eight_cores.py` runs seed 921 if `POLARIS_AUDIT` is set. It has not been run in that form. Its expected failure is not strict, because the result depends on the speed of the cores.
