@@ -125,6 +125,26 @@ class LinkConfig(_Table, frozen=True):
     """Which nodes the link joins. A gateway link carries only committed batches, and no routed traffic."""
 
 
+class InstrumentConfig(_Table, frozen=True):
+    """One `[instruments.NAME]` table. An instrument without a table has these defaults."""
+
+    keywords: KeywordMap | None = None
+    """Defaults to the `[keywords]` table."""
+    exposure_cards: tuple[str, ...] = ()
+    """The header cards whose values identify an exposure. Defaults to `OBSID`, or else the header's time."""
+    ignored_detectors: tuple[str, ...] = ()
+    """Detectors that are only archived, such as wavefront sensors."""
+    pipeline_id: str | None = None
+    """Defaults to the active pipeline."""
+    deadline_s: PositiveFloat | None = None
+    """Defaults to the cluster's."""
+    weight: PositiveFloat = 1.0
+    """The instrument's share of links and workers under contention."""
+
+
+_DEFAULT_INSTRUMENT = InstrumentConfig()
+
+
 class ClusterConfig(_Table, frozen=True, dict=True):
     """After loading, every path is absolute."""
 
@@ -135,12 +155,22 @@ class ClusterConfig(_Table, frozen=True, dict=True):
     pipelines: dict[str, dict[str, bool | int | float | str]] = {}
     """Parameters by pipeline ID."""
     keywords: KeywordMap = COMMON_KEYWORDS
+    instruments: dict[str, InstrumentConfig] = {}
     format_version: Literal[1] = 1
 
     @property
     def source_path(self) -> Path | None:
         """The file that `load_config` has read. It is no field, so a modified copy has none."""
         return vars(self).get("source_path")
+
+    def get_instrument(self, instrument: str | None) -> InstrumentConfig:
+        return self.instruments.get(instrument or "", _DEFAULT_INSTRUMENT)
+
+    def get_deadline_s(self, instrument: str | None) -> float:
+        return self.get_instrument(instrument).deadline_s or self.settings.deadline_s
+
+    def get_keywords(self, instrument: str | None) -> KeywordMap:
+        return self.get_instrument(instrument).keywords or self.keywords
 
     def get_site(self, role: SiteRole) -> str:
         """Return the one site whose role is source, standby or primary."""

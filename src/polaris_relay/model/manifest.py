@@ -30,6 +30,12 @@ class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
     field: Label | None = None
     band: Label | None = None
     is_calibration: bool = False
+    instrument: Label | None = None
+    """The camera's name. None if neither the caller nor `INSTRUME` states one."""
+    key: Label | None = None
+    """The exposure key that each of the image's files states. Equal keys of one instrument are one image."""
+    is_archive_only: bool = False
+    """The image is stored without subtraction, alerts or alarms."""
 
     def has_equal_labels(self, other: "Exposure") -> bool:
         """Return whether the exposures differ at most in `readout_time`."""
@@ -77,6 +83,18 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
             return False
         names = self.fingerprints.keys() & other.fingerprints.keys()
         return bool(names.difference(self.sidecar_names)) or 0 < len(names) == self.declared_count
+
+
+class WithheldReason(enum.StrEnum):
+    """Why a stored science file gets no alerts until an operator releases it."""
+
+    NO_EXPOSURE_KEY = "no_exposure_key"
+    KEY_REUSED = "key_reused"
+    """The file has the image's key, but evidence shows that it is of another exposure."""
+    REPEATED_PIXELS = "repeated_pixels"
+    """An image with another key has the same pixels."""
+    PREDATES_KEYS = "predates_keys"
+    """The file is older than the import of a watcher's journal without keys, which does not list it."""
 
 
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):

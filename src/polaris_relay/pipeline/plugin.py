@@ -8,9 +8,11 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from polaris_relay.fits.header import Header
+from polaris_relay.model.alert_flags import AlertFlag
 from polaris_relay.pipeline.extra_columns import parse_declaration
 
 __all__ = [
+    "AlertFlag",
     "Detections",
     "Header",
     "Image",
@@ -44,6 +46,8 @@ class Image:
     hdu_index: int
     compute_sky_positions: Callable[[NDArray[np.float64]], NDArray[np.float64]] = _get_unknown_positions
     """Maps zero-based (x, y) rows of the file to ICRS (ra, dec) in degrees; NaN without a usable WCS."""
+    gain: float | None = None
+    """Electrons for each unit of `pixels`, as the header states it. None if it states none."""
 
 
 @dataclass(frozen=True)
@@ -71,6 +75,14 @@ class Detections:
     """Why the detections may be incomplete. Subscribers see it among the batch's problems."""
     extras: Mapping[str, ArrayLike] = field(default_factory=dict)
     """The columns of `declare_extra_fields`. None, a masked or non-finite value and empty text are null."""
+    flags: ArrayLike | None = None
+    """The AlertFlag bits of each detection. None if the pipeline raises no flags."""
+    reference_distance: ArrayLike | None = None
+    """Science pixels to the nearest source of the reference. NaN where the reference has none."""
+    reference_flux: ArrayLike | None = None
+    """The flux of that source, in the units of the science image. NaN where the reference has none."""
+    limiting_flux: float | None = None
+    """The flux of a point source that the image's typical pixel detects at 5 sigma. None if unknown."""
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]
