@@ -29,6 +29,9 @@ app = create_app()
 PATHS_ARGUMENT = typer.Argument(metavar="PATH", help="Files or directories.")
 FieldOption = Annotated[str | None, typer.Option(help="Sky field. Default: the FITS headers.")]
 BandOption = Annotated[str | None, typer.Option(help="Filter band. Default: the FITS headers.")]
+InstrumentOption = Annotated[
+    str | None, typer.Option(metavar="NAME", help="The camera, or '' for none. Default: INSTRUME.")
+]
 WaitOption = Annotated[
     Milestone,
     typer.Option(help="Return when the summit (held), two sites (saved) or both processing sites hold it."),
@@ -70,12 +73,11 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
         details.append(f"partial: {len(status.missing_files)} missing")
     if status.abandoned_files:
         details.append(f"partial: {len(status.abandoned_files)} abandoned")
-    details += [
-        f"{name} {value}" for name, value in (("field", exposure.field), ("band", exposure.band)) if value
-    ]
+    labels = {"instrument": exposure.instrument, "field": exposure.field, "band": exposure.band}
+    details += [f"{name} {value}" for name, value in labels.items() if value]
     if reference_id is not None:
         details.append(f"reference {reference_id}")
-    elif not any(entry.detector for entry in manifest.entries):
+    elif exposure.is_archive_only or not any(entry.detector for entry in manifest.entries):
         details.append("only archived")
     elif object_key.kind is ObjectKind.IMAGE:
         details.append("calibration frame" if exposure.is_calibration else "no matching reference")
@@ -98,6 +100,14 @@ def ingest_image(
     band: BandOption = None,
     is_calibration: Annotated[
         bool | None, typer.Option("--calibration/--science", help="Frame type. Default: the FITS headers.")
+    ] = None,
+    instrument: InstrumentOption = None,
+    archive_only: Annotated[
+        bool | None,
+        typer.Option(
+            "--archive-only",
+            help="Store without alerts or alarms. Default: by the frame type, such as FOCUS.",
+        ),
     ] = None,
     wait: WaitOption = Milestone.HELD,
     resubmit: Annotated[
@@ -156,6 +166,8 @@ def ingest_image(
             field=field,
             band=band,
             is_calibration=is_calibration,
+            instrument=instrument,
+            archive_only=archive_only,
         )
         options = WatchOptions(settle_s, file_count, image_id_pattern, resubmit)
         notices = saved_directory and SavedNotices(saved_directory, watch_directory)
@@ -193,6 +205,8 @@ def ingest_image(
             field=field,
             band=band,
             is_calibration=is_calibration,
+            instrument=instrument,
+            archive_only=archive_only,
             wait=wait,
             resubmit=resubmit,
             timeout_s=timeout_s,

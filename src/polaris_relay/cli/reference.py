@@ -9,6 +9,7 @@ from polaris_relay.cli.ingest import (
     PATHS_ARGUMENT,
     BandOption,
     FieldOption,
+    InstrumentOption,
     JournalDirectoryOption,
     TimeoutOption,
     WaitOption,
@@ -36,6 +37,7 @@ def add_reference(
     reference_id: Annotated[str, typer.Option(help="Unique ID. To replace a reference, add a new ID.")],
     field: FieldOption = None,
     band: BandOption = None,
+    instrument: InstrumentOption = None,
     wait: WaitOption = Milestone.DISTRIBUTED,
     timeout_s: TimeoutOption = None,
     journal_directory: JournalDirectoryOption = None,
@@ -48,7 +50,14 @@ def add_reference(
     config = load_config(config_path)
     with IngestClient(config, journal_directory) as client, show_progress(reference_id) as update:
         status = client.add_reference(
-            paths, reference_id, field=field, band=band, wait=wait, timeout_s=timeout_s, on_progress=update
+            paths,
+            reference_id,
+            field=field,
+            band=band,
+            instrument=instrument,
+            wait=wait,
+            timeout_s=timeout_s,
+            on_progress=update,
         )
     print_submission(status, as_json)
     primary_site = config.get_site(SiteRole.PRIMARY)
@@ -91,6 +100,7 @@ def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> N
             [
                 {
                     "reference_id": reference.object_key.object_id,
+                    "instrument": reference.exposure.instrument,
                     "field": reference.exposure.field,
                     "band": reference.exposure.band,
                     "added_time": format_time(reference.exposure.readout_time),
@@ -112,7 +122,11 @@ def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> N
             format_bytes(reference.total_bytes),
             *reference.copies.values(),
             "retired" if reference.retired else "partial" if reference.partial else "usable",
+            reference.exposure.instrument,
         )
         for reference in listing.objects
     )
-    print_table(["REFERENCE", "FIELD", "BAND", "ADDED", "SIZE", *map(str.upper, config.sites), "STATE"], rows)
+    print_table(
+        ["REFERENCE", "FIELD", "BAND", "ADDED", "SIZE", *map(str.upper, config.sites), "STATE", "INSTRUMENT"],
+        rows,
+    )

@@ -5,11 +5,13 @@ import re
 import stat
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.fits.description import describe_files
 from polaris_relay.fits.files import read_fits_headers
 from polaris_relay.fits.header import Header
@@ -19,10 +21,11 @@ from polaris_relay.fits.keywords import (
     KeywordMap,
     find_band,
     find_field,
+    find_instrument,
 )
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, validate_identifier
+from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
 
 logger = logging.getLogger(__name__)
@@ -38,6 +41,9 @@ _CALIBRATED_PATTERN = re.compile(
     re.IGNORECASE,
 )
 """A calibration that was applied to the frame, which says nothing about the frame's type."""
+_ARCHIVE_ONLY_PATTERN = re.compile(
+    r"(?<![a-z])(focus|eng[-_ ]?test|engineering|cwfs|spectr(um|a|oscopy|oscopic))(?![a-z])", re.IGNORECASE
+)
 
 
 def list_input_files(paths: InputPaths) -> list[Path]:
@@ -82,28 +88,40 @@ def create_declaration(
     field: str | None = None,
     band: str | None = None,
     is_calibration: bool | None = None,
-    keywords: KeywordMap = COMMON_KEYWORDS,
+    instrument: str | None = None,
+    archive_only: bool | None = None,
+    config: ClusterConfig | None = None,
+    keywords: KeywordMap | None = None,
 ) -> Declaration:
-    """Describe `files`. `readout_time` (Unix seconds) defaults to now, and the rest to the FITS headers."""
+    """Describe `files`. `readout_time` (Unix seconds) defaults to now, and the rest to the FITS headers.
+
+    An empty `instrument` states that there is none. `keywords` defaults to the instrument's in `config`.
+    """
     readout_time = time.time() if readout_time is None else readout_time
     if reference_id is not None:
         validate_identifier(reference_id, "reference ID")
     headers = read_fits_headers(files)
 
-    def find_label(name: str, find: Callable[[Header, KeywordMap], HeaderLabel]) -> str | None:
-        labels = [find(header, keywords) for header in headers.values()]
-        return _choose_common_value(labels, f"{name} of {object_key}")
+    def find_label(name: str, find: Callable[[Header], HeaderLabel]) -> str | None:
+        labels = {path: find(header) for path, header in headers.items()}
+        if object_key.kind is ObjectKind.REFERENCE:
+            _check_single_value(labels, name, object_key)
+        return _choose_common_value(list(labels.values()), f"{name} of {object_key}")
 
-    if is_calibration is None:
-        frame_type = find_label("frame type", _find_frame_type)
-        is_calibration = (
-            _CALIBRATION_PATTERN.search(_CALIBRATED_PATTERN.sub("", frame_type or "")) is not None
-        )
+    instrument = find_label("instrument", find_instrument) if instrument is None else instrument.strip()
+    keywords = keywords or (config.get_keywords(instrument) if config else COMMON_KEYWORDS)
+    if is_calibration is None and object_key.kind is ObjectKind.IMAGE:
+        frame_type = find_label("frame type", _find_frame_type) or ""
+        is_calibration = _CALIBRATION_PATTERN.search(_CALIBRATED_PATTERN.sub("", frame_type)) is not None
+        if archive_only is None and not is_calibration:
+            archive_only = _ARCHIVE_ONLY_PATTERN.search(frame_type) is not None
     exposure_fields = {
         "readout_time": readout_time,
-        "field": field or find_label("field", find_field),
-        "band": band or find_label("band", find_band),
-        "is_calibration": is_calibration,
+        "field": field or find_label("field", partial(find_field, keywords=keywords)),
+        "band": band or find_label("band", partial(find_band, keywords=keywords)),
+        "is_calibration": bool(is_calibration),
+        "instrument": instrument or None,
+        "is_archive_only": bool(archive_only),
     }
     try:
         exposure = msgspec.convert(exposure_fields, Exposure)
@@ -113,8 +131,19 @@ def create_declaration(
     return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=total_bytes)
 
 
-def _find_frame_type(header: Header, _keywords: KeywordMap) -> HeaderLabel:
+def _find_frame_type(header: Header) -> HeaderLabel:
     return HeaderLabel(next(filter(None, map(header.get_text, _FRAME_TYPE_KEYWORDS)), None))
+
+
+def _check_single_value(labels: Mapping[Path, HeaderLabel], name: str, key: ObjectKey) -> None:
+    """Raise InvalidInputError if the headers of a reference state several values of the label `name`."""
+    paths = {label.value: path for path, label in reversed(list(labels.items())) if label.value}
+    if len(paths) > 1:
+        examples = ", ".join(f"{value!r} in {path}" for value, path in sorted(paths.items())[:3])
+        raise InvalidInputError(
+            f"the files of {key} state {len(paths)} {name}s, such as {examples}: add one reference for "
+            f"each {name}, or pass --{name} if they are one reference"
+        )
 
 
 def _choose_common_value(labels: Sequence[HeaderLabel], subject: str) -> str | None:

@@ -218,6 +218,8 @@ class AsyncIngestClient(AsyncClient):
         field: str | None = None,
         band: str | None = None,
         is_calibration: bool | None = None,
+        instrument: str | None = None,
+        archive_only: bool | None = None,
         wait: Milestone = Milestone.HELD,
         resubmit: bool = False,
         timeout_s: float | None = None,
@@ -225,7 +227,7 @@ class AsyncIngestClient(AsyncClient):
     ) -> ObjectStatus:
         """Submit the files and directories in `paths` as one image, and return when it reaches `wait`.
 
-        `readout_time` (Unix seconds) defaults to now; `field`, `band` and `is_calibration` default to the
+        `readout_time` (Unix seconds) defaults to now, and `field` to `archive_only` default to the
         FITS headers. Pass `resubmit` if the image may have been submitted without this client's journal.
         Raises ConflictError if `image_id` already names other bytes, or is sealed with another given label.
         """
@@ -241,12 +243,15 @@ class AsyncIngestClient(AsyncClient):
             field=field,
             band=band,
             is_calibration=is_calibration,
-            keywords=self.config.keywords,
+            instrument=instrument,
+            archive_only=archive_only,
+            config=self.config,
         )
         status = await self._submit_files(
             object_key, describe_files, files, Milestone(wait), resubmit, timeout_s, on_progress
         )
-        _check_labels(status, field=field, band=band, is_calibration=is_calibration)
+        _check_labels(status, field=field, band=band, instrument=instrument and instrument.strip())
+        _check_labels(status, is_calibration=is_calibration, is_archive_only=archive_only)
         return status
 
     async def add_reference(
@@ -256,6 +261,7 @@ class AsyncIngestClient(AsyncClient):
         *,
         field: str | None = None,
         band: str | None = None,
+        instrument: str | None = None,
         wait: Milestone = Milestone.DISTRIBUTED,
         timeout_s: float | None = None,
         on_progress: ProgressCallback | None = None,
@@ -265,10 +271,13 @@ class AsyncIngestClient(AsyncClient):
         files = await self._list_submitted_paths(object_key, paths)
         with self._record_failure(object_key, files):
             declaration = await asyncio.to_thread(
-                create_declaration, object_key, files, field=field, band=band, keywords=self.config.keywords
+                partial(
+                    create_declaration, field=field, band=band, instrument=instrument, config=self.config
+                ),
+                *(object_key, files),
             )
         status = await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
-        _check_labels(status, field=field, band=band)
+        _check_labels(status, field=field, band=band, instrument=instrument and instrument.strip())
         return status
 
     async def _list_submitted_paths(self, object_key: ObjectKey, paths: InputPaths) -> list[Path]:
@@ -640,7 +649,7 @@ class AsyncIngestClient(AsyncClient):
         def get_upload_class() -> UploadClass:
             if key.kind is not ObjectKind.IMAGE:
                 return UploadClass.BULK
-            if exposure.is_calibration:
+            if not exposure.is_science:
                 return UploadClass.CALIBRATION
             is_fresh = is_within_deadline(time.time() - exposure.readout_time, self._settings)
             return UploadClass.FRESH if is_fresh else UploadClass.BULK

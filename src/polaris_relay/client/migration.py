@@ -54,5 +54,5 @@ async def _read_detectors(client: AsyncOperatorClient, key: ObjectKey, names: se
     with tempfile.TemporaryDirectory() as directory:
         await download_object(client, key, Path(directory), file_names=names)
         paths = [Path(directory, name) for name in sorted(names)]
-        declaration = await asyncio.to_thread(create_declaration, key, paths, keywords=client.config.keywords)
+        declaration = await asyncio.to_thread(create_declaration, key, paths, config=client.config)
     return {file.name: file.detector or file.name for file in declaration.files if file.is_image}

@@ -147,6 +147,10 @@ def list_detector_names(header: Header, keywords: KeywordMap) -> list[str | None
     return [shorten_label(header.get_text(keyword)) for keyword in _DETECTOR_KEYWORDS]
 
 
+def find_instrument(header: Header) -> HeaderLabel:
+    return HeaderLabel(shorten_label(header.get_text("INSTRUME")))
+
+
 def find_field(header: Header, keywords: KeywordMap) -> HeaderLabel:
     if mapped := list_keywords(keywords.field):
         field = _join_values(header, mapped)

@@ -160,6 +160,7 @@ class EncodedBatch:
             reference_id=self.served.reference_id,
             pipeline_id=self.served.pipeline_id,
             field=self.served.field,
+            instrument=self.served.instrument,
         )
 
     def list_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:

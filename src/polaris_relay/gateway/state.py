@@ -24,6 +24,7 @@ class ServedBatch(msgspec.Struct, frozen=True):
     reference_id: str | None
     pipeline_id: str | None
     field: str | None
+    instrument: str | None
     processing_site: str
     publication_time: float
     readout_time: float
@@ -37,7 +38,8 @@ class ServedBatch(msgspec.Struct, frozen=True):
         manifest = batch.manifest
         times = batch.publication_time, manifest.exposure.readout_time, readout_monotonic
         inputs = get_batch_inputs(manifest)
-        origin = inputs.reference_id, inputs.pipeline_id, manifest.exposure.field, batch.processing_site
+        labels = manifest.exposure.field, manifest.exposure.instrument
+        origin = inputs.reference_id, inputs.pipeline_id, *labels, batch.processing_site
         return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic())
 
     @property

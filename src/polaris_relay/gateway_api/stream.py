@@ -45,8 +45,8 @@ CURSOR_HEADER = "Last-Event-ID"
 """Resumes either form of the stream, and overrides `start`. A cursor is opaque ASCII."""
 SCHEMA_VERSION_HEADER = "Polaris-Schema-Version"
 """The latest schema version that the client reads. It is a header because gateways ignore unknown headers."""
-STREAM_VERSION = 4
-"""The latest value of that header. Versions 2 and 3 lack the fields that `gateway_api.stream_codec` lists."""
+STREAM_VERSION = 5
+"""The latest value of that header. Versions 2 to 4 lack the fields that `gateway_api.stream_codec` lists."""
 BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that gateway_api.stream_codec.StreamDecoder reads."""
 MAX_LISTED_IMAGES = 10_000
@@ -102,6 +102,8 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     """The pipeline that produced the alerts. None if it did not run."""
     field: str | None = None
     """The sky field that the camera reported."""
+    instrument: str | None = None
+    """The camera. None if neither its operator nor `INSTRUME` has named it."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):

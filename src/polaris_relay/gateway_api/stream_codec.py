@@ -76,9 +76,18 @@ _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
         "BatchEnvelope": {"reference_id": "string", "pipeline_id": "string", "field": "string"},
         "Heartbeat": {"load": "long", "gateway_loads": {"type": "array", "items": ["null", "long"]}},
     },
+    5: {"BatchEnvelope": {"instrument": "string"}},
 }
 """By stream version and record name, the nullable fields that the version appends."""
-_CONSTANT_FIELDS = "empty_reason", "parent_image_id", "time_source", "reference_id", "pipeline_id", "field"
+_CONSTANT_FIELDS = (
+    "empty_reason",
+    "parent_image_id",
+    "time_source",
+    "reference_id",
+    "pipeline_id",
+    "field",
+    "instrument",
+)
 """The envelope's fields after `detector_problems`, except `matches`. No filter changes them."""
 _get_constant_fields = operator.attrgetter(*_CONSTANT_FIELDS)
 

@@ -288,7 +288,7 @@ class LedgerCore:
             manifest.object_id
             for manifest in map(self.manifests.get_manifest, self.images.without_local_batch)
             if isinstance(manifest, BatchManifest)
-            and not manifest.exposure.is_calibration
+            and manifest.exposure.is_science
             and (
                 manifest.reference_id == reference_id
                 or (manifest.exposure.field, manifest.exposure.band) == (exposure.field, exposure.band)

@@ -61,7 +61,7 @@ class BatchOutcome(msgspec.Struct, frozen=True):
 def list_detector_problems(manifest: BatchManifest, batch: Batch) -> dict[str, list[Problem]]:
     """Return the problems of every detector, including those skipped because the image has no reference."""
     problems = {result.detector: result.list_problems() for result in batch.results}
-    if not manifest.exposure.is_calibration:
+    if manifest.exposure.is_science:
         skipped = Problem(DetectorStatus.NO_REFERENCE, batch.empty_reason or "no reference")
         for entry in manifest.batch_entries:
             if entry.detector is not None:

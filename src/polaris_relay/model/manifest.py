@@ -37,6 +37,11 @@ class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
     is_archive_only: bool = False
     """The image is stored without subtraction, alerts or alarms."""
 
+    @property
+    def is_science(self) -> bool:
+        """Whether the image is to be subtracted, and so has a deadline."""
+        return not (self.is_calibration or self.is_archive_only)
+
     def has_equal_labels(self, other: "Exposure") -> bool:
         """Return whether the exposures differ at most in `readout_time`."""
         return msgspec.structs.replace(self, readout_time=other.readout_time) == other

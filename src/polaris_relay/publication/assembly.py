@@ -31,6 +31,8 @@ def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
         return None
     if manifest.exposure.is_calibration:
         return "calibration frame"
+    if manifest.exposure.is_archive_only:
+        return "archive-only frame"
     has_missing_files = isinstance(manifest, ImageManifest) and manifest.missing_files
     if not any(entry.detector for entry in manifest.batch_entries):
         return (

@@ -84,7 +84,7 @@ class PendingImage(msgspec.Struct):
     @property
     def has_alerts(self) -> bool:
         files = self.declaration.files
-        return not self.declaration.exposure.is_calibration and any(file.is_image for file in files)
+        return self.declaration.exposure.is_science and any(file.is_image for file in files)
 
     @property
     def missing_names(self) -> set[str]:

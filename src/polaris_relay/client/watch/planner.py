@@ -789,7 +789,7 @@ class ImagePlanner:
     ) -> Declaration:
         names = name_files([file.path for file in files], self._directory, taken_names, missing_names)
         with link_files(dict(zip(names, map(self._spool.get_readable_path, files), strict=True))) as paths:
-            return self._describe_files(key, paths, readout_time=readout_time, keywords=self._config.keywords)
+            return self._describe_files(key, paths, readout_time=readout_time, config=self._config)
 
     def _create_image(
         self,
@@ -826,7 +826,7 @@ class ImagePlanner:
         ]
         has_complete_image = any(file.state is FileState.COMPLETE for file in exposure.images)
         file_count = 0
-        if has_complete_image and expects_all_detectors and not declaration.exposure.is_calibration:
+        if has_complete_image and expects_all_detectors and declaration.exposure.is_science:
             names = {file.path.name for file in exposure.images.keys() - self._list_extra_images(exposure)}
             detectors = self._get_reference_files(next(iter(exposure.images)))
             absent_count = self._count_expected_images(exposure) - len(exposure.images)

@@ -659,7 +659,7 @@ class IngestCore:
             file_count=len(plan.uploads),
             missing_count=sum(upload.is_needed for upload in plan.uploads),
             total_bytes=declaration.total_bytes,
-            is_fresh=is_recent and not exposure.is_calibration,
+            is_fresh=is_recent and exposure.is_science,
             readout_time=exposure.readout_time,
         )
         if self._context.replicas.is_active or not self._holdings.reports:

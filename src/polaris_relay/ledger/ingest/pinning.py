@@ -61,7 +61,7 @@ class Pinner:
 
     def pin_declaration(self, declaration: Declaration, open_keys: Container[ObjectKey]) -> Pin:
         """`open_keys` are the objects that are declared and not yet sealed."""
-        if declaration.object_key.kind is ObjectKind.REFERENCE or declaration.exposure.is_calibration:
+        if declaration.object_key.kind is ObjectKind.REFERENCE or not declaration.exposure.is_science:
             return Pin()
         # A summit that has lost its disk may lack an activation. The proposer then pins one.
         pipeline_id = self._pipelines.get_active_pipeline() if self._pipelines.is_current else None

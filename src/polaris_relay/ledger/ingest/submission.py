@@ -186,5 +186,5 @@ def check_repetition(declaration: Declaration, earlier: Submission, contents: Ob
                 "and for another exposure use another image ID"
             )
         raise ConflictError(message)
-    if declaration.reference_id not in (None, earlier.reference_id) and not earlier.exposure.is_calibration:
+    if declaration.reference_id not in (None, earlier.reference_id) and earlier.exposure.is_science:
         raise ConflictError(f"{key} already exists with reference_id={earlier.reference_id!r}")

@@ -35,7 +35,7 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True):
         """A calibration frame yields no alerts, so it never precedes a science image on a link."""
         if self.object_key.kind is ObjectKind.REFERENCE:
             return Urgency.REFERENCE
-        return Urgency.BACKLOG if self.exposure.is_calibration else Urgency.FRESH
+        return Urgency.FRESH if self.exposure.is_science else Urgency.BACKLOG
 
     def create_forwarding(self, file: FileKey) -> Forwarding:
         task = create_task(self.assignment.create_entry(file), self.pipeline_id, self.exposure)

@@ -170,8 +170,9 @@ class SupplementSealer:
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
         parent, coverage = chain.parent, Coverage(chain.batches)
-        if parent.exposure.is_calibration:
-            raise ConflictError(f"image {parent_id} is a calibration frame, which yields no alerts")
+        if not parent.exposure.is_science:
+            frame_type = "a calibration frame" if parent.exposure.is_calibration else "archive-only"
+            raise ConflictError(f"image {parent_id} is {frame_type}, which yields no alerts")
         entries = [
             *coverage.attempted.values(),
             *self._list_late_entries(parent, coverage, request.detectors),
@@ -291,7 +292,7 @@ class SupplementSealer:
     def _seal_owed_files(self, chain: SupplementChain, coverage: Coverage) -> bool:
         """Seal a supplementary image for the late and the recovered files. Return whether there are any."""
         parent = chain.parent
-        entries = [] if parent.exposure.is_calibration else self._list_late_entries(parent, coverage, {})
+        entries = self._list_late_entries(parent, coverage, {}) if parent.exposure.is_science else []
         stored_files = self._find_stored_files(coverage.lost_files.values())
         recovered_names = sorted(name for name, file in coverage.lost_files.items() if file in stored_files)
         late_names = {entry.file.name for entry in entries}
