@@ -7,8 +7,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.neighborhoods import filter_maximum, filter_median
 
 _SIGMA_PER_MEDIAN_DEVIATION = 1.4826

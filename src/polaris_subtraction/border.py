@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
 from polaris_subtraction.saturation import Column
 
 _AFFECTED_SIGMA = 2.0

@@ -9,7 +9,7 @@ import sys
 
 import numpy as np
 
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
 from polaris_subtraction.background import compute_median
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.gaussian_filter import GaussianFilter

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import ConfigError
-from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pixels, accept_any_reference_shape
+from polaris_relay.plugin.interface import Detections, Image, Parameters, Pixels, accept_any_reference_shape
 from polaris_subtraction.background import compute_median, subtract_background
 from polaris_subtraction.border import fit_border_sources, get_border_noise_factor
 from polaris_subtraction.compact_changes import measure_compact_changes

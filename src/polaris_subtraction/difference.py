@@ -12,8 +12,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.background import match_background
 from polaris_subtraction.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter, Region
 from polaris_subtraction.matching import Match, Vector

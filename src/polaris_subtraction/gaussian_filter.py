@@ -6,9 +6,9 @@ See journal/decisions/pipeline-vectors.md.
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Pixels
-from polaris_relay.pipeline.simd import load_vector, prefetch_element, store_vector
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
+from polaris_relay.plugin.simd import load_vector, prefetch_element, store_vector
 
 Region = tuple[slice, slice]
 """Rows and columns. Each slice has a start of at least 0 and no step."""

@@ -10,8 +10,8 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.background import compute_median
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match

@@ -5,7 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.saturation import Column
 
 _ITERATION_COUNT = 30

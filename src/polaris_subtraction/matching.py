@@ -9,7 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.plugin import Image
+from polaris_relay.plugin.interface import Image
 from polaris_subtraction.background import SkyLevel, compute_median, measure_sky_level
 from polaris_subtraction.scale_stars import (
     FLUX_RATIO_SIGMA,

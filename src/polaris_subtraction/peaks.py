@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
 
 MAX_PEAK_COUNT = 1_000_000
 _MAX_REGION_PIXELS = 100_000

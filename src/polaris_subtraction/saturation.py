@@ -7,8 +7,8 @@ from functools import partial
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.background import SkyLevel
 
 Column = NDArray[np.float64]

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.plugin import Image
+from polaris_relay.plugin.interface import Image
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.saturation import Column
 

@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
 from polaris_subtraction.gaussian_filter import GaussianFilter
 from polaris_subtraction.registration import align_by_headers, register_and_match
 from polaris_subtraction.stars import get_points

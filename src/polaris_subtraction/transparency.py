@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
 from polaris_subtraction.background import compute_median, interpolate_cells
 from polaris_subtraction.stars import FLUX, Stars, get_points
 from polaris_subtraction.surfaces import Shape, Surface, fit_surface

@@ -4,7 +4,7 @@ from pathlib import Path
 
 import numpy as np
 
-from polaris_relay.pipeline.plugin import Header, Image
+from polaris_relay.plugin.interface import Header, Image
 from polaris_subtraction.background import match_background
 from polaris_subtraction.detection import detect_changes
 from polaris_subtraction.local_noise import measure_image_noise

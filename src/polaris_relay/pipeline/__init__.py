@@ -1,1 +1,1 @@
-"""Difference imaging: plug-in interface, FITS input, subtraction, cutouts and workers."""
+"""Runs pipelines: FITS input, calibration, cutouts and workers."""

@@ -7,7 +7,7 @@ from collections.abc import Mapping
 import numpy as np
 
 from polaris_relay.fits.header import CardValue, format_hdu, parse_header
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
 
 CUTOUT_SIDE_PIXELS = 75
 """Three FITS files of this size total 77,760 bytes, about the size of a Rubin alert packet."""

@@ -20,7 +20,7 @@ from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
-from polaris_relay.pipeline.plugin import Detections, Image, Parameters, Pipeline
+from polaris_relay.plugin.interface import Detections, Image, Parameters, Pipeline
 
 MAX_ALERTS_PER_DETECTOR = 50_000
 _MAX_EXTENSION_ATTEMPTS = 3

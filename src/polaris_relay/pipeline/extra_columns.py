@@ -1,6 +1,5 @@
 """Checks the extra fields that a plug-in declares and returns, and converts them to their stored form."""
 
-import re
 from collections.abc import Mapping
 from typing import Any
 
@@ -11,9 +10,7 @@ from polaris_relay.model.batch import Column, DetectorStatus, Problem
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import (
     MAX_DETECTOR_BYTES,
-    MAX_FIELD_COUNT,
     MAX_TEXT_BYTES,
-    NAME_PATTERN,
     PREFIX,
     ExtraType,
 )
@@ -22,20 +19,6 @@ from polaris_relay.model.extra_values import DTYPES, NULLS
 Declaration = Mapping[str, ExtraType]
 _ACCEPTED_KINDS = {ExtraType.BOOLEAN: "b", ExtraType.LONG: "iu", ExtraType.STRING: "US"}
 """The numpy kinds that convert to each type without a loss. Floating-point types accept any number."""
-
-
-def parse_declaration(types_by_name: Mapping[str, str]) -> Declaration:
-    if len({name.lower() for name in types_by_name}) != len(types_by_name):
-        raise InvalidInputError("the names of extra fields must differ by more than their case")
-    if len(types_by_name) > MAX_FIELD_COUNT:
-        raise InvalidInputError(f"a pipeline has at most {MAX_FIELD_COUNT} extra fields")
-    for name, type_name in types_by_name.items():
-        if not re.fullmatch(NAME_PATTERN, name) or type_name not in list(ExtraType):
-            raise InvalidInputError(
-                f"invalid extra field {name}={type_name!r}: expected a name like {NAME_PATTERN}, "
-                f"and one of the types {', '.join(ExtraType)}"
-            )
-    return {name: ExtraType(type_name) for name, type_name in types_by_name.items()}
 
 
 def list_row_fields(declaration: Declaration) -> list[tuple[str, np.dtype[Any]]]:

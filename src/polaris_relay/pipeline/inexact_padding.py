@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.pipeline.morphology import Mask, dilate_mask, erode_mask, label_components
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
 
 _SEGMENT_PIXELS = 32
 _BAND_COUNT = 8

@@ -24,7 +24,7 @@ from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
 from polaris_relay.pipeline.masks import mask_non_sky_pixels
-from polaris_relay.pipeline.plugin import Image
+from polaris_relay.plugin.interface import Image
 
 _MAP_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
 

@@ -11,14 +11,14 @@ from numpy.typing import NDArray
 
 from polaris_relay.fits.header import Header
 from polaris_relay.pipeline.inexact_padding import find_dithered_values, mask_padding_fringe
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Image, Pixels
 from polaris_relay.pipeline.quantized_padding import (
     DISJOINT_ERROR_FACTOR,
     NEAR_ERROR_FACTOR,
     RUN_ERROR_FACTOR,
     QuantizedImage,
 )
+from polaris_relay.plugin.interface import Image, Pixels
+from polaris_relay.plugin.jit import compile_loop
 
 _RANGE = r"(?:(\d+):(\d+)|-?\*)"
 _SECTION = re.compile(rf"\[{_RANGE},{_RANGE}\]")

@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.plugin.jit import compile_loop
 
 Mask = NDArray[np.bool_]
 Box = tuple[int, int, int, int]

@@ -9,7 +9,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
 
 _SAMPLE_ROW_COUNT = 64
 _MIN_NOISY_SHARE = 0.25

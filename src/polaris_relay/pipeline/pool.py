@@ -29,7 +29,7 @@ from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID, list_pipeline_i
 from polaris_relay.runtime.tasks import TaskSet
 
 if TYPE_CHECKING:
-    from polaris_relay.pipeline.plugin import Parameters
+    from polaris_relay.plugin.interface import Parameters
 
 __all__ = ["CorruptInputError", "WorkerPool"]
 

@@ -21,7 +21,7 @@ from polaris_relay.pipeline.morphology import (
     label_components,
     open_mask,
 )
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
 
 RUN_ERROR_FACTOR = 1.25
 """A sky pixel at the end of a run can narrow the run's range until that excludes the padding's value."""

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, cast
 from polaris_relay.model.errors import RetryableError
 
 if TYPE_CHECKING:
-    from polaris_relay.pipeline.plugin import Pipeline
+    from polaris_relay.plugin.interface import Pipeline
 
 ENTRY_POINT_GROUP = "polaris_relay.pipelines"
 BUILTIN_PIPELINE_ID = "builtin-1"

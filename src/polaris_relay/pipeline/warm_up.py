@@ -9,7 +9,7 @@ from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.fits.exposure_time import load_leap_seconds
 from polaris_relay.pipeline.masks import mask_non_sky_pixels
 from polaris_relay.pipeline.morphology import label_components
-from polaris_relay.pipeline.plugin import Header, Image
+from polaris_relay.plugin.interface import Header, Image
 
 
 def load_compiled_code() -> None:

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import numpy as np
 
-from polaris_relay.pipeline.plugin import Detections, Image, Parameters
 from polaris_relay.pipeline.registry import ENTRY_POINT_GROUP
+from polaris_relay.plugin.interface import Detections, Image, Parameters
 from polaris_relay.runtime.durable import write_atomically
 
 SITE_PIPELINE_ID = "testbed-site-1"

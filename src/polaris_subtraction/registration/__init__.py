@@ -7,7 +7,7 @@ from dataclasses import replace
 import numpy as np
 
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.plugin import Image
+from polaris_relay.plugin.interface import Image
 from polaris_subtraction.matching import STAR_COUNT, Match, match_images, match_known_stars
 from polaris_subtraction.registration.binning import bin_image, unbin_match
 from polaris_subtraction.registration.resampling import resample_image

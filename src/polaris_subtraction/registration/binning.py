@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
 from polaris_subtraction.matching import Match
 from polaris_subtraction.neighborhoods import filter_median
 from polaris_subtraction.surfaces import Points

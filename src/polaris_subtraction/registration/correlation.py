@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
 from polaris_subtraction.background import subtract_background
 from polaris_subtraction.gaussian_filter import GaussianFilter
 from polaris_subtraction.neighborhoods import filter_median

@@ -7,8 +7,8 @@ import numpy as np
 from numpy import float32, uint64
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.background import SkyLevel
 from polaris_subtraction.registration.transforms import PixelSize, Transform, measure_pixel_size
 from polaris_subtraction.stars import get_points, get_positions

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.pipeline.plugin import Image
+from polaris_relay.plugin.interface import Image
 from polaris_subtraction.gaussian_filter import Region
 from polaris_subtraction.matching import Match
 from polaris_subtraction.registration.correlation import correlate_images

@@ -6,8 +6,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.background import SkyLevel, subtract_background
 from polaris_subtraction.gaussian_filter import GaussianFilter
 from polaris_subtraction.local_noise import measure_image_noise

@@ -6,7 +6,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.plugin import Image
+from polaris_relay.plugin.interface import Image
 from polaris_subtraction.matching import ALIGNMENT_TOLERANCE_PIXELS
 from polaris_subtraction.stars import get_positions
 from polaris_subtraction.surfaces import Points, Shape, fit_polynomial

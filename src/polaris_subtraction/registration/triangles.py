@@ -6,7 +6,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.neighborhoods import filter_maximum
 from polaris_subtraction.registration.transforms import Transform
 from polaris_subtraction.surfaces import Points

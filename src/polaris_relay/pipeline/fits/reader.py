@@ -21,10 +21,11 @@ from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.extensions import list_numbered_hdus, select_science_hdus
 from polaris_relay.pipeline.fits import rice
+from polaris_relay.pipeline.fits.gain import read_gain
 from polaris_relay.pipeline.fits.hcompress import flag_altered_blanks
 from polaris_relay.pipeline.fits.world_coordinates import CelestialWcs, read_celestial_wcs
 from polaris_relay.pipeline.planes import PixelSummary, summarize_pixels
-from polaris_relay.pipeline.plugin import Image, Pixels
+from polaris_relay.plugin.interface import Image, Pixels
 
 MAX_IMAGE_PIXELS = 2**27
 """Above the largest single CCD, 10,560 x 10,560 pixels."""
@@ -218,9 +219,8 @@ class FitsFile:
             hdu.header.get_checked_number(keyword)
         pixels = self._decode_rice(hdu) if _has_integer_rice_rows(hdu) else self._decode_with_astropy(hdu)
         header = self.get_header(hdu)
-        return Image(
-            pixels.reshape(height, width), _get_saturation(hdu, header), header, self._path, hdu.index
-        )
+        saturation, gain = _get_saturation(hdu, header), read_gain(header, self.keywords)
+        return Image(pixels.reshape(height, width), saturation, header, self._path, hdu.index, gain=gain)
 
     def read_quantization_errors(self, hdu: Hdu, pixels: Pixels) -> Pixels | None:
         """Return the largest error of lossy compression in each of the `pixels` that `read_image` gave."""

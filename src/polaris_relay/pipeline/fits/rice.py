@@ -17,8 +17,8 @@ from numba.cpython.unsafe.numbers import leading_zeros
 from numpy import int64, uint32, uint64
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.simd import (
+from polaris_relay.plugin.jit import compile_loop
+from polaris_relay.plugin.simd import (
     convert_vector,
     count_leading_zeros,
     load_vector,

@@ -37,10 +37,13 @@ _COUNT_UNIT_PATTERN = re.compile(r"(adu|dn|count|ct|electron|e-?)s?\b", re.IGNOR
 _UNIT_SYNONYMS = {"nanomaggy": "3.631 uJy", "nanomaggies": "3.631 uJy", "nmgy": "3.631 uJy"}
 
 
+def is_rate_unit(unit_name: str) -> bool:
+    return bool(_RATE_PATTERN.search(unit_name) or _RATE_WORD_PATTERN.search(unit_name))
+
+
 def _compute_rate_offset(header: Header, keywords: KeywordMap) -> float:
     """Return what a zero point for one count per second needs added, to apply to this image's pixels."""
-    unit_name = header.get_text("BUNIT") or ""
-    if _RATE_PATTERN.search(unit_name) or _RATE_WORD_PATTERN.search(unit_name):
+    if is_rate_unit(header.get_text("BUNIT") or ""):
         return 0.0
     if (duration_s := read_duration_s(header, keywords)) == 0:
         raise CardError("the zero point is per second, and the exposure's duration is 0")

@@ -6,8 +6,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.fits.header import CardValue, format_hdu
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
 
 _BLOCK_PIXELS = 32
 _BLOCK_HEADER_BITS = 5

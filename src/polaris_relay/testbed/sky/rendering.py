@@ -8,8 +8,8 @@ from statistics import NormalDist
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.pipeline.jit import compile_loop
-from polaris_relay.pipeline.plugin import Pixels
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
 
 _HALO_FLUX_SHARE = 0.05
 _HALO_WIDTH_RATIO = 2.0
