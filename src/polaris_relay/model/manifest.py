@@ -90,18 +90,6 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
         return bool(names.difference(self.sidecar_names)) or 0 < len(names) == self.declared_count
 
 
-class WithheldReason(enum.StrEnum):
-    """Why a stored science file gets no alerts until an operator releases it."""
-
-    NO_EXPOSURE_KEY = "no_exposure_key"
-    KEY_REUSED = "key_reused"
-    """The file has the image's key, but evidence shows that it is of another exposure."""
-    REPEATED_PIXELS = "repeated_pixels"
-    """An image with another key has the same pixels."""
-    PREDATES_KEYS = "predates_keys"
-    """The file is older than the import of a watcher's journal without keys, which does not list it."""
-
-
 class FileEntry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     file: FileKey
     placement_index: Annotated[int, msgspec.Meta(ge=0)]
