@@ -91,7 +91,11 @@ async def test_batch_does_not_wait_for_a_dead_summit_relay_whose_files_yield_the
     parent = await survey.wait_for_batch("image")
     assert 0 < len(parent.alerts) < len(expected_sources)
     await survey.cluster.start_nodes("summit-relay-1")
-    assert list_sources(parent, await survey.wait_for_batch("image+supp1")) == expected_sources
+    batches = [parent]
+    # The recovered files can reach the processing site in several groups, each with its own supplement.
+    while len(list_sources(*batches)) < len(expected_sources):
+        batches.append(await survey.wait_for_batch(f"image+supp{len(batches)}"))
+    assert list_sources(*batches) == expected_sources
 
 
 async def test_watcher_uploads_the_lost_files_of_every_unsaved_image_again(start_survey):
