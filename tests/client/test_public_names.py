@@ -10,13 +10,12 @@ import pytest
 from polaris_relay import client
 
 ROOT = Path(__file__).parents[2]
-RELEASE_0_3_IMPORTS = [
+RELEASED_IMPORTS = [
     "from polaris_relay.client.ingest import AsyncIngestClient, IngestClient",
     "from polaris_relay.client.operator import AsyncOperatorClient",
     "from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber",
     "from polaris_relay.model.alerts import ALERT_SCHEMA",
     "from polaris_relay.model.api import Declaration, DeclaredFile, Milestone",
-    "from polaris_relay.model.config_file import load_config",
     "from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError",
     "from polaris_relay.pipeline.plugin import Detections, Image, Parameters",
     "from polaris_relay.pipeline.registration import register_reference",
@@ -28,7 +27,7 @@ MANUAL_IMPORTS = {
 }
 
 
-@pytest.mark.parametrize("statement", sorted(MANUAL_IMPORTS.union(RELEASE_0_3_IMPORTS)))
+@pytest.mark.parametrize("statement", sorted(MANUAL_IMPORTS.union(RELEASED_IMPORTS)))
 def test_documented_import_works(statement):
     namespace = {}
     exec(statement, namespace)

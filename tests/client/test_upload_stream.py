@@ -87,17 +87,13 @@ def upload(pool, tmp_path):
     return upload_content
 
 
-@pytest.mark.parametrize("version", [1, 2])
-async def test_files_of_any_size_share_one_stream_and_arrive_in_whole_parts(
-    relay, upload, monkeypatch, version
-):
-    monkeypatch.setattr(upload_stream, "STREAM_VERSION", version)
+async def test_files_of_any_size_share_one_stream_and_arrive_in_whole_parts(relay, upload):
     for size in (0, 1, 320_000, UPLOAD_PART_BYTES, 2 * UPLOAD_PART_BYTES + 1):
         content = os.urandom(size)
         await upload(str(size), content)
         offsets = range(0, size, UPLOAD_PART_BYTES)
         assert relay.parts[str(size)] == [content[offset : offset + UPLOAD_PART_BYTES] for offset in offsets]
-    assert relay.stream_count == 1 and bool(relay.sink.batch_sizes) == (version == 2)
+    assert relay.stream_count == 1 and relay.sink.batch_sizes
 
 
 async def test_each_file_of_a_batch_has_its_own_outcome(relay, pool, tmp_path):

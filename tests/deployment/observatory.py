@@ -56,14 +56,25 @@ class Observatory:
             paths = self._sky.write_exposure(self._directory / image_id, index).paths
             await client.ingest_image(paths, image_id, wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
             self.paths_by_image[image_id] = paths
-            await self._receive_batches(follow=True)
+            await self.receive_batches(follow=True)
+
+    async def ingest_with_commands(self):
+        """Store the reference and the first image with the commands of the deployment's release."""
+        journal_option = f"--journal-directory={self._directory}/journal"
+        reference_paths = self._sky.write_reference(self._directory / "reference")
+        paths = self._sky.write_exposure(self._directory / "image-000", 0).paths
+        run_command = self.deployment.run_command
+        await run_command("reference", "add", *reference_paths, "--reference-id=reference", journal_option)
+        await run_command("ingest", *paths, "--image-id=image-000", "--wait=saved", journal_option)
+        self.paths_by_image["image-000"] = paths
+        await self.deployment.wait_for_copies(self.paths_by_image)
 
     async def run_camera(self):
         while True:
             await asyncio.sleep(CADENCE_S)
             await self.ingest_image()
 
-    async def _receive_batches(self, *, follow):
+    async def receive_batches(self, *, follow):
         access = get_gateway_access(self.deployment.config)
         subscriber = AsyncSubscriber(*access, start="earliest", cursor=self._cursor, follow=follow)
         async with subscriber, asyncio.timeout(TIMEOUT_S), contextlib.aclosing(aiter(subscriber)) as batches:
@@ -80,18 +91,27 @@ class Observatory:
         await self.ingest_image()
         async with self.camera_lock:
             await self.deployment.wait_for_copies(self.paths_by_image)
-            await self._receive_batches(follow=False)
+            await self.receive_batches(follow=False)
             assert self._delivered_ids == list(self.paths_by_image)
             await self.deployment.run_command("verify")
 
 
 @contextlib.asynccontextmanager
-async def run_observatory(config_path, environment=os.environ):
-    """Run a procedure between two images and concurrently with further ones, then check the promises."""
-    async with run_deployment(config_path, environment) as deployment, asyncio.TaskGroup() as tasks:
+async def run_observatory(config_path, first_environment=os.environ):
+    """Run a procedure between two images and concurrently with further ones, then check the promises.
+
+    The release of `first_environment` stores the reference and the first image, and is then stopped.
+    """
+    async with run_deployment(config_path, first_environment) as deployment, asyncio.TaskGroup() as tasks:
         observatory = Observatory(deployment)
-        await observatory.add_reference()
-        await observatory.ingest_image()
+        if first_environment is os.environ:
+            await observatory.add_reference()
+            await observatory.ingest_image()
+        else:
+            await observatory.ingest_with_commands()
+            deployment.environment = os.environ
+            await deployment.restart_nodes(*deployment.config.nodes)
+            await observatory.receive_batches(follow=True)
         camera_task = tasks.create_task(observatory.run_camera())
         yield deployment, observatory
         await observatory.assert_promises()

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import os
 import shutil
 
 import pytest
@@ -15,6 +14,7 @@ from polaris_relay.deployment.bundles import group_nodes_by_host
 from polaris_relay.model.errors import RetryableError
 from tests.deployment.loopback import TIMEOUT_S, run_polaris, write_loopback_config
 from tests.deployment.observatory import run_observatory
+from tests.deployment.releases import RELEASE_0_4_COMMIT, extract_release
 from tests.polling import wait_until
 
 pytestmark = [pytest.mark.slow, pytest.mark.timeout(900)]
@@ -173,11 +173,10 @@ async def assert_ledgers_wait(deployment, names):
                 await client.get_ledger_status(name)
 
 
-async def test_sites_of_release_0_4_grow_to_three_ledgers(tmp_path, old_environment):
+async def test_sites_of_release_0_4_grow_to_three_ledgers(tmp_path):
     config_path = write_loopback_config(tmp_path, {"base": 3}, ledgers_per_site=1)
-    async with run_observatory(config_path, old_environment) as (deployment, observatory):
-        deployment.environment = os.environ
-        await deployment.restart_nodes(*deployment.config.nodes)
+    first_environment = extract_release(RELEASE_0_4_COMMIT, tmp_path / "release")
+    async with run_observatory(config_path, first_environment) as (deployment, observatory):
         old_bundle = shutil.copytree(
             deployment.get_installed_directory("base-ledger"), tmp_path / "old-bundle"
         )

@@ -1,12 +1,10 @@
-"""A cluster of an earlier release is upgraded while the clients of that release use it."""
+"""A cluster of release 0.6.0 is upgraded while the clients of that release use it."""
 
 import asyncio
 import contextlib
-import itertools
 import json
 import os
 import ssl
-import time
 from collections import Counter
 
 import aiohttp
@@ -49,7 +47,6 @@ class EventSource:
 
     def __init__(self, config):
         self.batches = []
-        self.receive_times = []
         self.cursor = None
         self._urls = [node.url for node in config.nodes.values() if node.role is NodeRole.GATEWAY]
         self._context = ssl.create_default_context(cafile=get_ca_path(config))
@@ -79,7 +76,6 @@ class EventSource:
                     self.cursor = event.get("id", self.cursor)
                     if "data" in event:
                         self.batches.append(json.loads(event["data"]))
-                        self.receive_times.append(time.monotonic())
                     event = {}
 
 
@@ -90,7 +86,6 @@ class OldCamera:
         self.paths_by_image = {}
         self.is_stopping = False
         self.waits_for_batches = True
-        self.saved_ids = set()
         self.outage_indexes = set()
         """The images during whose ingest the summit reaches no other site."""
         self._deployment = deployment
@@ -121,10 +116,6 @@ class OldCamera:
     async def wait_for_batch(self, index):
         await wait_until(lambda: len(self._event_source.batches) > index, TIMEOUT_S)
 
-    async def wait_for_next_save(self):
-        image_id = f"image-{len(self.paths_by_image):03}"
-        await wait_until(lambda: image_id in self.saved_ids, TIMEOUT_S)
-
     async def _assert_unsaved_during_outage(self, image_id, save_task):
         deployment, paths = self._deployment, self.paths_by_image[image_id]
         relays = [deployment.processes[name] for name in deployment.config.list_nodes("base", NodeRole.RELAY)]
@@ -140,7 +131,6 @@ class OldCamera:
         paths = self.paths_by_image[image_id]
         await self._run_command("ingest", *paths, f"--image-id={image_id}", "--wait=saved", "--timeout=600")
         assert len(self._deployment.list_holding_sites(image_id, paths)) >= 2, image_id
-        self.saved_ids.add(image_id)
 
     async def _run_command(self, *arguments):
         journal_option = f"--journal-directory={self._directory}/journal"
@@ -148,7 +138,6 @@ class OldCamera:
 
 
 async def upgrade_nodes(deployment, *names):
-    """A new ledger is ready before it has recovered, which needs the upgrade of the other voting sites."""
     await deployment.stop_nodes(*names)
     await deployment.launch_nodes(*names)
     await deployment.wait_for_readiness(*names)
@@ -165,41 +154,7 @@ async def upgrade_other_nodes(deployment, camera, site):
             await camera.wait_for_batch(index)
 
 
-async def upgrade_in_documented_order(deployment, camera, event_source):
-    list_ledgers = deployment.config.list_ledgers
-    for site in ("archive", "main"):
-        await upgrade_nodes(deployment, *list_ledgers(site))
-        await upgrade_other_nodes(deployment, camera, site)
-    camera.waits_for_batches, batch_count = False, len(event_source.batches)
-    await deployment.stop_nodes(*list_ledgers("base"))
-    await deployment.launch_nodes(*list_ledgers("base"))
-    await upgrade_nodes(deployment, *list_ledgers("summit"))
-    await camera.wait_for_batch(len(camera.paths_by_image))
-    times = event_source.receive_times[batch_count - 1 :]
-    print(f"longest_pause_s={max(later - earlier for earlier, later in itertools.pairwise(times)):.1f}")
-    camera.waits_for_batches = True
-    for site in ("base", "summit"):
-        await upgrade_other_nodes(deployment, camera, site)
-
-
-async def upgrade_summit_first(deployment, camera, event_source):
-    """Ingest continues, and `status` says why nothing is published. No image names a partner meanwhile."""
-    camera.waits_for_batches = False
-    await upgrade_nodes(deployment, *deployment.config.list_ledgers("summit"))
-    await camera.wait_for_next_save()
-    async with AsyncOperatorClient(deployment.config) as client:
-        waits = (await client.get_site_status("summit")).commit_waits
-    assert "it has no partner" in waits[max(waits)]
-    assert "it waits for the upgrade of base" in waits[max(waits)]
-    for site in ("base", "main", "archive"):
-        await upgrade_nodes(deployment, *deployment.config.list_ledgers(site))
-        await camera.wait_for_next_save()
-    nodes = deployment.config.nodes
-    await upgrade_nodes(deployment, *(name for name in nodes if nodes[name].role is not NodeRole.LEDGER))
-    await camera.wait_for_batch(len(camera.paths_by_image))
-
-
-async def upgrade_one_node_at_a_time(deployment, camera, event_source):
+async def upgrade_one_node_at_a_time(deployment, camera):
     """The camera does not wait for batches while ledgers restart, so images are in flight."""
     for site in ("archive", "main", "base", "summit"):
         camera.waits_for_batches = False
@@ -210,8 +165,8 @@ async def upgrade_one_node_at_a_time(deployment, camera, event_source):
         await upgrade_other_nodes(deployment, camera, site)
 
 
-async def upgrade_sites_from_the_summit(deployment, camera, event_source):
-    """The summit builds its vote log from ledgers of release 0.5.0, and commits with them."""
+async def upgrade_sites_from_the_summit(deployment, camera):
+    """The reverse of the documented order: an upgraded summit commits with ledgers of the earlier release."""
     camera.waits_for_batches, nodes = False, deployment.config.nodes
     for site in ("summit", "base", "main", "archive"):
         await upgrade_nodes(deployment, *(name for name in nodes if nodes[name].site == site))
@@ -229,17 +184,10 @@ def count_deliveries(batches):
 
 
 @pytest.mark.parametrize(
-    ("environment_fixture", "upgrade_cluster", "ledger_count"),
-    [
-        ("old_environment", upgrade_in_documented_order, 1),
-        ("old_environment", upgrade_in_documented_order, 3),
-        ("old_environment", upgrade_summit_first, 1),
-        ("release_0_5_environment", upgrade_one_node_at_a_time, 3),
-        ("release_0_5_environment", upgrade_sites_from_the_summit, 1),
-    ],
+    ("upgrade_cluster", "ledger_count"),
+    [(upgrade_one_node_at_a_time, 1), (upgrade_one_node_at_a_time, 3), (upgrade_sites_from_the_summit, 1)],
 )
-async def test_upgrade_loses_nothing(tmp_path, request, environment_fixture, upgrade_cluster, ledger_count):
-    old_environment = request.getfixturevalue(environment_fixture)
+async def test_upgrade_loses_nothing(tmp_path, old_environment, upgrade_cluster, ledger_count):
     host_counts = dict.fromkeys(("summit", "base"), ledger_count)
     config_path = write_loopback_config(
         tmp_path, host_counts, relays_per_site=2 if ledger_count == 1 else None
@@ -256,7 +204,7 @@ async def test_upgrade_loses_nothing(tmp_path, request, environment_fixture, upg
         old_cursor, old_batch_count = event_source.cursor, len(event_source.batches)
 
         deployment.environment = os.environ
-        await upgrade_cluster(deployment, camera, event_source)
+        await upgrade_cluster(deployment, camera)
         await deployment.wait_for_recovery()
         camera.is_stopping = True
         await asyncio.wait_for(camera_task, TIMEOUT_S)

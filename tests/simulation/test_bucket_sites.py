@@ -15,7 +15,7 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.protocol.custody_messages import FilesStored
 from polaris_relay.protocol.network import Envelope
-from polaris_relay.protocol.object_store_messages import (
+from polaris_relay.protocol.object_store_messages import format_bucket_id, (
     BucketReply,
     BucketRequest,
     RecordKind,
@@ -68,7 +68,9 @@ def create_bucket_cluster(monkeypatch):
             while requests.withheld:
                 relay, envelope = requests.withheld.pop()
                 verified_files.update(() if envelope.message.is_upload else envelope.message.files)
-                ledger.receive_message(Envelope(relay, BucketReply(envelope.message.request_id), now))
+                bucket_id = format_bucket_id(cluster.config.sites[site].object_store)
+                reply = BucketReply(envelope.message.request_id, bucket_id=bucket_id)
+                ledger.receive_message(Envelope(relay, reply, now))
             cluster.scheduler.call_later(0.2, serve_requests)
 
         serve_requests()

@@ -53,7 +53,7 @@ def mutate_bytes(data: bytes, mutations: dict[int, int]) -> bytes:
     return bytes(mutated)
 
 
-def create_fragment(body: bytes, index: int, required_count: int, *, is_coded: bool = False) -> Fragment:
+def create_fragment(body: bytes, index: int, required_count: int) -> Fragment:
     digest = fragments.compute_digest(body)
     return Fragment(
         "source",
@@ -65,7 +65,7 @@ def create_fragment(body: bytes, index: int, required_count: int, *, is_coded: b
         required_count,
         len(body),
         False,
-        is_coded,
+        False,
         0.0,
     )
 
@@ -127,13 +127,9 @@ def test_only_compressible_messages_are_compressed() -> None:
     assert fragments.decompress_message(fragments.compress_message(b"R22_S11" * 500)) == b"R22_S11" * 500
 
 
-def test_parity_and_padding_of_release_0_4_are_ignored() -> None:
-    reassembler = fragments.Reassembler()
-    results = [
-        reassembler.add_fragment(create_fragment(b"abc", index, 2, is_coded=True), payload, 0.0)
-        for index, payload in ((2, b"xx"), (1, b"c "), (3, b"yy"), (0, b"ab"))
-    ]
-    assert results == [None, None, None, b"abc"]
+def test_fragment_with_an_index_beyond_its_count_is_refused() -> None:
+    with pytest.raises(ProtocolError, match="index=2 count=2"):
+        fragments.Reassembler().add_fragment(create_fragment(b"abc", 2, 2), b"xx", 0.0)
 
 
 @without_deadline

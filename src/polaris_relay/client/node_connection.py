@@ -53,7 +53,6 @@ class Connection(http.client.HTTPConnection):
         self._generations = generations
         self._peer_generation = 0
         self._upload_stream: FrameSocket | None = None
-        self._stream_version = 0
         self._is_aborted = False
 
     def abort(self) -> None:
@@ -92,7 +91,7 @@ class Connection(http.client.HTTPConnection):
                 self.sock, *encryption.create_codecs(stream_secret, is_dialer=True)
             )
             self._upload_stream.set_timeout(timeout_s)
-            self._stream_version = _receive_header(self._upload_stream, _reply_decoder).stream_version
+            _receive_header(self._upload_stream, _reply_decoder)
         self._prepare_socket(timeout_s)
         self._upload_stream.set_timeout(timeout_s)
         return self._upload_stream
@@ -100,10 +99,7 @@ class Connection(http.client.HTTPConnection):
     def upload_files(self, files: Sequence[TicketedFile], timeout_s: float) -> list[PolarisError | None]:
         """Return the relay's error for each file, or None if it is durable."""
         stream = self.open_upload_stream(timeout_s)
-        if self._stream_version == 1:  # It needs each digest before the content.
-            for _, file in files:
-                file.compute_digest()
-        if self._stream_version == 1 or sum(file.size for _, file in files) > UPLOAD_PART_BYTES:
+        if sum(file.size for _, file in files) > UPLOAD_PART_BYTES:
             replies = [_send_file(stream, ticket, file) for ticket, file in files]
         else:
             replies = _send_batch(stream, files)

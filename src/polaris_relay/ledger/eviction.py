@@ -58,7 +58,7 @@ MAX_BYTES_PER_ROUND = 4 * 10**9
 ROUND_TIMEOUT_S = 60.0
 """A round may take this long, or twice as long as the one before it did."""
 REQUEST_INTERVAL_S = 480.0
-"""A longer round repeats its request. A ledger of release 0.5.0 reads the files again for each repeat."""
+"""A longer round repeats its request."""
 RETRY_INTERVAL_S = 60.0
 """Other images go first for at least this long after an image could not be evicted."""
 MAX_EXAMINED_IMAGES = 64

@@ -264,4 +264,4 @@ class ObjectStoreService:
             raise RetryableError(f"no space for {file}: free_bytes={self._store.free_bytes}")
         async with contextlib.aclosing(self._read_file(file)) as parts:
             await self._store.write_file(file, parts)
-        self._send_to_ledgers(FilesStored([file], sends_upload_reports=True))
+        self._send_to_ledgers(FilesStored([file]))

@@ -168,8 +168,6 @@ class FilesStored(Message, frozen=True):
     """Relay to its ledger: these files have just become complete and durable."""
 
     files: list[FileKey]
-    sends_upload_reports: bool = False
-    """Always true, and never read. A summit ledger of release 0.4 would otherwise seal from this message."""
 
 
 class ShareQuery(Message, frozen=True):
@@ -265,15 +263,15 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """References that both processing sites have held at some time, or the standby site during an outage."""
     pipeline_ids: tuple[str, ...] = ()
     pipeline_activation: tuple[float, str] | None = None
-    """`PipelineSelector.activation`. None from a release before 0.6.0."""
+    """`PipelineSelector.activation`."""
     has_all_relays: bool = False
     """Every relay answers, except those that the site has given up."""
     is_full: bool = False
     """The site has no space for bulk files, so it cannot pass them on."""
     references: SequenceSet = EMPTY_SEQUENCES
     """The manifests that add or retire a reference."""
-    has_reference_history: bool | None = None
-    """The ledger knows every distributed reference. False is sent, because 0.4.0 reads None as true."""
+    has_reference_history: bool = False
+    """The ledger knows every distributed reference."""
     has_stored_history: bool = False
     """From the source site: it has the reference history, unless its disks were rolled back."""
     lost_references: SequenceSet = EMPTY_SEQUENCES
@@ -291,7 +289,7 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     offloaded: SequenceSet = EMPTY_SEQUENCES
     """Objects with a receipt, of which some file is only in the object store."""
     bucket_id: str | None = None
-    """The bucket that `in_object_store` describes. Release 0.5.0 omits it."""
+    """The bucket that `in_object_store` describes."""
     delivery_outages: tuple[tuple[float, float, float], ...] = ()
     """`OutageLog.shared_intervals`."""
     delivery_outage_start_time: float | None = None
@@ -382,4 +380,4 @@ class VerificationReply(Message, frozen=True):
     request_id: int
     verified: SequenceSet
     unlisted_files: tuple[FileKey, ...] = ()
-    """`Share.unlisted_files` of these objects. Release 0.5.0 omits them."""
+    """`Share.unlisted_files` of these objects."""

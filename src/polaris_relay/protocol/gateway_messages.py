@@ -41,7 +41,7 @@ class RevocationQuery(Message, frozen=True):
     digest: bytes
     """Of the token IDs that the sender knows to be revoked."""
     status: GatewayStatus | None = None
-    """Between gateways, the query is also the heartbeat. Release 0.4.0 ignores this field, and replies."""
+    """Between gateways, the query is also the heartbeat."""
 
     @property
     def is_heartbeat(self) -> bool:

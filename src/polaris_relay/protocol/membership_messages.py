@@ -14,4 +14,4 @@ class AdmissionReply(Message, frozen=True):
     generations: dict[str, int]
     """The generations at the requester's site that the sender enforces durably."""
     is_admitted: bool
-    """Whether the sender itself has been admitted. Only release 0.4 reads it."""
+    """Whether the sender itself has been admitted. It is never read, but release 0.6.0 requires it."""

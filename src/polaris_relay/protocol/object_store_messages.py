@@ -44,7 +44,7 @@ class BucketReply(Message, frozen=True):
     error: str | None = None
     """Why the request was not finished. Nothing is known about the files that the lists do not name."""
     bucket_id: str | None = None
-    """`format_bucket_id` of the relay's configuration. Release 0.5.0 omits it."""
+    """`format_bucket_id` of the relay's configuration. None if it has no bucket."""
 
     @property
     def is_success(self) -> bool:

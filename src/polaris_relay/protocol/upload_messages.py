@@ -14,7 +14,6 @@ UPLOAD_PART_BYTES = 4 * 1024**2
 """The size of every part of a file but the last."""
 MAX_BATCH_FILES = 64
 STREAM_VERSION = 2
-"""Version 1, of release 0.4.0, has no FileBatch and needs the digest in FileStart."""
 
 
 class _Header(msgspec.Struct, frozen=True, array_like=True):

@@ -185,9 +185,7 @@ class Connector:
         if name not in self._table.by_peer or role.value != self._config.nodes[name].role.value:
             raise ProtocolError(f"the certificate is not that of a peer node: name={name} role={role}")
         if connection.selected_alpn_protocol() != ALPN_PROTOCOL:
-            raise ProtocolError(
-                f"the peer runs a release before 0.4.0: name={name} expected_alpn={ALPN_PROTOCOL}"
-            )
+            raise ProtocolError(f"the peer has another protocol: name={name} expected_alpn={ALPN_PROTOCOL}")
         return name
 
     async def _refuse_if_replaced(

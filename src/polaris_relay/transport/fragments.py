@@ -66,7 +66,7 @@ class _PartialMessage:
     update_time: float = 0.0
 
 
-_PartialKey = tuple[str, bytes, int, bool]
+_PartialKey = tuple[str, bytes, int]
 
 
 class Reassembler:
@@ -79,8 +79,10 @@ class Reassembler:
     def add_fragment(self, fragment: Fragment, payload: Buffer, now: float) -> bytes | None:
         """Return the encoded message if `fragment` completes it. Raises ProtocolError if it is invalid."""
         if fragment.index >= fragment.required_count:
-            return None
-        key = (fragment.source, fragment.digest, fragment.required_count, fragment.is_erasure_coded)
+            raise ProtocolError(
+                f"fragment out of range: index={fragment.index} count={fragment.required_count}"
+            )
+        key = (fragment.source, fragment.digest, fragment.required_count)
         self._evict_partials(now)
         partial = self._remove_partial(key)
         if fragment.index not in partial.payloads:
@@ -111,7 +113,7 @@ class Reassembler:
 
 
 def _restore_message(fragment: Fragment, payloads: dict[int, bytes]) -> bytes:
-    body = b"".join(payloads[index] for index in sorted(payloads))[: fragment.body_bytes]
+    body = b"".join(payloads[index] for index in sorted(payloads))
     if compute_digest(body) != fragment.digest:
         raise ProtocolError(f"message digest mismatch: source={fragment.source} size={len(body)}")
     return decompress_message(body) if fragment.is_compressed else body

@@ -53,11 +53,11 @@ class Feedback(_Header, frozen=True, tag=1):
     """Data streams that the sender needs. Only the dialer can open them."""
     capacity_bytes_per_s: _Number | None
     reserved: bool = True
-    """Never read. A dialer of release 0.4.0 retires surplus streams only if it is true."""
+    """Never read. It keeps the index of the later fields."""
     stall_timeout_s: _Number | None = None
     """The silence that the sender's heartbeat rate cannot explain. None for the default rate."""
-    accepts_appended_chunks: bool = False
-    """False from release 0.4.0."""
+    accepts_appended_chunks: bool = True
+    """Only release 0.6.0 reads it."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):
@@ -71,7 +71,7 @@ class LinkReport(_Header, frozen=True, tag=2):
 
 
 class Fragment(_Header, frozen=True, tag=3):
-    """Part of a message. The fragments with an `index` below `required_count` restore it."""
+    """One of the `required_count` parts of a message."""
 
     source: str
     destination: str
@@ -81,10 +81,10 @@ class Fragment(_Header, frozen=True, tag=3):
     index: Annotated[int, msgspec.Meta(ge=0, lt=MAX_FRAGMENT_COUNT)]
     required_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FRAGMENT_COUNT)]
     body_bytes: int
-    """Size of the message after compression and before padding."""
+    """Size of the message after compression."""
     is_compressed: bool
-    is_erasure_coded: bool
-    """Only release 0.4.0 sets it. It pads the last part, and adds parity fragments, which are ignored."""
+    reserved: bool
+    """Always false, and never read. It keeps the index of the later fields."""
     sent_time: _Time
     hop_count: int = 0
     source_generation: _Generation = 0

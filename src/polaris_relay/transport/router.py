@@ -117,7 +117,7 @@ class MessageRouter:
             required_count=len(payloads),
             body_bytes=len(body),
             is_compressed=body is not data,
-            is_erasure_coded=False,
+            reserved=False,
             sent_time=now,
             source_generation=self._config.nodes[self._node_name].generation,
             is_heartbeat=message.is_heartbeat,

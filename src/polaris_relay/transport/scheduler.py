@@ -214,8 +214,6 @@ class Scheduler:
                 chunk.file.block_count == 1
                 and total_bytes + BLOCK_BYTES <= max(max_bytes, 2 * BLOCK_BYTES - 1)
                 and len(chunks) <= MAX_APPENDED_CHUNKS
-                and channel.peer_feedback is not None
-                and channel.peer_feedback.accepts_appended_chunks
                 and (chunk := self._handler.take_chunk(peer, BLOCK_BYTES, priority))
             ):
                 chunks.append(chunk)

@@ -227,7 +227,7 @@ class RelayCore:
     def _send_progress_reports(self, now: float) -> None:
         self._next_report_time = now + _BUSY_REPORT_INTERVAL_S
         if self._unreported_files:
-            self.send_to_ledgers(FilesStored(list(self._unreported_files), sends_upload_reports=True))
+            self.send_to_ledgers(FilesStored(list(self._unreported_files)))
             self._unreported_files.clear()
         self._tasks.send_results()
 

@@ -94,7 +94,7 @@ class Offloader:
         replicas = self._context.replicas
         is_active = replicas.is_active
         active = self._inventories.sibling_inventories.get(replicas.get_active_ledger(self._context.site))
-        if active and active.bucket_id in (None, format_bucket_id(self._config)):
+        if active and active.bucket_id == format_bucket_id(self._config):
             # This replica's own listing would find the active one's uploads much later.
             self._contents.update_records(RecordKind.MANIFEST, active.in_object_store, EMPTY_SEQUENCES)
         pinned = EMPTY_SEQUENCES

@@ -79,7 +79,7 @@ class BucketRequestTracker:
 
     def handle_reply(self, relay: str, reply: BucketReply) -> None:
         object_store = self._context.config.sites[self._context.site].object_store
-        if reply.bucket_id not in (None, format_bucket_id(object_store)):
+        if not reply.error and reply.bucket_id != format_bucket_id(object_store):
             error = f"{relay}: its object_store table has another bucket, prefix or endpoint_url"
             reply = BucketReply(reply.request_id, error=error)
         for job in self._jobs:

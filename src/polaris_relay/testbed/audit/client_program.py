@@ -1,7 +1,7 @@
 """A user's program that calls the Python client libraries on behalf of the audit.
 
 It runs as a script in the interpreter of the audited product, which may be an earlier release, so it imports
-only modules that every release has. Usage: client_program.py CONFIG JOURNAL_DIRECTORY
+only modules that release 0.6.0 has. Usage: client_program.py CONFIG JOURNAL_DIRECTORY
 
 Each input line is a JSON request with `request_id`, `method` and `arguments`. Requests run concurrently. Each
 output line has that `request_id` and one of `result`, `event`, or `error` with `error_type`.
@@ -23,9 +23,9 @@ from blake3 import blake3
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Declaration, Milestone
 from polaris_relay.model.batch import DETECTION_FIELDS
-from polaris_relay.model.config_file import load_config
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import DetectorTask, Exposure
 
