@@ -15,11 +15,12 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.protocol.custody_messages import FilesStored
 from polaris_relay.protocol.network import Envelope
-from polaris_relay.protocol.object_store_messages import format_bucket_id, (
+from polaris_relay.protocol.object_store_messages import (
     BucketReply,
     BucketRequest,
     RecordKind,
     RestoreRequest,
+    format_bucket_id,
 )
 from polaris_relay.storage.space import get_reserved_bytes
 from polaris_relay.testbed.simulation import cluster as simulation

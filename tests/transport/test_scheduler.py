@@ -202,9 +202,10 @@ def test_several_bulk_reads_per_stream_overlap(monkeypatch: pytest.MonkeyPatch) 
     channel = node.get_channel(PEER, PRIMARY)
     channel.estimator.peak_rate = 1e8
     node.receive_feedback(channel)
-    node.handler.add_chunks(PEER, BACKLOG)
+    chunks = [create_chunk(index, Urgency.BACKLOG, block_count=2) for index in range(1000)]
+    node.handler.add_chunks(PEER, chunks)  # Files of one block would share a transfer.
     assert take_chunks(node) == []
-    assert 2 * channel.limits.stream_count <= len(channel.transfers) < len(BACKLOG)
+    assert 2 * channel.limits.stream_count <= len(channel.transfers) < len(chunks)
 
 
 @pytest.mark.parametrize(("late_stream_count", "expected_count"), [(2, 2), (3, 0)])
@@ -214,7 +215,7 @@ def test_chunks_are_not_duplicated_when_many_streams_are_late(
     node = VirtualNode("base-relay-0", data_stream_count=8)
     node.get_channel(PEER, PRIMARY).estimator.peak_rate = 1e8
     node.receive_feedback(node.get_channel(PEER, PRIMARY))
-    node.handler.add_chunks(PEER, [create_chunk(index) for index in range(late_stream_count)])
+    node.handler.add_chunks(PEER, [create_chunk(index, block_count=2) for index in range(late_stream_count)])
     assert len(take_chunks(node)) == late_stream_count
     node.now = 4 * RTT_S
     assert len(take_chunks(node)) == expected_count
