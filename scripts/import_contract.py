@@ -2,7 +2,6 @@
 
 from grimp import ImportGraph
 from importlinter import Contract, ContractCheck, fields, output
-from importlinter.application.contract_utils import AlertLevel, remove_ignored_imports
 
 
 class PermittedImports(Contract):
@@ -10,10 +9,8 @@ class PermittedImports(Contract):
 
     container = fields.StringField()
     packages = fields.ListField(subfield=fields.StringField())
-    ignore_imports = fields.SetField(subfield=fields.ImportExpressionField())
 
     def check(self, graph: ImportGraph, verbose: bool) -> ContractCheck:
-        remove_ignored_imports(graph, self.ignore_imports, AlertLevel.WARN)
         permitted: dict[str, set[str]] = {}
         violations = []
         for row in self.packages:
