@@ -12,7 +12,7 @@ from aiohttp.test_utils import make_mocked_request
 
 from polaris_relay.client.download import _download_file, _Source, download_object
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.model.errors import ConflictError, NotFoundError
+from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.node.relay_api import RelayApi
 from tests.storage.samples import SampleFile
 
@@ -77,9 +77,39 @@ async def test_file_in_a_bucket_that_the_configuration_lacks_is_downloaded(confi
     status = Mock(manifests=[], unsealed_files=[sample.key], missing_files=[], abandoned_files=[])
     await serve_node("summit-relay-0", [web.get("/v1/files/{path:.*}", get_file)])
     async with AsyncOperatorClient(config) as client:
-        client.get_object_status = AsyncMock(return_value=status)
+        client.get_object_status = AsyncMock(side_effect=[status, *[NotFoundError()] * 3])
         await download_object(client, sample.key.object_key, tmp_path / "output", site="summit")
     assert (tmp_path / "output" / sample.key.name).read_bytes() == sample.content
+
+
+async def test_site_that_has_not_heard_of_an_image_does_not_deny_it(config, tmp_path):
+    key = SampleFile().key
+    status = Mock(manifests=[], unsealed_files=[key], missing_files=[], abandoned_files=[])
+    statuses = {"summit": status}
+
+    async def get_object_status(site, object_key):
+        if site not in statuses:
+            raise NotFoundError(f"site {site} knows no image")
+        return statuses[site]
+
+    async with AsyncOperatorClient(config) as client:
+        client.get_object_status = get_object_status
+        with pytest.raises(RetryableError, match="has not reached site main"):
+            await download_object(client, key.object_key, tmp_path, site="main")
+        statuses.clear()
+        with pytest.raises(NotFoundError):
+            await download_object(client, key.object_key, tmp_path, site="main")
+
+
+async def test_download_of_a_partial_image_is_retryable_unless_it_is_allowed(config, tmp_path):
+    sample = SampleFile()
+    (tmp_path / sample.key.name).write_bytes(sample.content)
+    status = Mock(manifests=[], unsealed_files=[sample.key], missing_files=["late.fits"], abandoned_files=[])
+    async with AsyncOperatorClient(config) as client:
+        client.get_object_status = AsyncMock(side_effect=[status, *[NotFoundError()] * 3] * 2)
+        with pytest.raises(RetryableError, match=r"late\.fits"):
+            await download_object(client, sample.key.object_key, tmp_path)
+        assert await download_object(client, sample.key.object_key, tmp_path, allow_partial=True)
 
 
 async def test_relay_lacks_a_file_that_is_released_during_the_request(tmp_path):

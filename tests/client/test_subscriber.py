@@ -12,6 +12,9 @@ import pytest
 from aiohttp import web
 from blake3 import blake3
 
+from polaris_relay.cli.fetch import _select_images
+from polaris_relay.cli.gateway_options import GatewayOptions
+from polaris_relay.cli.image_selection import ImageOptions
 from polaris_relay.client import event_stream
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber, read_token_file
 from polaris_relay.deployment.certificates import create_credentials
@@ -367,6 +370,27 @@ async def test_complete_listing_is_preferred_to_that_of_the_first_gateway(config
     async with AsyncSubscriber(urls, "token", get_ca_path(config)) as subscriber:
         assert await subscriber.list_images() == images
     assert "cut off" not in caplog.text
+
+
+async def test_fetch_of_a_selection_reads_every_page_and_names_images_without_a_batch(
+    config, serve_node, monkeypatch
+):
+    images = [
+        stream.ImageListing(f"image-{index}", format_time(index), state, batch_digest=digest)
+        for index, (state, digest) in enumerate([("pending", None), *[("published", "digest")] * 4])
+    ]
+
+    async def list_images(request):
+        page = [image for image in images if image.readout_time < request.query["until"]]
+        return create_json_response(page[::-1][: int(request.query["limit"])])
+
+    monkeypatch.setattr(stream, "MAX_LISTED_IMAGES", 2)
+    await serve_node("main-gateway-0", [web.get(stream.IMAGES_PATH, list_images)])
+    gateway = GatewayOptions(None, [config.nodes["main-gateway-0"].url], "token", None, get_ca_path(config))
+    options = ImageOptions(since=format_time(0), until=format_time(10))
+    image_ids, error = await asyncio.to_thread(_select_images, options, gateway, is_batch=True)
+    assert image_ids == [image.image_id for image in images[1:]]
+    assert "no batch yet, such as image-0" in str(error)
 
 
 async def test_single_request_discovers_the_gateway_that_has_the_batch(config, serve_node):

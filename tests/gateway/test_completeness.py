@@ -6,6 +6,7 @@ import os
 import sys
 import time
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
@@ -44,26 +45,53 @@ async def test_cut_off_gateway_does_not_deny_an_image(gateway):
     assert await fetch_statuses("unknown") == {404}
 
 
-async def test_commands_handle_the_images_of_an_incomplete_listing_and_then_fail(gateway, tmp_path):
-    async def run_command(*arguments):
-        access = "--config", gateway.harness.config_path, "--url", gateway.url, "--since", "2000-01-01"
-        process = await asyncio.create_subprocess_exec(
-            *(sys.executable, "-m", "polaris_relay", *arguments, *access),
-            stdout=asyncio.subprocess.PIPE,
-            stderr=asyncio.subprocess.PIPE,
-        )
-        stdout, stderr = await process.communicate()
-        return process.returncode, b"listed" in stdout, b"cut off" in stderr
+async def run_command(gateway, *arguments):
+    """Return the exit status, whether stdout has the image "listed", and whether stderr has the cause."""
+    access = "--config", gateway.harness.config_path, "--url", gateway.url, "--since", "2000-01-01"
+    process = await asyncio.create_subprocess_exec(
+        *(sys.executable, "-m", "polaris_relay", *arguments, *access),
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.PIPE,
+    )
+    stdout, stderr = await process.communicate()
+    return process.returncode, b"listed" in stdout, b"cut off" in stderr
 
+
+async def test_commands_handle_the_images_of_an_incomplete_listing_and_then_fail(gateway, tmp_path):
     await gateway.commit_image("listed", readout_time=time.time() - 10)
     async with partition_gateway(gateway), AsyncSubscriber(*gateway.harness.access) as subscriber:
         commands = asyncio.gather(
-            run_command("images"), run_command("fetch", "--batch", "--output", tmp_path)
+            run_command(gateway, "images"), run_command(gateway, "fetch", "--batch", "--output", tmp_path)
         )
         with pytest.raises(RetryableError) as raised:
             await subscriber.list_images()
         assert "listed" in [image.image_id for image in raised.value.images]
         assert await commands == [(75, True, True)] * 2
+
+
+async def test_incomplete_search_fails_unless_a_partial_result_is_requested(gateway):
+    async def search_cone(**query):
+        async with gateway.send_request("/v1/scs", RA=0, DEC=0, SR=180, **query) as response:
+            document = ElementTree.fromstring(await response.text())
+        return response.status, document.find(".//{*}INFO[@name='QUERY_STATUS']").get("value")
+
+    await gateway.commit_image("listed-2")
+    async with AsyncSubscriber(*gateway.harness.access) as subscriber:
+        async with partition_gateway(gateway):
+            commands = asyncio.gather(
+                run_command(gateway, "alerts"),
+                run_command(gateway, "alerts", "--allow-partial"),
+                run_command(gateway, "fetch", "--batch", "--allow-partial"),
+            )
+            with pytest.raises(RetryableError, match="cut off"):
+                await subscriber.search_alerts()
+            table = await subscriber.search_alerts(allow_partial=True)
+            assert ("listed-2" in table["imageId"], table.meta["is_complete"]) == (True, False)
+            assert (await gateway.fetch_json("/v1/alerts", format="csv"))[0] == 503
+            assert await search_cone() == (200, "ERROR")
+            assert await search_cone(ALLOW_PARTIAL="true") == (200, "OK")
+            assert await commands == [(75, False, True), (0, True, True), (0, True, True)]
+        assert (await subscriber.search_alerts(allow_partial=True)).meta["is_complete"]
 
 
 async def test_listing_without_a_ledger_is_incomplete(gateway, caplog):

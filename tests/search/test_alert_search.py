@@ -4,6 +4,7 @@ import asyncio
 import csv
 import io
 import time
+from pathlib import Path
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -149,6 +150,15 @@ async def test_lookup_by_id_gives_the_alert_of_its_batch(gateway, batches):
         for alert_id in ("image-2:D000:100", "image-2:a/b:0", "absent:D000:0"):
             with pytest.raises(NotFoundError, match="has no alert"):
                 await client.search_alerts(alert_id=alert_id)
+
+
+async def test_pyvo_example_of_the_manual_ignores_another_ca_bundle(gateway, batches, monkeypatch):
+    monkeypatch.setenv("REQUESTS_CA_BUNDLE", requests.certs.where())
+    blocks = (Path(__file__).parents[2] / "docs/search.md").read_text().split("```")
+    example = next(block for block in blocks if "SCSService" in block).removeprefix("python")
+    names = {"URL": gateway.url, "TOKEN": gateway.token}
+    await asyncio.to_thread(exec, example.replace("ca.pem", str(gateway.ca_path)), names)
+    assert "alertId" in names["table"].colnames
 
 
 async def test_simple_cone_search_with_pyvo(gateway, batches):

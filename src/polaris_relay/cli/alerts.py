@@ -9,7 +9,7 @@ import typer
 
 from polaris_relay.cli.batch_formats import open_stdout
 from polaris_relay.cli.gateway_options import GatewayOptions
-from polaris_relay.cli.options import JsonOption, create_app, expand_option_groups
+from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_table
 from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.cli.time_range import SinceOption, UntilOption, parse_time_range
@@ -80,6 +80,7 @@ def search_alerts(
         Path | None, typer.Option("--output", "-o", dir_okay=False, help="Default: stdout.")
     ] = None,
     as_json: JsonOption = False,
+    allow_partial: AllowPartialOption = False,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
 ) -> None:
@@ -99,7 +100,9 @@ def search_alerts(
     access = gateway.resolve_access()
     result_format = ResultFormat.COLUMNS if output_format is OutputFormat.TABLE else output_format.value
     with Subscriber(*access, **selections) as subscriber:
-        body = subscriber.export_alerts(result_format, since, until, limit, alert_id=alert_id)
+        body = subscriber.export_alerts(
+            result_format, since, until, limit, alert_id=alert_id, allow_partial=allow_partial
+        )
     if output_format is OutputFormat.TABLE:
         _print_result(SearchResult.decode(body))
     elif output_path is not None:

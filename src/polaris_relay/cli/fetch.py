@@ -1,6 +1,5 @@
 """`polaris fetch`."""
 
-import contextlib
 import re
 import sys
 import time
@@ -20,7 +19,7 @@ from polaris_relay.cli.batch_formats import (
 from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.image_selection import ImageOptions, list_exposure_ids
 from polaris_relay.cli.operator_session import run_operator_query
-from polaris_relay.cli.options import JsonOption, create_app, expand_option_groups
+from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.cli.selection_options import AlertOptions
 from polaris_relay.client.download import download_object
@@ -57,13 +56,23 @@ def _retry_after_rate_limit(send_request: Callable[[], T]) -> T:
 
 
 def _fetch_files(
-    config_path: Path, object_key: ObjectKey, output_directory: Path, site: str | None, as_json: bool
+    config_path: Path,
+    object_key: ObjectKey,
+    output_directory: Path,
+    site: str | None,
+    as_json: bool,
+    allow_partial: bool,
 ) -> None:
     with show_progress(object_key.object_id) as update:
         files = run_operator_query(
             load_config(config_path),
             lambda client: download_object(
-                client, object_key, output_directory, site=site, on_progress=update
+                client,
+                object_key,
+                output_directory,
+                site=site,
+                allow_partial=allow_partial,
+                on_progress=update,
             ),
         )
     if as_json:
@@ -78,15 +87,13 @@ def _fetch_files(
 
 
 def _fetch_images(
-    config_path: Path, image_ids: list[str], output_directory: Path, site: str | None, as_json: bool
+    fetch_files: Callable[[ObjectKey, Path], None], image_ids: list[str], output_directory: Path
 ) -> None:
     """Fetch each image into a subdirectory. One that fails does not stop the others."""
     errors: list[PolarisError] = []
     for image_id in image_ids:
         try:
-            _fetch_files(
-                config_path, ObjectKey(ObjectKind.IMAGE, image_id), output_directory / image_id, site, as_json
-            )
+            fetch_files(ObjectKey(ObjectKind.IMAGE, image_id), output_directory / image_id)
         except PolarisError as error:
             errors.append(error)
             typer.echo(f"Error: {error}", err=True)
@@ -95,6 +102,28 @@ def _fetch_images(
             RetryableError if all(isinstance(error, RetryableError) for error in errors) else PolarisError
         )
         raise error_type(f"{len(errors)} of {len(image_ids)} images were not fetched completely")
+
+
+def _select_images(
+    options: ImageOptions, gateway: GatewayOptions, is_batch: bool
+) -> tuple[list[str], RetryableError | None]:
+    """Return the IDs that can be fetched, and why they are not all that `options` select."""
+    from polaris_relay.client.subscriber import IncompleteListingError
+
+    images, error = [], None
+    try:
+        with options.list_images(gateway.resolve_access()) as images:
+            pending_ids = [image.image_id for image in images if not image.batch_digest]
+            if is_batch and pending_ids:
+                error = RetryableError(
+                    f"{len(pending_ids):,} images have no batch yet, such as {pending_ids[0]}"
+                )
+    except IncompleteListingError as raised:
+        error = raised
+    if not (images or error):
+        raise NotFoundError("no image matches the selection")
+    published_ids = [image.image_id for image in images if image.batch_digest]
+    return published_ids if is_batch else list_exposure_ids(images), error
 
 
 def _fetch_batches(
@@ -175,6 +204,7 @@ def fetch_data(
         ),
     ] = None,
     as_json: JsonOption = False,
+    allow_partial: AllowPartialOption = False,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
     image_options: ImageOptions,
@@ -190,40 +220,39 @@ def fetch_data(
     selections = alert_options.read_selections()
     if (identifier is None) != image_options.has_condition:
         raise InvalidInputError("expected either an ID, or options that select images, such as --night")
-    identifiers = [identifier] if identifier is not None else []
-    with contextlib.ExitStack() as stack:
-        if identifier is None:
-            if is_reference:
-                raise InvalidInputError("--reference needs an ID")
-            images = stack.enter_context(image_options.list_images(gateway.resolve_access()))
-            if is_batch:
-                identifiers = [image.image_id for image in images if image.batch_digest]
-            else:
-                identifiers = list_exposure_ids(images)
-            if not identifiers:
-                raise NotFoundError("no image matches the selection")
-        if is_batch or ":" in identifiers[0]:
-            from polaris_relay.client.subscriber import Subscriber
+    if identifier is not None:
+        identifiers, selection_error = [identifier], None
+    elif is_reference:
+        raise InvalidInputError("--reference needs an ID")
+    else:
+        identifiers, selection_error = _select_images(image_options, gateway, is_batch)
+    if is_batch or ":" in (identifier or ""):
+        from polaris_relay.client.subscriber import Subscriber
 
-            if is_reference or site is not None:
-                raise InvalidInputError(
-                    "--reference and --site apply only to files, not to batches or cutouts"
+        if is_reference or site is not None:
+            raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
+        with Subscriber(*gateway.resolve_access(), **selections) as subscriber:
+            if is_batch:
+                format_name = "jsonl" if as_json else format_name or "table"
+                _fetch_batches(subscriber, identifiers, format_name, output_directory, alert_options)
+            else:
+                _fetch_cutouts(
+                    subscriber, identifiers[0], format_name or "fits", output_directory or Path(), as_json
                 )
-            access = gateway.resolve_access()
-            with Subscriber(*access, **selections) as subscriber:
-                if is_batch:
-                    format_name = "jsonl" if as_json else format_name or "table"
-                    _fetch_batches(subscriber, identifiers, format_name, output_directory, alert_options)
-                else:
-                    _fetch_cutouts(
-                        subscriber, identifiers[0], format_name or "fits", output_directory or Path(), as_json
-                    )
-        elif (config_path := gateway.config_path) is None or format_name is not None:
-            raise InvalidInputError(
-                "an image's files need --config and take no --format; for its alerts, add --batch"
-            )
-        elif identifier is None:
-            _fetch_images(config_path, identifiers, output_directory or Path(), site, as_json)
+    elif (config_path := gateway.config_path) is None or format_name is not None:
+        raise InvalidInputError(
+            "an image's files need --config and take no --format; for its alerts, add --batch"
+        )
+    else:
+        fetch_files = partial(
+            _fetch_files, config_path, site=site, as_json=as_json, allow_partial=allow_partial
+        )
+        if identifier is None:
+            _fetch_images(fetch_files, identifiers, output_directory or Path())
         else:
             object_key = ObjectKey(ObjectKind.REFERENCE if is_reference else ObjectKind.IMAGE, identifier)
-            _fetch_files(config_path, object_key, output_directory or Path(identifier), site, as_json)
+            fetch_files(object_key, output_directory or Path(identifier))
+    if selection_error is not None:
+        if not allow_partial:
+            raise selection_error
+        typer.echo(f"Warning: {selection_error}", err=True)

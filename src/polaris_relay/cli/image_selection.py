@@ -9,7 +9,7 @@ import typer
 
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.gateway_api.image_selection import ImageSelection, ProblemKind
-from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES, FrameType, ImageListing
+from polaris_relay.gateway_api.stream import FrameType, ImageListing
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.model.times import format_time
 
@@ -44,9 +44,7 @@ class ImageOptions:
         return self.selection != ImageSelection() or any((self.night, self.since, self.until))
 
     @contextlib.contextmanager
-    def list_images(
-        self, access: "GatewayAccess", limit: int = MAX_LISTED_IMAGES
-    ) -> Iterator[list[ImageListing]]:
+    def list_images(self, access: "GatewayAccess", limit: int | None = None) -> Iterator[list[ImageListing]]:
         """Yield the selected images, oldest first.
 
         If some may be missing, IncompleteListingError is raised after the caller has handled the others.

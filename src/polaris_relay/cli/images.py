@@ -71,8 +71,8 @@ def _print_images(images: list[ImageListing]) -> None:
 def list_images(
     *,
     limit: Annotated[
-        int, typer.Option(min=1, max=MAX_LISTED_IMAGES, help="List only the newest images.")
-    ] = MAX_LISTED_IMAGES,
+        int | None, typer.Option(min=1, max=MAX_LISTED_IMAGES, help="List only the newest images.")
+    ] = None,
     as_json: JsonOption = False,
     gateway: GatewayOptions,
     image_options: ImageOptions,

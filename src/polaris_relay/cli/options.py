@@ -16,6 +16,9 @@ _CONFIG_OPTION = typer.Option(
 ConfigOption = Annotated[Path, _CONFIG_OPTION]
 OptionalConfigOption = Annotated[Path | None, _CONFIG_OPTION]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON instead of text.")]
+AllowPartialOption = Annotated[
+    bool, typer.Option("--allow-partial", help="Accept an incomplete result, instead of exiting with 75.")
+]
 
 
 def create_app(help_text: str | None = None) -> typer.Typer:

@@ -49,6 +49,7 @@ async def download_object(
     *,
     site: str | None = None,
     file_names: Container[str] | None = None,
+    allow_partial: bool = False,
     on_progress: ProgressCallback | None = None,
 ) -> list[FileKey]:
     """Write the object's files to `output_directory`, from `site` or else from any site, and return them.
@@ -56,12 +57,16 @@ async def download_object(
     A file appears under its name only after it has matched its digest. An identical existing file is
     kept, and a different one raises ConflictError. `file_names` selects some of the files. The files of a
     supplementary image are those of its parent that it has processed. If a declared file is missing and
-    not abandoned, the others are written and PolarisError is raised.
+    not abandoned, the others are written and RetryableError is raised, unless `allow_partial` is true.
     """
+    # Every site is asked, because `site` may not have heard of the object, or of its latest files.
     results = await client.query_sites(
-        lambda name: client.get_object_status(name, object_key), [site] if site else None
+        lambda name: client.get_object_status(name, object_key), site and [site, *client.config.sites]
     )
     statuses = select_replies(results)
+    if site and isinstance(error := results[site], PolarisError):
+        is_unknown = isinstance(error, NotFoundError)
+        raise RetryableError(f"{object_key} has not reached site {site} yet") if is_unknown else error
     chosen = max(statuses.values(), key=_rank_status)
     sealed_files = {entry.file for manifest in chosen.manifests for entry in manifest.batch_entries}
     files = sorted(sealed_files.union(chosen.unsealed_files))
@@ -74,7 +79,8 @@ async def download_object(
     holders = [name for name, status in statuses.items() if status.summary.copies.get(name) is CopyState.HELD]
     config = client.config
     sites = sorted(
-        results, key=lambda name: (name not in holders, _SITE_PREFERENCE.index(config.sites[name].role))
+        [site] if site else results,
+        key=lambda name: (name not in holders, _SITE_PREFERENCE.index(config.sites[name].role)),
     )
     relay_names = [relay for name in sites for relay in config.list_nodes(name, NodeRole.RELAY)]
     sources = [_Source(name, False) for name in relay_names]
@@ -94,10 +100,13 @@ async def download_object(
 
     await run_with_progress(map(ensure_file, files), len(files), on_progress)
     if missing_names := [name for name in chosen.missing_files if file_names is None or name in file_names]:
-        raise PolarisError(
+        message = (
             f"{object_key} is partial: wrote {len(files)} files, but {len(missing_names)} declared files "
             f"have not arrived, such as {missing_names[0]!r}"
         )
+        if not allow_partial:
+            raise RetryableError(message)
+        logger.warning("%s", message)
     if chosen.abandoned_files and file_names is None:
         logger.warning(
             "%s is partial: the camera abandoned %s", object_key, ", ".join(chosen.abandoned_files)

@@ -114,6 +114,7 @@ class StreamRequest(NamedTuple):
 class QueryResult(NamedTuple):
     body: bytes
     is_complete: bool
+    warnings: list[str]
 
 
 class FileToken(str):
@@ -204,12 +205,12 @@ class GatewayPool:
             if not incomplete_replies:
                 raise
             url, response, body = incomplete_replies[0]
-            result = QueryResult(body, is_complete=False)
         else:
-            result = QueryResult(await read_response(url, response), is_complete=True)
-        for warning in response.headers.getall(WARNING_HEADER, ()):
+            body = await read_response(url, response)
+        warnings = response.headers.getall(WARNING_HEADER, [])
+        for warning in warnings:
             logger.warning("%s: %s", url, warning)
-        return result
+        return QueryResult(body, response.headers.get(COMPLETE_HEADER) != "false", warnings)
 
     async def fetch_status(self, url: str) -> Heartbeat:
         try:

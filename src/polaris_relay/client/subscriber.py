@@ -21,12 +21,12 @@ from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateway_clock import GatewayClock
-from polaris_relay.client.gateways import FileToken, GatewayPool, parse_header_value
+from polaris_relay.client.gateways import FileToken, GatewayPool, QueryResult, parse_header_value
 from polaris_relay.client.search_results import SearchResult
 from polaris_relay.client.sky_selections import resolve_selection
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.gateway_api import stream
-from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, ResultFormat
+from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, ALLOW_PARTIAL, ResultFormat
 from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.gateway_api.stream import BatchDelivery, ImageListing
@@ -35,7 +35,7 @@ from polaris_relay.model.alerts import Packet, parse_alert_id
 from polaris_relay.model.errors import InvalidInputError, ProtocolError, RetryableError
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.identifiers import NodeRole, validate_identifier
-from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.model.times import decode_time, format_time, parse_time
 from polaris_relay.runtime.durable import write_atomically
 from polaris_relay.security.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
 
@@ -251,23 +251,37 @@ class AsyncSubscriber(AsyncClient):
         self,
         since: QueryTime | None = None,
         until: QueryTime | None = None,
-        limit: int = 10_000,
+        limit: int | None = stream.MAX_LISTED_IMAGES,
         selection: ImageSelection | None = None,
     ) -> list[ImageListing]:
         """Return the newest `limit` selected images read out between `since` and `until`, newest first.
 
-        Raises IncompleteListingError, which has the known images, if no gateway can list them all.
+        A `limit` of None returns all. Raises IncompleteListingError, which has the known images, if no
+        gateway can list them all.
         """
         query = _format_time_range(since, until)
         query |= {name: str(value) for name, value in msgspec.to_builtins(selection or {}).items()}
-        result = await self._gateways.fetch_query_result(stream.IMAGES_PATH, query | {"limit": str(limit)})
-        try:
-            images = msgspec.json.decode(result.body, type=list[ImageListing])
-        except msgspec.DecodeError as error:
-            raise ProtocolError(f"invalid reply to {stream.IMAGES_PATH}: {error}") from error
-        if not result.is_complete:
-            raise IncompleteListingError(images)
-        return images
+        query["limit"] = str(stream.MAX_LISTED_IMAGES if limit is None else limit)
+        images: dict[str, ImageListing] = {}
+        is_complete = True
+        while True:
+            result = await self._gateways.fetch_query_result(stream.IMAGES_PATH, query)
+            try:
+                page = msgspec.json.decode(result.body, type=list[ImageListing])
+            except msgspec.DecodeError as error:
+                raise ProtocolError(f"invalid reply to {stream.IMAGES_PATH}: {error}") from error
+            images |= {image.image_id: image for image in page}
+            is_complete &= result.is_complete
+            if limit is not None or len(page) < stream.MAX_LISTED_IMAGES:
+                break
+            # Listed times are rounded to 1 ms and can be equal, so the pages overlap.
+            next_until = format_time(decode_time(page[-1].readout_time) + 0.001)
+            if next_until == query.get("until"):
+                raise InvalidInputError(f"over {len(page):,} images were read out at {page[-1].readout_time}")
+            query["until"] = next_until
+        if not is_complete:
+            raise IncompleteListingError(list(images.values()))
+        return list(images.values())
 
     def _create_stream(self, path: str) -> EventStream:
         return EventStream(self._gateways, path, self._query | {"start": self._start}, self.cursor)
@@ -280,16 +294,21 @@ class AsyncSubscriber(AsyncClient):
         *,
         filter: str | None = None,
         alert_id: str | None = None,
+        allow_partial: bool = False,
     ) -> "Table":
         """Return the published alerts that this subscriber's stream would pass, oldest first.
 
         `since` and `until` bound the readout time, `limit` keeps the newest alerts, and `filter` replaces the
         subscriber's. `alert_id` looks up that alert instead, and raises NotFoundError if there is none.
+        A result that may lack alerts raises RetryableError, or with `allow_partial` has a false
+        `meta["is_complete"]`.
         """
-        body = await self.export_alerts(
-            ResultFormat.COLUMNS, since, until, limit, filter=filter, alert_id=alert_id
+        result = await self._fetch_search_result(
+            ResultFormat.COLUMNS, since, until, limit, filter, alert_id, allow_partial
         )
-        return await asyncio.to_thread(lambda: SearchResult.decode(body).to_table())
+        table = await asyncio.to_thread(lambda: SearchResult.decode(result.body).to_table())
+        table.meta.update(is_complete=result.is_complete, warnings=result.warnings)
+        return table
 
     async def export_alerts(
         self,
@@ -300,8 +319,22 @@ class AsyncSubscriber(AsyncClient):
         *,
         filter: str | None = None,
         alert_id: str | None = None,
+        allow_partial: bool = False,
     ) -> bytes:
         """Like `search_alerts`, but return a file in the format "csv", "parquet", "votable" or "json"."""
+        arguments = result_format, since, until, limit, filter, alert_id, allow_partial
+        return (await self._fetch_search_result(*arguments)).body
+
+    async def _fetch_search_result(
+        self,
+        result_format: str,
+        since: QueryTime | None,
+        until: QueryTime | None,
+        limit: int | None,
+        filter: str | None,
+        alert_id: str | None,
+        allow_partial: bool,
+    ) -> QueryResult:
         query = {name: value for name, value in self._query.items() if name not in stream.BINARY_QUERY}
         query |= _format_time_range(since, until) | {"format": str(result_format)}
         query |= {
@@ -315,7 +348,12 @@ class AsyncSubscriber(AsyncClient):
             if names := query.keys() - {"format", "extras"}:
                 raise InvalidInputError(f"the lookup of an alert ID takes no {min(names)}")
             path = ALERT_PATH.format(alert_id=quote(alert_id, safe=""))
-        return (await self._gateways.fetch_query_result(path, query)).body
+        elif allow_partial:
+            query[ALLOW_PARTIAL] = "true"
+        result = await self._gateways.fetch_query_result(path, query)
+        if not (result.is_complete or allow_partial):  # A gateway of release 0.6.0 only marks the reply.
+            raise RetryableError(f"the result would be incomplete: {'; '.join(result.warnings)}")
+        return result
 
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
         event_stream = self._create_stream(path)

@@ -101,6 +101,9 @@ _TIME_PARAMETERS = (
     _describe_parameter("query", "since", "Earliest readout time, ISO 8601."),
     _describe_parameter("query", "until", "Exclusive latest readout time, ISO 8601."),
 )
+_PARTIAL_PARAMETER = _describe_parameter(
+    "query", alert_search.ALLOW_PARTIAL, "Accept a result that may lack alerts.", enum=("false", "true")
+)
 _RESULT_CONTENT: _Json = {
     content_type.partition(";")[0]: {} for content_type in alert_search.CONTENT_TYPES.values()
 }
@@ -181,6 +184,7 @@ _PATHS = {
         *_SELECTION_PARAMETERS,
         *_TIME_PARAMETERS,
         _EXTRAS_PARAMETER,
+        _PARTIAL_PARAMETER,
         _describe_parameter(
             "query",
             "limit",
@@ -200,13 +204,14 @@ _PATHS = {
     ),
     alert_search.CONE_SEARCH_PATH: _describe_get(
         "searchCone",
-        "IVOA Simple Cone Search 1.03. An invalid parameter yields a VOTable with the error, and status 200.",
+        "IVOA Simple Cone Search 1.03. An invalid or incomplete search yields a VOTable with the error.",
         {"text/xml": {}},
         *(
             _describe_parameter("query", name, "ICRS degrees.", type="number") | {"required": True}
             for name in ("RA", "DEC", "SR")
         ),
         _describe_parameter("query", "MAXREC", "Only the newest alerts.", type="integer"),
+        _PARTIAL_PARAMETER,
     ),
     stream.CUTOUT_PATH: _describe_get(
         "getCutout",

@@ -10,6 +10,8 @@ CONE_SEARCH_PATH = "/v1/scs"
 COMPLETE_HEADER = "Polaris-Complete"
 """Is "false" if a search or a listing may lack images, so that another gateway may have a better answer."""
 WARNING_HEADER = "Polaris-Warning"
+ALLOW_PARTIAL = "allow_partial"
+"""Unless this query parameter is "true", a search that may lack alerts fails."""
 MAX_UNLIMITED_ALERTS = 100_000
 """A search without `limit` is refused if it has more results, so no result is cut off unnoticed."""
 MAX_LIMIT = 1_000_000

@@ -5,7 +5,12 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from polaris_relay.gateway.openapi import parse_count
-from polaris_relay.gateway_api.alert_search import MAX_LIMIT, MAX_UNLIMITED_ALERTS, ResultFormat
+from polaris_relay.gateway_api.alert_search import (
+    ALLOW_PARTIAL,
+    MAX_LIMIT,
+    MAX_UNLIMITED_ALERTS,
+    ResultFormat,
+)
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.times import format_time, parse_time
@@ -23,6 +28,7 @@ class AlertQuery:
     extra_names: tuple[str, ...]
     result_format: ResultFormat
     alert_id: str | None
+    allows_partial: bool = False
 
 
 def parse_time_range(query: Mapping[str, str]) -> tuple[float, float]:
@@ -42,6 +48,7 @@ def parse_alert_query(query: Mapping[str, str]) -> AlertQuery:
         extra_names=parse_field_names(query["extras"]) if "extras" in query else (),
         result_format=ResultFormat(query["format"]),
         alert_id=query.get("alert_id"),
+        allows_partial=query.get(ALLOW_PARTIAL) == "true",
     )
 
 
@@ -59,6 +66,7 @@ def convert_cone_search(query: Mapping[str, str]) -> dict[str, str]:
             )
     limit = parse_count("MAXREC", query.get("maxrec", str(MAX_UNLIMITED_ALERTS)), MAX_LIMIT, 0)
     options = {"format": ResultFormat.VOTABLE.value, "limit": str(limit)}
+    options[ALLOW_PARTIAL] = query.get(ALLOW_PARTIAL, "").lower()
     if not numbers[-1]:  # By the standard, a radius of 0 asks for the columns alone.
         options |= dict.fromkeys(("since", "until"), format_time(0))
     return options | {"filter": "cone({!r}, {!r}, {!r})".format(*numbers)}

@@ -32,7 +32,7 @@ from polaris_relay.gateway_api.alert_search import (
 )
 from polaris_relay.gateway_api.image_selection import parse_selection
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES
-from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
+from polaris_relay.model.errors import InvalidInputError, LimitExceededError, PolarisError, RetryableError
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.search.alert_query import convert_cone_search, parse_alert_query, parse_time_range
@@ -92,7 +92,9 @@ class QueryService:
     ) -> web.StreamResponse:
         try:
             return await self.search_alerts(request, claims, convert_cone_search(query), snapshot)
-        except InvalidInputError as error:
+        except LimitExceededError:
+            raise
+        except (InvalidInputError, RetryableError) as error:  # The standard reports errors in the document.
             headers = {"Content-Type": CONTENT_TYPES[ResultFormat.VOTABLE]}
             return web.Response(body=encode_votable_error(str(error)), headers=headers)
 
@@ -105,8 +107,8 @@ class QueryService:
             if self._scanner.find_alert_sequence(query.alert_id) is None:
                 raise RetryableError(f"cannot tell whether alert {query.alert_id[:350]!r} exists: {warning}")
             warning = None
-        elif snapshot.missing_count:
-            raise RetryableError(warning)
+        elif warning and not query.allows_partial:
+            raise RetryableError(f"the result would be incomplete: {warning}")
         await self._is_index_loaded.wait()
         async with self._acquire_account(claims) as account:
             watchlist, region = await self._selections.open_selections(claims, parameters)
