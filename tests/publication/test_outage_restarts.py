@@ -207,7 +207,7 @@ def test_image_without_a_token_waits_for_all_three_sites():
     cluster.wait_for_convergence()
 
 
-@pytest.mark.parametrize("size", [0, 15, 16, 18, 33, 4097])
+@pytest.mark.parametrize("size", [0, 15, 16, 18, 34, 65, 4097])
 def test_older_or_malformed_token_names_no_partner(size):
     assert decode_partner(b"\x04" * size) is None
     assert [decode_partner(bytes(16) + bytes([flags])) for flags in range(4)] == [None] * 4

@@ -186,9 +186,11 @@ class _BaseBatchManifest(_BaseManifest, frozen=True, kw_only=True):
     reference_problem: str | None = None
     """Why the proposer could not use `reference_id` or, if files pair with it, a warning for each of them."""
     partner: Partner | None = None
-    """The site that commits the image with the summit. It may be dropped, but never changed, for an image ID.
+    """The site that first proposes the image's batch. None means the standby site."""
+    incarnations: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
+    """The summit processes that the image's token names. They started before any vote on the ID.
 
-    An image without a partner normally needs the votes of all three sites. See docs/commit.md.
+    An image that the summit derives from another copies them from that image's committed manifest.
     """
 
     def list_tasks(self) -> list[DetectorTask]:
@@ -306,6 +308,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     parent_entries: Entries = ()
     retried_extensions: dict[str, tuple[str, ...]] = {}
     partner: Partner | None = None
+    incarnations: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     contention: Contention | msgspec.UnsetType = msgspec.UNSET

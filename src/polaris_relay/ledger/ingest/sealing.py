@@ -34,7 +34,7 @@ from polaris_relay.model.manifest import (
     ReferenceManifest,
     ReferenceSelection,
 )
-from polaris_relay.model.partner import decode_partner
+from polaris_relay.model.partner import decode_incarnations, decode_partner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
 
 logger = logging.getLogger(__name__)
@@ -302,6 +302,7 @@ class Sealer:
                 reference_selection=submission.reference_selection,
                 pipeline_id=submission.pipeline_id,
                 partner=decode_partner(submission.token),
+                incarnations=decode_incarnations(submission.token),
             )
         if absent_names:
             extra = {"image_id": key.object_id}

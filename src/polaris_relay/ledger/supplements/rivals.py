@@ -97,4 +97,5 @@ def create_rival_manifest(
         ),
         absent_detectors=tuple(sorted(rival.absent_names)) or UNSET,
         partner=committed.partner,  # The same at every ledger, whichever exposure it seals.
+        incarnations=committed.incarnations,
     )

@@ -414,6 +414,7 @@ class SupplementSealer:
             parent_entries=paired,
             retried_extensions={detector: names for detector, names in extensions.items() if names},
             partner=parent.partner,  # That of the committed manifest, which is the same at every ledger.
+            incarnations=parent.incarnations,
         )
         self._manifests.add_manifest(manifest)
         extra = {"image_id": parent.object_id}

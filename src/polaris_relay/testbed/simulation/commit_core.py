@@ -10,7 +10,7 @@ from collections.abc import Callable
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Exposure, FileEntry, ImageManifest
-from polaris_relay.model.partner import decode_partner
+from polaris_relay.model.partner import decode_incarnations, decode_partner
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
 from polaris_relay.protocol.custody_messages import ManifestDelivery, ProcessResults
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
@@ -73,6 +73,7 @@ class CommitCore:
             reference_id="reference",
             pipeline_id=self._config.settings.pipeline_id,
             partner=decode_partner(token),
+            incarnations=decode_incarnations(token),
         )
         self._catalog.put_manifest(manifest)
         self._unresolved.append(manifest)
