@@ -8,7 +8,15 @@ import msgspec
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.camera_clock import UnixTime
-from polaris_relay.model.identifiers import MAX_FILE_BYTES, FileKey, NodeRole, ObjectKey, validate_file_name
+from polaris_relay.model.file_origin import FileOrigin
+from polaris_relay.model.identifiers import (
+    MAX_FILE_BYTES,
+    Digest,
+    FileKey,
+    NodeRole,
+    ObjectKey,
+    validate_file_name,
+)
 from polaris_relay.model.manifest import (
     MAX_FILES_PER_OBJECT,
     DecodedManifest,
@@ -50,6 +58,9 @@ class DeclaredFile(msgspec.Struct, frozen=True):
     """The candidates for `detector`. They let the summit name a file that is declared without the others."""
     fingerprint: Fingerprint | None = None
     """Lets a client with another `camera_id` show that it has this very file."""
+    digest: Digest | None = None
+    """Required in a keyed image, where `name` and `digest` together identify a file."""
+    origin: FileOrigin | None = None
 
     def __post_init__(self) -> None:
         validate_file_name(self.name)
@@ -78,7 +89,10 @@ class Declaration(msgspec.Struct, frozen=True):
     adds_files: bool = False
     """`files` join an existing image whose camera did not know their names when it declared the image."""
     file_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FILES_PER_OBJECT)] | None = None
-    """The image's number of files, if `files` cannot name all. It is partial until the others are added."""
+    """The image's number of files, if `files` cannot name all. It is partial until the others are added.
+
+    In a keyed image it counts only detectors, and defaults to those of the reference.
+    """
 
 
 class Abandonment(msgspec.Struct, frozen=True):

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Annotated, ClassVar, Literal
 import msgspec
 
 from polaris_relay.model.camera_clock import UnixTime
+from polaris_relay.model.file_origin import FileOrigin
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.records import decode_record
@@ -98,6 +99,9 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True
     """Unique in the object. None for a file that is archived but not processed, such as a JSON sidecar."""
     reference: FileKey | None = None
     header_names: HeaderNames = ()
+    origin: FileOrigin | None = None
+    archived_detector: Label | None = None
+    """Replaces `detector` in a science file that is only archived: a withheld file, or else a version."""
 
 
 class DetectorTask(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, omit_defaults=True):
