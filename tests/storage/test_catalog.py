@@ -1,3 +1,4 @@
+import contextlib
 import sqlite3
 
 import pytest
@@ -53,8 +54,8 @@ def test_objects_are_listed_by_readout_time_and_summed_by_sequence(tmp_path):
 def test_references_match_field_and_band_exactly(tmp_path):
     labels = [("f1", "r"), ("f1", "g"), (None, "r"), ("f1", "r")]
     catalog = create_catalog(tmp_path, ObjectKind.REFERENCE, [Exposure(0, *pair) for pair in labels])
-    assert list_counters(catalog.find_references("f1", "r")) == [3, 0]
-    assert list_counters(catalog.find_references(None, "r")) == [2]
+    assert list_counters(catalog.find_references("f1", "r", None)) == [3, 0]
+    assert list_counters(catalog.find_references(None, "r", None)) == [2]
 
 
 def test_corrupt_row_reads_as_absent(tmp_path):
@@ -93,3 +94,29 @@ def test_limit_of_a_listing_counts_objects_and_not_their_manifests(tmp_path):
         catalog.put_manifest(replace(MANIFEST, sequence=SequenceNumber(2, counter), exposure=Exposure(40)))
     rows = list_object_rows(catalog, ObjectKind.IMAGE, None, None, 3)
     assert [row.exposure.readout_time for row in rows] == [40, 30, 20]
+
+
+def test_references_are_found_by_instrument(tmp_path):
+    exposures = [Exposure(0, "f1", "r", instrument=name) for name in ("south", None, "north", "south")]
+    catalog = create_catalog(
+        tmp_path, ObjectKind.REFERENCE, [*exposures, Exposure(0, "f2", instrument="east")]
+    )
+    assert list_counters(catalog.find_references("f1", "r", "south")) == [3, 0]
+    assert list_counters(catalog.find_references("f1", "r", None)) == [1]
+    assert catalog.list_reference_instruments("f1", "r") == ["north", "south"]
+
+
+def test_catalog_of_version_1_keeps_its_rows_and_gains_instruments(tmp_path):
+    old_exposure, exposure = Exposure(1, "f1", "r"), Exposure(2, "f1", "r", False, "north", "key", True)
+    catalog = create_catalog(tmp_path, ObjectKind.REFERENCE, [old_exposure])
+    catalog.commit()
+    catalog.close()
+    with contextlib.closing(sqlite3.connect(tmp_path / "catalog.sqlite")) as connection:
+        connection.execute("DROP INDEX references_by_labels")
+        for column in ("instrument", "exposure_key", "is_archive_only"):
+            connection.execute(f"ALTER TABLE manifests DROP COLUMN {column}")
+        connection.execute("PRAGMA user_version=1")
+    catalog = SqliteCatalog(tmp_path)
+    catalog.put_manifest(replace(MANIFEST, sequence=SequenceNumber(2, 0), exposure=exposure))
+    assert [row.exposure for row in catalog.find_references("f1", "r", None)] == [old_exposure]
+    assert [row.exposure for row in catalog.list_objects(ObjectKind.IMAGE, None, None, None)] == [exposure]

@@ -176,8 +176,8 @@ def test_catalog_finds_the_manifests_of_an_object_and_the_references_of_a_band(b
     for manifest in manifests:
         catalog.put_manifest(manifest)
     assert catalog.list_sequences(manifests[0].object_key) == [SequenceNumber(1, 0), SequenceNumber(1, 2)]
-    assert [row.sequence.counter for row in catalog.find_references(None, "r")] == [3, 1]
-    assert [row.sequence.counter for row in catalog.find_references(None, None)] == [4]
+    assert [row.sequence.counter for row in catalog.find_references(None, "r", None)] == [3, 1]
+    assert [row.sequence.counter for row in catalog.find_references(None, None, None)] == [4]
     assert catalog.sum_bytes(SequenceSet.from_numbers(SequenceNumber(1, n) for n in (0, 2, 7))) == 202
 
 

@@ -54,8 +54,10 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
 
     @property
     def provenance(self) -> dict[str, str]:
-        """Those of `reference_id`, `pipeline_id` and `field` that are set, by name."""
-        values = {"reference_id": self.reference_id, "pipeline_id": self.pipeline_id, "field": self.field}
+        """Those of `reference_id`, `pipeline_id`, `field` and `instrument` that are set, by name."""
+        values = {
+            name: getattr(self, name) for name in ("reference_id", "pipeline_id", "field", "instrument")
+        }
         return {name: value for name, value in values.items() if value is not None}
 
     @functools.cached_property

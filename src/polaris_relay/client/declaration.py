@@ -109,6 +109,11 @@ def create_declaration(
         return _choose_common_value(list(labels.values()), f"{name} of {object_key}")
 
     instrument = find_label("instrument", find_instrument) if instrument is None else instrument.strip()
+    if config and instrument and instrument not in config.instruments:
+        for name in (name for name in config.instruments if name.casefold() == instrument.casefold()):
+            logger.warning(
+                "[instruments.%s] does not apply to instrument %r: the case differs", name, instrument
+            )
     keywords = keywords or (config.get_keywords(instrument) if config else COMMON_KEYWORDS)
     if is_calibration is None and object_key.kind is ObjectKind.IMAGE:
         frame_type = find_label("frame type", _find_frame_type) or ""

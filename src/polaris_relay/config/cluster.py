@@ -1,6 +1,7 @@
 """The cluster configuration. config.file reads and validates its TOML form."""
 
 import enum
+import functools
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -168,6 +169,10 @@ class ClusterConfig(_Table, frozen=True, dict=True):
 
     def get_deadline_s(self, instrument: str | None) -> float:
         return self.get_instrument(instrument).deadline_s or self.settings.deadline_s
+
+    @functools.cached_property
+    def max_deadline_s(self) -> float:
+        return max(map(self.get_deadline_s, (None, *self.instruments)))
 
     def get_keywords(self, instrument: str | None) -> KeywordMap:
         return self.get_instrument(instrument).keywords or self.keywords

@@ -11,9 +11,16 @@ import msgspec
 import tomli_w
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import CA_NAME, CLIENT_NAMES, ClusterConfig, NodeConfig, SiteRole
+from polaris_relay.config.cluster import (
+    CA_NAME,
+    CLIENT_NAMES,
+    ClusterConfig,
+    InstrumentConfig,
+    NodeConfig,
+    SiteRole,
+)
 from polaris_relay.config.toml_tables import load_toml, suggest_choice
-from polaris_relay.fits.keywords import validate_keyword_map
+from polaris_relay.fits.keywords import MAX_LABEL_LENGTH, validate_keyword_map, validate_keywords
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.identifiers import NodeRole
 
@@ -25,6 +32,7 @@ _NAME_PATTERN = re.compile(_LABEL)
 _HOST_PATTERN = re.compile(rf"(?![0-9.]+$){_LABEL}(\.{_LABEL})*")
 _BUCKET_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{2,254}")
 _KEY_PREFIX_PATTERN = re.compile(r"([A-Za-z0-9_][A-Za-z0-9._-]{0,63}/){0,6}")
+_LABEL_RULE = f"expected 1 to {MAX_LABEL_LENGTH} printable characters, without outer spaces"
 _RESERVED_NODE_NAMES = (CA_NAME, "token-signing", *CLIENT_NAMES)
 
 
@@ -128,6 +136,29 @@ def validate_config(config: ClusterConfig) -> None:
     _validate_exclusive_resources(config)
     _validate_connectivity(config)
     validate_keyword_map(config.keywords)
+    for name, instrument in config.instruments.items():
+        if not _is_valid_label(name):
+            raise ConfigError(f"instruments: invalid name {name!a}; {_LABEL_RULE}")
+        try:
+            _validate_instrument(instrument)
+        except ConfigError as error:
+            raise ConfigError(f"instruments.{name}.{error}") from error
+
+
+def _is_valid_label(text: str) -> bool:
+    return 0 < len(text) <= MAX_LABEL_LENGTH and text.isprintable() and text == text.strip()
+
+
+def _validate_instrument(instrument: InstrumentConfig) -> None:
+    """The message of a ConfigError starts with a key of the instrument's table."""
+    if instrument.keywords is not None:
+        validate_keyword_map(instrument.keywords)
+    validate_keywords(instrument.exposure_cards, "exposure_cards")
+    for detector in instrument.ignored_detectors:
+        if not _is_valid_label(detector):
+            raise ConfigError(f"ignored_detectors: invalid name {detector!a}; {_LABEL_RULE}")
+    if instrument.pipeline_id is not None and not _is_valid_label(instrument.pipeline_id):
+        raise ConfigError(f"pipeline_id: invalid value {instrument.pipeline_id!a}; {_LABEL_RULE}")
 
 
 def _resolve_paths(config: ClusterConfig, base_directory: Path) -> ClusterConfig:

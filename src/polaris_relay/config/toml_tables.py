@@ -6,6 +6,7 @@ import re
 import tomllib
 from collections.abc import Collection
 from pathlib import Path
+from types import NoneType, UnionType
 from typing import Any, Literal, TypeVar, get_args, get_origin
 
 import msgspec
@@ -65,6 +66,8 @@ def _convert_table(table: dict[str, Any], struct_type: type[StructT], key_prefix
 
 
 def _convert_value(value: Any, value_type: Any, key: str) -> Any:
+    if get_origin(value_type) is UnionType and get_args(value_type)[1:] == (NoneType,):
+        value_type = get_args(value_type)[0]  # TOML has no null.
     is_struct = isinstance(value_type, type) and issubclass(value_type, msgspec.Struct)
     if not is_struct and get_origin(value_type) is not dict:
         return _convert_leaf(value, value_type, key)

@@ -14,7 +14,7 @@ import msgspec
 from polaris_relay.fits.header import Header, normalize_keyword
 from polaris_relay.model.errors import ConfigError
 
-_MAX_LABEL_LENGTH = 200
+MAX_LABEL_LENGTH = 200
 _KEYWORD_PATTERN = re.compile(r"[A-Z0-9_-]+([ .][A-Z0-9_-]+)*")
 DETECTOR_RANGE_SEPARATOR = ".."
 """Between the first and the last CCD in the detector name of a file with several."""
@@ -99,15 +99,20 @@ def list_keywords(keywords: Keywords | None) -> list[str]:
     return [normalize_keyword(item) for item in ([keywords] if isinstance(keywords, str) else keywords or ())]
 
 
+def validate_keywords(keywords: Keywords | None, key: str) -> None:
+    """Raises ConfigError, which names the configuration's `key`, for a keyword that no header could have."""
+    for keyword in list_keywords(keywords):
+        if not _KEYWORD_PATTERN.fullmatch(keyword):
+            raise ConfigError(
+                f"{key}: invalid FITS keyword {keyword!a}; expected letters, digits, "
+                "'-' and '_', and a list for several keywords"
+            )
+
+
 def validate_keyword_map(keywords: KeywordMap) -> None:
     """Raises ConfigError for an entry that no header could match."""
     for key in ("field", "band", "detector", "time", "exposure", "zero_point"):
-        for keyword in list_keywords(getattr(keywords, key)):
-            if not _KEYWORD_PATTERN.fullmatch(keyword):
-                raise ConfigError(
-                    f"keywords.{key}: invalid FITS keyword {keyword!a}; expected letters, digits, "
-                    "'-' and '_', and a list for several keywords"
-                )
+        validate_keywords(getattr(keywords, key), f"keywords.{key}")
     for name, band in keywords.band_names.items():
         if not (name and name == name.strip() and band.strip()):
             raise ConfigError(
@@ -122,9 +127,9 @@ def validate_keyword_map(keywords: KeywordMap) -> None:
 
 def shorten_label(text: str | None) -> str | None:
     """Fit a long string into a manifest. The checksum keeps different strings different."""
-    if text is None or len(text) <= _MAX_LABEL_LENGTH:
+    if text is None or len(text) <= MAX_LABEL_LENGTH:
         return text
-    return f"{text[: _MAX_LABEL_LENGTH - 9]}~{zlib.crc32(text.encode()):08x}"
+    return f"{text[: MAX_LABEL_LENGTH - 9]}~{zlib.crc32(text.encode()):08x}"
 
 
 def _join_values(header: Header, keywords: Sequence[str]) -> str | None:

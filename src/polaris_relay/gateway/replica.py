@@ -148,7 +148,8 @@ class BatchReplica:
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
         batches = [self._attach_readout(new.batch) for new in self._replicator.take_new_batches()]
         self._deadlines |= {
-            batch.sequence: now + self._config.settings.deadline_s - batch.age_s for batch in batches
+            batch.sequence: now + self._config.get_deadline_s(batch.instrument) - batch.age_s
+            for batch in batches
         }
         self._deadlines = {
             sequence: deadline

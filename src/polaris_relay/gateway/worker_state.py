@@ -76,7 +76,7 @@ class WorkerState:
         self.counters: Counter[str] = Counter()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name
-        self._deadline_s = config.settings.deadline_s
+        self._get_deadline_s = config.get_deadline_s
         self.announcer = Announcer(self.scheduler, self.check_claims)
         self.tickets = TicketIssuer(config, node_name)
         self.public_keys = read_public_keys(config)
@@ -207,7 +207,7 @@ class WorkerState:
 
     def get_remaining_s(self, batch: EncodedBatch) -> float:
         """Return the time until the deadline of `batch`, which is negative if the batch is late."""
-        return self._deadline_s - batch.served.age_s
+        return self._get_deadline_s(batch.served.instrument) - batch.served.age_s
 
     def is_late(self, batch: EncodedBatch) -> bool:
         return self.get_remaining_s(batch) < 0

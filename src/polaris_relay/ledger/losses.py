@@ -75,7 +75,7 @@ class LossDetector:
             return
         age_s = context.timeline.estimate_manifest_age(manifest, now)
         if (
-            age_s > _WAIT_DEADLINE_SHARE * context.config.settings.deadline_s
+            age_s > _WAIT_DEADLINE_SHARE * context.config.get_deadline_s(manifest.exposure.instrument)
             and self._holdings.has_no_pending_relays
             and self._neighbors.issubset(self._inventories.reachable_sites)
             and all(self._inventories.get_inventory(site).has_all_relays for site in self._neighbors)

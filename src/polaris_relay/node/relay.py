@@ -31,7 +31,7 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
             worker_count = count_pipeline_workers(config, node_name)
             if config.sites[node.site].role is SiteRole.PRIMARY or config.settings.standby_mode == "hot":
                 hot_worker_count = worker_count
-            pool = WorkerPool(worker_count, config.pipelines, config.keywords)
+            pool = WorkerPool(worker_count, config.pipelines, config.get_keywords)
             await pool.start()
             stack.push_async_callback(pool.close)
         import_task = asyncio.create_task(

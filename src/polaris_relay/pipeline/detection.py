@@ -8,7 +8,7 @@ from functools import cache, partial
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.fits.keywords import find_band
+from polaris_relay.fits.keywords import find_band, find_instrument
 from polaris_relay.fits.time_cards import ExposureTime
 from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import DETECTION_FIELDS, Column, DetectorResult, DetectorStatus, Problem
@@ -207,6 +207,21 @@ def _read_file_band(files: FilePair) -> tuple[str | None, list[Problem]]:
     return image_band, [Problem(DetectorStatus.OK, reason)]
 
 
+def _check_instruments(files: FilePair) -> list[Problem]:
+    """Name a reference whose header has another instrument than the image and its header."""
+    science, reference = (
+        find_instrument(file.get_header(file.science_hdus[0])).value
+        for file in (files.science, files.reference)
+    )
+    if science is None or reference in (None, science, files.task.exposure.instrument):
+        return []
+    reason = (
+        f"the reference's INSTRUME is {reference!r} and the image's is {science!r}, "
+        "so a difference between the instruments may be reported as a change"
+    )
+    return [Problem(DetectorStatus.OK, reason)]
+
+
 def _list_skipped_hdus(files: FilePair) -> list[Problem]:
     if not (reasons := files.science.skip_reasons):
         return []
@@ -256,7 +271,7 @@ def run_pipeline(
     counts, names = _count_by_number(files, rows)
     band, band_problems = _read_file_band(files)
     time, time_columns, time_problems = _read_file_time(files, rows)
-    problems += time_problems + band_problems + _list_skipped_hdus(files)
+    problems += time_problems + band_problems + _check_instruments(files) + _list_skipped_hdus(files)
     problems += _list_copied_wcs(files, rows) if files.is_mosaic else []
     extra_columns, extra_problems = pack_extras(_get_declaration(pipeline), rows)
     columns = [pack_column(name, rows[name]) for name in _COLUMN_NAMES if not np.isnan(rows[name]).all()]

@@ -59,9 +59,9 @@ class WorkerPool:
         self,
         worker_count: int,
         parameters_by_pipeline_id: Mapping[str, "Parameters"],
-        keywords: KeywordMap = COMMON_KEYWORDS,
+        get_keywords: Callable[[str | None], KeywordMap] = lambda _instrument: COMMON_KEYWORDS,
     ) -> None:
-        self._keywords = keywords
+        self._get_keywords = get_keywords
         self._parameters = {name: dict(table) for name, table in parameters_by_pipeline_id.items()}
         self._timeouts_s = {
             name: _validate_timeout(name, table.pop(TIMEOUT_PARAMETER))
@@ -154,7 +154,7 @@ class WorkerPool:
             str(science_path),
             str(reference_path),
             self._parameters.get(task.pipeline_id, {}),
-            keywords=self._keywords,
+            keywords=self._get_keywords(task.exposure.instrument),
             science_copy_path=str(science_copy_path) if science_copy_path else None,
         )
         reply = await self._submit_job(job, order, get_order)
@@ -178,7 +178,7 @@ class WorkerPool:
             str(science_path),
             str(reference_path),
             cutout_positions=list(positions),
-            keywords=self._keywords,
+            keywords=self._get_keywords(task.exposure.instrument),
         )
         reply = await self._submit_job(job, order)
         if reply.failure is FailureKind.INVALID_INPUT:

@@ -39,7 +39,7 @@ def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
             "no science file arrived before sealing" if has_missing_files else "the files are only archived"
         )
     if manifest.reference_id is None:
-        return "no matching reference"
+        return ": ".join(filter(None, ("no matching reference", manifest.reference_problem)))
     return manifest.reference_problem or f"no file pairs with a file of reference {manifest.reference_id}"
 
 

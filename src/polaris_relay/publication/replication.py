@@ -244,9 +244,9 @@ class BatchReplicator:
         return self._readouts.get_readout(sequence)
 
     def get_age_s(self, sequence: SequenceNumber, now: float) -> float | None:
-        """Return the age, capped at the deadline so that the transport can deduplicate late transfers."""
+        """Return the age, capped at the longest deadline, which lets the transport deduplicate transfers."""
         age_s = self._readouts.get_age_s(sequence, now)
-        return None if age_s is None else min(age_s, self._config.settings.deadline_s)
+        return None if age_s is None else min(age_s, self._config.max_deadline_s)
 
     def add_batch(
         self,
@@ -353,7 +353,8 @@ class BatchReplicator:
         self, batch: CommittedBatch, commit_time: float | None, now: float
     ) -> float | None:
         """Return the minimum age by the batch's arrival, if the camera's clock may give a lower one."""
-        readout_time, deadline_s = batch.manifest.exposure.readout_time, self._config.settings.deadline_s
+        readout_time = batch.manifest.exposure.readout_time
+        deadline_s = self._config.get_deadline_s(batch.manifest.exposure.instrument)
         latency_s = (commit_time or readout_time) - readout_time
         age_s = min(
             now - self._batches.get_latest_arrival_time(batch.manifest.sequence) + latency_s, deadline_s

@@ -2,7 +2,7 @@
 
 import logging
 from pathlib import Path
-from typing import Protocol
+from typing import Any, Protocol
 
 import msgspec
 
@@ -21,7 +21,7 @@ from polaris_relay.storage.database import Database
 logger = logging.getLogger(__name__)
 
 CATALOG_FILE_NAME = "catalog.sqlite"
-_SCHEMA_VERSION = 1
+_SCHEMA_VERSION = 2
 _SCHEMA = """
 CREATE TABLE manifests (
     epoch INTEGER NOT NULL, counter INTEGER NOT NULL, kind TEXT NOT NULL, object_id TEXT NOT NULL,
@@ -34,6 +34,17 @@ CREATE INDEX manifests_by_time ON manifests (kind, readout_time);
 CREATE INDEX manifest_sizes ON manifests (epoch, counter, total_bytes);
 CREATE TABLE state (key TEXT PRIMARY KEY, record BLOB NOT NULL)
 """
+_MIGRATIONS = (
+    """
+    ALTER TABLE manifests ADD COLUMN instrument TEXT;
+    ALTER TABLE manifests ADD COLUMN exposure_key TEXT;
+    ALTER TABLE manifests ADD COLUMN is_archive_only INTEGER NOT NULL DEFAULT 0;
+    CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference'
+    """,
+)
+_REFERENCES = (
+    "manifests INDEXED BY references_by_labels WHERE kind = 'reference' AND field IS ? AND band IS ?"
+)
 _MAX_CHARACTER = "\U0010ffff"
 
 
@@ -42,6 +53,12 @@ class CatalogRow(msgspec.Struct, frozen=True):
     object_key: ObjectKey
     exposure: Exposure
     total_bytes: int
+
+
+def _convert_row(row: tuple[Any, ...]) -> CatalogRow:
+    epoch, counter, kind, object_id, size, time, field, band, calibration, instrument, key, archive_only = row
+    exposure = Exposure(time, field, band, bool(calibration), instrument, key, bool(archive_only))
+    return CatalogRow(SequenceNumber(epoch, counter), ObjectKey(ObjectKind(kind), object_id), exposure, size)
 
 
 class Catalog(Protocol):
@@ -60,8 +77,13 @@ class Catalog(Protocol):
     ) -> list[CatalogRow]:
         """Return rows with `since <= readout_time < until`, newest readout first."""
 
-    def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
-        """Return the references with exactly this `field` and `band`, newest sequence first."""
+    def find_references(
+        self, field: str | None, band: str | None, instrument: str | None
+    ) -> list[CatalogRow]:
+        """Return the references with exactly these labels, newest sequence first."""
+
+    def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
+        """Return the sorted names of the instruments that have a reference with this `field` and `band`."""
 
     def sum_bytes(self, sequences: SequenceSet) -> int: ...
 
@@ -82,17 +104,18 @@ class SqliteCatalog:
     """The Catalog on disk. After DatabaseLostError the ledger must restart, and finds an empty catalog."""
 
     def __init__(self, directory: Path) -> None:
-        self._database = Database(directory / CATALOG_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
+        self._database = Database(directory / CATALOG_FILE_NAME, _SCHEMA, _SCHEMA_VERSION, _MIGRATIONS)
 
     def put_manifest(self, manifest: Manifest) -> None:
         sequence, exposure = manifest.sequence, manifest.exposure
         is_amendment = isinstance(manifest, AmendingManifest)
         self._database.write(
-            "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 *(sequence.epoch, sequence.counter, manifest.object_key.kind.value, manifest.object_id),
                 *(exposure.readout_time, exposure.field, exposure.band, exposure.is_calibration),
                 *(manifest.total_bytes, is_amendment, encode_record(manifest)),
+                *(exposure.instrument, exposure.key, exposure.is_archive_only),
             ),
         )
 
@@ -109,24 +132,32 @@ class SqliteCatalog:
         return manifest if manifest and manifest.sequence == sequence else None
 
     def list_sequences(self, object_key: ObjectKey) -> list[SequenceNumber]:
-        rows = self._select_rows("object_id = ? AND kind = ?", object_key.object_id, object_key.kind.value)
+        rows = self._select_rows(
+            "manifests WHERE object_id = ? AND kind = ?", object_key.object_id, object_key.kind.value
+        )
         return sorted(row.sequence for row in rows)
 
     def list_objects(
         self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
     ) -> list[CatalogRow]:
         return self._select_rows(
-            "kind = ? AND readout_time >= ? AND readout_time < ? ORDER BY readout_time DESC LIMIT ?",
+            "manifests WHERE kind = ? AND readout_time >= ? AND readout_time < ?"
+            " ORDER BY readout_time DESC LIMIT ?",
             kind.value,
             float("-inf") if since is None else since,
             float("inf") if until is None else until,
             -1 if limit is None else limit,
         )
 
-    def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
-        condition = "kind = ? AND field IS ? AND band IS ?"
-        rows = self._select_rows(condition, ObjectKind.REFERENCE.value, field, band)
+    def find_references(
+        self, field: str | None, band: str | None, instrument: str | None
+    ) -> list[CatalogRow]:
+        rows = self._select_rows(f"{_REFERENCES} AND instrument IS ?", field, band, instrument)
         return sorted(rows, key=lambda row: row.sequence, reverse=True)
+
+    def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
+        statement = f"SELECT DISTINCT instrument FROM {_REFERENCES} AND instrument NOT NULL ORDER BY 1"
+        return [instrument for (instrument,) in self._database.query(statement, (field, band))]
 
     def sum_bytes(self, sequences: SequenceSet) -> int:
         statement = "SELECT sum(total_bytes) FROM manifests WHERE epoch = ? AND counter >= ? AND counter < ?"
@@ -160,21 +191,13 @@ class SqliteCatalog:
     def close(self) -> None:
         self._database.close()
 
-    def _select_rows(self, condition: str, *parameters: object) -> list[CatalogRow]:
+    def _select_rows(self, source: str, *parameters: object) -> list[CatalogRow]:
         rows = self._database.query(
-            "SELECT epoch, counter, kind, object_id, readout_time, field, band, is_calibration, total_bytes"
-            f" FROM manifests WHERE {condition}",
+            "SELECT epoch, counter, kind, object_id, total_bytes, readout_time, field, band, is_calibration,"
+            f" instrument, exposure_key, is_archive_only FROM {source}",
             parameters,
         )
         try:
-            return [
-                CatalogRow(
-                    SequenceNumber(epoch, counter),
-                    ObjectKey(ObjectKind(kind), object_id),
-                    Exposure(time, field, band, bool(calibration)),
-                    size,
-                )
-                for epoch, counter, kind, object_id, time, field, band, calibration, size in rows
-            ]
+            return list(map(_convert_row, rows))
         except (TypeError, ValueError) as error:
             raise self._database.discard(str(error)) from error

@@ -43,7 +43,9 @@ def _quarantine_database(path: Path) -> None:
         path.replace(f"{path}.corrupt")
 
 
-def _connect(path: Path, schema: str, version: int, locking_mode: str) -> sqlite3.Connection:
+def _connect(
+    path: Path, schema: str, version: int, migrations: Sequence[str], locking_mode: str
+) -> sqlite3.Connection:
     connection = sqlite3.connect(path, check_same_thread=False)
     try:
         connection.executescript(
@@ -52,8 +54,11 @@ def _connect(path: Path, schema: str, version: int, locking_mode: str) -> sqlite
             "PRAGMA synchronous=FULL; PRAGMA cache_spill=OFF; SELECT count(*) FROM sqlite_master;"
         )
         (stored_version,) = connection.execute("PRAGMA user_version").fetchone()
-        if stored_version == 0:
-            connection.executescript(f"BEGIN; {schema}; PRAGMA user_version={version}; COMMIT;")
+        if stored_version == 0 or 0 < version - stored_version <= len(migrations):
+            script = ";".join(
+                migrations[stored_version - version :] if stored_version else [schema, *migrations]
+            )
+            connection.executescript(f"BEGIN; {script}; PRAGMA user_version={version}; COMMIT;")
             sync_directory(path.parent)
         elif stored_version != version:
             raise ConfigError(f"unsupported schema: path={path} version={stored_version} expected={version}")
@@ -63,22 +68,27 @@ def _connect(path: Path, schema: str, version: int, locking_mode: str) -> sqlite
     return connection
 
 
-def open_database(path: Path, schema: str, version: int) -> sqlite3.Connection:
-    """Open `path` with synced commits. A new database gets the SQL script `schema` and `version` (from 1)."""
+def open_database(
+    path: Path, schema: str, version: int, migrations: Sequence[str] = ()
+) -> sqlite3.Connection:
+    """Open `path` with synced commits. A new database gets the SQL script `schema` and `version` (from 1).
+
+    Each script in `migrations` raises the version of `schema` by 1, and the last one raises it to `version`.
+    """
     create_directory(path.parent)
     try:
-        return _connect(path, schema, version, "NORMAL")
+        return _connect(path, schema, version, migrations, "NORMAL")
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         if _get_primary_code(error) in _TRANSIENT_CODES:
             # Exclusive locking keeps the WAL index in memory, so it works on a full disk.
-            connection = _connect(path, schema, version, "EXCLUSIVE")
+            connection = _connect(path, schema, version, migrations, "EXCLUSIVE")
             with contextlib.suppress(sqlite3.OperationalError):
                 # The query process can read beside this lock only while the WAL is empty.
                 connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
             return connection
         logger.error("moving corrupt database aside: path=%s: %s", path, error)
     _quarantine_database(path)
-    return _connect(path, schema, version, "NORMAL")
+    return _connect(path, schema, version, migrations, "NORMAL")
 
 
 def _is_exclusive(connection: sqlite3.Connection) -> bool:
@@ -107,10 +117,10 @@ class Database:
     Not thread-safe.
     """
 
-    def __init__(self, path: Path, schema: str, version: int) -> None:
+    def __init__(self, path: Path, schema: str, version: int, migrations: Sequence[str] = ()) -> None:
         self._path = path
-        self._connection = open_database(path, schema, version)
-        self._schema, self._version = schema, version
+        self._connection = open_database(path, schema, version, migrations)
+        self._definition = schema, version, migrations
         self._is_exclusive = _is_exclusive(self._connection)
         self._needs_reopening = False
         self._inode = path.stat().st_ino
@@ -180,7 +190,7 @@ class Database:
 
     def _reopen_connection(self) -> None:
         try:
-            self._connection = open_database(self._path, self._schema, self._version)
+            self._connection = open_database(self._path, *self._definition)
         except (sqlite3.DatabaseError, OSError) as error:
             raise RetryableError(f"cannot reopen the database: path={self._path}: {error}") from error
         self._needs_reopening, self._is_exclusive = False, _is_exclusive(self._connection)

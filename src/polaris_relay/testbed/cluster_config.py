@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from polaris_relay.config.cluster import (
     ClusterConfig,
+    InstrumentConfig,
     LinkConfig,
     NodeConfig,
     ObjectStoreConfig,
@@ -101,6 +102,7 @@ class Topology(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cluster: dict[str, bool | int | float | str] = {}
     pipelines: dict[str, dict[str, bool | int | float | str]] = {}
     keywords: KeywordMap = COMMON_KEYWORDS
+    instruments: dict[str, InstrumentConfig] = {}
     format_version: Literal[1] = 1
 
 
@@ -127,6 +129,7 @@ def plan_cluster(options: ClusterOptions) -> ClusterPlan:
         settings=_plan_settings(topology, profile),
         pipelines=topology.pipelines,
         keywords=topology.keywords,
+        instruments=topology.instruments,
     )
     config = _assign_node_resources(config, options.worker_count, profile)
     if options.edit_config is not None:

@@ -25,6 +25,10 @@ async def check_pipelines(config: ClusterConfig, local_nodes: list[str]) -> list
         errors = await pool.check_pipelines()
     finally:
         await pool.close()
+    installed_ids = list_pipeline_ids()
+    for name, instrument in config.instruments.items():
+        if instrument.pipeline_id and instrument.pipeline_id not in installed_ids:
+            errors[instrument.pipeline_id] = f"instruments.{name}.pipeline_id names no installed pipeline"
     return [
         CheckResult(
             "pipeline",
@@ -34,7 +38,7 @@ async def check_pipelines(config: ClusterConfig, local_nodes: list[str]) -> list
         )
         if pipeline_id in errors
         else CheckResult("pipeline", pipeline_id, Severity.OK, "a worker imports it")
-        for pipeline_id in sorted({*list_pipeline_ids(), *errors})
+        for pipeline_id in sorted({*installed_ids, *errors})
     ]
 
 

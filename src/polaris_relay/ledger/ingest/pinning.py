@@ -63,8 +63,9 @@ class Pinner:
         """`open_keys` are the objects that are declared and not yet sealed."""
         if declaration.object_key.kind is ObjectKind.REFERENCE or not declaration.exposure.is_science:
             return Pin()
+        instrument = declaration.exposure.instrument
         # A summit that has lost its disk may lack an activation. The proposer then pins one.
-        pipeline_id = self._pipelines.get_active_pipeline() if self._pipelines.is_current else None
+        pipeline_id = self._pipelines.get_active_pipeline(instrument) if self._pipelines.is_current else None
         if (reference_id := declaration.reference_id) is None:
             reference = self._references.find_newest_reference(declaration.exposure)
             if reference is None:

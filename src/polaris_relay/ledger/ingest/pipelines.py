@@ -47,12 +47,16 @@ class PipelineSelector:
         inventories = map(self._inventories.get_inventory, self._context.config.processing_sites)
         return all(inventory.pipeline_activation == self.activation for inventory in inventories)
 
-    def get_active_pipeline(self) -> str:
-        return self.activation[1] or self._context.config.settings.pipeline_id
+    def get_active_pipeline(self, instrument: str | None = None) -> str:
+        """An instrument's own `pipeline_id` overrides every activation."""
+        config = self._context.config
+        return (
+            config.get_instrument(instrument).pipeline_id or self.activation[1] or config.settings.pipeline_id
+        )
 
-    def select_pipeline(self, pinned_id: str | None) -> str:
-        """Return `pinned_id`, or the active ID if that is None or both processing sites have removed it."""
-        active_id = self.get_active_pipeline()
+    def select_pipeline(self, manifest: BatchManifest) -> str:
+        """Return the pinned ID, or the active one if it is None or both processing sites have removed it."""
+        pinned_id, active_id = manifest.pipeline_id, self.get_active_pipeline(manifest.exposure.instrument)
         inventories = map(self._inventories.get_inventory, self._context.config.processing_sites)
         is_replaced = all(
             pinned_id not in item.pipeline_ids and active_id in item.pipeline_ids for item in inventories

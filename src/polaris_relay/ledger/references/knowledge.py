@@ -32,6 +32,7 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.references.order import find_refused_references
+from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Inventory
@@ -246,7 +247,7 @@ class ReferenceKnowledge:
     def _find_blocked_replacements(self, pending: SequenceSet) -> SequenceSet:
         """Return the references that must wait for the primary site, which could not find out about them.
 
-        The first reference of a field and band does not wait. A batch that misses it names its detectors.
+        One that replaces none for any image does not wait. A batch that misses it names its detectors.
         """
         if not self._has_bypass:
             stored = [report.manifests for report in self._holdings.reports.values()]
@@ -257,10 +258,15 @@ class ReferenceKnowledge:
         return SequenceSet.from_numbers(
             manifest.sequence
             for manifest in filter(None, map(self._manifests.get_manifest, pending))
-            if any(
-                row.object_key != manifest.object_key
-                for row in self._context.catalog.find_references(
-                    manifest.exposure.field, manifest.exposure.band
-                )
-            )
+            if self._has_predecessor(manifest)
+        )
+
+    def _has_predecessor(self, manifest: Manifest) -> bool:
+        """Return whether an image that would take `manifest` could take another reference without it."""
+        catalog, exposure = self._context.catalog, manifest.exposure
+        labels, own = (exposure.field, exposure.band), exposure.instrument
+        return any(
+            row.object_key != manifest.object_key
+            for instrument in (None, *([own] if own else catalog.list_reference_instruments(*labels)))
+            for row in catalog.find_references(*labels, instrument)
         )

@@ -1,4 +1,4 @@
-"""The order of the references of one field and band.
+"""The order of the references of one instrument, field and band.
 
 Sequence numbers alone do not give it: a ledger may seal a duplicate of an old reference, or seal a new one
 without knowing its predecessors and with a slow clock. So each manifest lists the IDs that it replaces.
@@ -47,9 +47,9 @@ def find_refused_references(context: LedgerContext, manifests: ManifestIndex, ke
 def list_versions(
     context: LedgerContext, manifests: ManifestIndex, exposure: Exposure
 ) -> list[ReferenceVersion]:
-    """Return the references of the field and band, newest first, including retired ones."""
+    """Return the references of the instrument, field and band, newest first, including retired ones."""
     versions: dict[str, ReferenceVersion] = {}
-    for row in context.catalog.find_references(exposure.field, exposure.band):
+    for row in context.catalog.find_references(exposure.field, exposure.band, exposure.instrument):
         if isinstance(manifest := manifests.get_manifest(row.sequence), ReferenceManifest):
             if row.sequence in find_refused_references(context, manifests, manifest.object_key):
                 continue
@@ -81,7 +81,7 @@ class ReferenceOrder:
         self._context = context
         self._manifests = manifests
         self._cached_references = EMPTY_SEQUENCES, EMPTY_SEQUENCES
-        self._versions: dict[tuple[str | None, str | None], list[ReferenceVersion]] = {}
+        self._versions: dict[tuple[str | None, ...], list[ReferenceVersion]] = {}
         self._checked_inputs: object = None
         self.unordered = EMPTY_SEQUENCES
         """At the standby site, the manifests that must not count as distributed yet."""
@@ -90,7 +90,7 @@ class ReferenceOrder:
         references = self._manifests.references & self._manifests.sequences, self._context.sets.distributed
         if references != self._cached_references:
             self._cached_references, self._versions = references, {}
-        if (key := (exposure.field, exposure.band)) not in self._versions:
+        if (key := (exposure.field, exposure.band, exposure.instrument)) not in self._versions:
             if not (versions := list_versions(self._context, self._manifests, exposure)):
                 return []
             self._versions[key] = versions

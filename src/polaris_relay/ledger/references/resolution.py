@@ -146,7 +146,7 @@ class PinResolver:
         if image.waiting_reason or image.manifest.parent_image_id:
             return True
         resolved = image.batch_manifest
-        expected_id = self._pipelines.select_pipeline(image.manifest.pipeline_id)
+        expected_id = self._pipelines.select_pipeline(image.manifest)
         return resolved.reference_id is not None and resolved.pipeline_id != expected_id
 
     def _apply_reference(self, manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
@@ -196,13 +196,18 @@ class PinResolver:
             return manifest
         if reference_id is None or not is_fixed:
             reference = self._references.find_newest_reference(manifest.exposure, manifest)
+            is_unstated = reference is None and manifest.exposure.instrument is None
+            if is_unstated and (names := " and ".join(self._references.list_instruments(manifest.exposure))):
+                manifest = _add_warning(
+                    manifest, f"the image states no instrument, and {names} each have one"
+                )
         elif (reference := self._references.find_named_reference(reference_id)) is None:
             cause = "is retired" if self._references.list_manifests(reference_id) else "was never registered"
             problem = f"reference {reference_id} {cause}"
             return replace(
                 self._apply_reference(manifest, None), reference_id=reference_id, reference_problem=problem
             )
-        pinned_id, pipeline_id = manifest.pipeline_id, self._pipelines.select_pipeline(manifest.pipeline_id)
+        pinned_id, pipeline_id = manifest.pipeline_id, self._pipelines.select_pipeline(manifest)
         if reference is not None and pipeline_id != pinned_id:
             manifest = replace(manifest, pipeline_id=pipeline_id)
             if pinned_id is not None:

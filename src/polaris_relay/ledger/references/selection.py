@@ -1,6 +1,13 @@
-"""Selects a reference among those that one ledger knows. The summit and the proposers apply the same rule."""
+"""Selects a reference among those that one ledger knows. The summit and the proposers apply the same rule.
+
+An image takes a reference of its field and band: one of its own instrument, or else one that states none. An
+image that states no instrument then takes one of the only instrument that has any.
+"""
 
 from collections.abc import Iterator
+from itertools import islice
+
+from msgspec.structs import replace
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.inventories import InventoryExchange
@@ -57,7 +64,7 @@ class ReferenceIndex:
     def find_newest_reference(
         self, exposure: Exposure, image: BatchManifest | None = None
     ) -> ReferenceManifest | None:
-        """Return the newest delivered reference of the field and band that precedes the sealing of `image`.
+        """Return the newest delivered reference for `exposure` that precedes the sealing of `image`.
 
         The reference that the summit predicted for `image` counts as such. If there is none, any other
         reference is better than an empty batch, although the batch may have to wait for its files. If the
@@ -93,8 +100,26 @@ class ReferenceIndex:
             )
 
     def _iterate_references(self, exposure: Exposure) -> Iterator[ReferenceManifest]:
-        """Yield the references of the field and band, newest first, including retired ones."""
-        for version in self.order.list_versions(exposure):
-            for manifest in map(self._manifests.get_manifest, reversed(version.sequences)):
-                if isinstance(manifest, ReferenceManifest):
-                    yield manifest
+        """Yield the references that may serve `exposure`, best first, including retired ones."""
+        for instrument in self._iterate_serving_instruments(exposure):
+            for version in self.order.list_versions(replace(exposure, instrument=instrument)):
+                for manifest in map(self._manifests.get_manifest, reversed(version.sequences)):
+                    if isinstance(manifest, ReferenceManifest):
+                        yield manifest
+
+    def _iterate_serving_instruments(self, exposure: Exposure) -> Iterator[str | None]:
+        yield exposure.instrument
+        if exposure.instrument is not None:
+            yield None
+        elif len(instruments := self.list_instruments(exposure)) == 1:
+            yield instruments[0]
+
+    def list_instruments(self, exposure: Exposure) -> list[str]:
+        """Return at most two instruments with a reference of the field and band that is not retired."""
+
+        def has_reference(instrument: str) -> bool:
+            versions = self.order.list_versions(replace(exposure, instrument=instrument))
+            return not all(self.is_retired(version.reference_id) for version in versions)
+
+        instruments = self._context.catalog.list_reference_instruments(exposure.field, exposure.band)
+        return list(islice(filter(has_reference, instruments), 2))

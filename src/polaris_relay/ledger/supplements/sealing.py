@@ -186,13 +186,14 @@ class SupplementSealer:
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
         self._check_preconditions()
-        pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline()
+        pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline(parent.exposure.instrument)
         if pipeline_id not in self._inventories.get_inventory(self._context.site).pipeline_ids:
             raise ConflictError(f"not every relay of site {self._context.site} has pipeline {pipeline_id!r}")
         if (reference := self._select_reference(parent, request.reference_id)) is None:
             raise NotFoundError(
                 f"no reference matches field={parent.exposure.field!r} band={parent.exposure.band!r} "
-                f"of image {parent_id}: add one, or name one with `polaris reprocess --reference-id`"
+                f"instrument={parent.exposure.instrument!r} of image {parent_id}: add one, or name one "
+                "with `polaris reprocess --reference-id`"
             )
         manifest = self._seal_supplement(
             chain, coverage, entries, reference, pipeline_id, request.reference_id
@@ -312,7 +313,7 @@ class SupplementSealer:
         installed_ids = self._inventories.get_inventory(self._context.site).pipeline_ids
         pipeline_id = parent.pipeline_id
         if pipeline_id is None or (installed_ids and pipeline_id not in installed_ids):
-            pipeline_id = self._pipelines.get_active_pipeline()
+            pipeline_id = self._pipelines.get_active_pipeline(parent.exposure.instrument)
         self._seal_supplement(chain, coverage, entries, reference, pipeline_id)
         return True
 

@@ -83,10 +83,18 @@ class MemoryCatalog:
         ]
         return sorted(rows, key=lambda row: -row.exposure.readout_time)[:limit]
 
-    def find_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
+    def find_references(
+        self, field: str | None, band: str | None, instrument: str | None
+    ) -> list[CatalogRow]:
+        rows = (row for row in self._list_references(field, band) if row.exposure.instrument == instrument)
+        return sorted(rows, key=lambda row: row.sequence, reverse=True)
+
+    def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
+        return sorted(filter(None, {row.exposure.instrument for row in self._list_references(field, band)}))
+
+    def _list_references(self, field: str | None, band: str | None) -> list[CatalogRow]:
         rows = self.list_objects(ObjectKind.REFERENCE, None, None, None)
-        matches = (row for row in rows if (row.exposure.field, row.exposure.band) == (field, band))
-        return sorted(matches, key=lambda row: row.sequence, reverse=True)
+        return [row for row in rows if (row.exposure.field, row.exposure.band) == (field, band)]
 
     def sum_bytes(self, sequences: SequenceSet) -> int:
         return sum(manifest.total_bytes for key, manifest in self._manifests.items() if key in sequences)
