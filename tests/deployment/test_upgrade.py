@@ -215,7 +215,7 @@ async def test_upgrade_loses_nothing(tmp_path, old_environment, upgrade_cluster,
         for ledger in config.list_ledgers("summit"):
             installed_config = load_config(deployment.get_installed_directory(ledger) / "polaris.toml")
             log = MembershipRecords(installed_config).open_log(ledger, "votes-0")
-            assert all(f"complete/{partner}" in log and f"{partner}/image-000" in log for partner in Partner)
+            assert all(f"complete/{partner}" in log for partner in Partner) and "standby/image-000" in log
         await deployment.wait_for_copies(camera.paths_by_image)
         await deployment.run_command("verify")
         await deployment.run_command("verify", environment=old_environment)

@@ -10,7 +10,8 @@ from polaris_relay.model.errors import CorruptDataError, NotFoundError, Retryabl
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.object_store_messages import RecordKind
-from polaris_relay.storage.bucket import READ_BYTES, UPLOAD_PART_BYTES, Bucket, ServiceError
+from polaris_relay.storage.bucket import READ_BYTES, UPLOAD_PART_BYTES, Bucket
+from polaris_relay.storage.s3_client import ServiceError
 from tests.storage.samples import flip_bit
 
 
@@ -129,15 +130,15 @@ def test_object_that_rots_inside_the_service_is_corrupt_and_is_replaced(minio, b
 def test_upload_never_replaces_another_file_that_it_cannot_read(bucket, tmp_path, monkeypatch):
     files = [create_file(tmp_path, 100, seed=seed) for seed in range(2)]
     bucket.upload_file(*files[0])
-    send_request = bucket._send_request
+    send_request = bucket._s3.send_request
 
     def refuse_primary_reads(operation, **parameters):
-        if operation in ("head_object", "get_object") and "alternates/" not in parameters["Key"]:
-            raise ServiceError("SlowDown")
+        if operation == "get_object" and "alternates/" not in parameters["Key"]:
+            raise ServiceError("InternalError")
         return send_request(operation, **parameters)
 
     with monkeypatch.context() as patch:
-        patch.setattr(bucket, "_send_request", refuse_primary_reads)
+        patch.setattr(bucket._s3, "send_request", refuse_primary_reads)
         bucket.upload_file(*files[1])
         bucket.verify_file(files[1][0])
     for file, path in files:

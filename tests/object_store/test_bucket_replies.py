@@ -1,15 +1,27 @@
 """Replies of other servers than MinIO, and of the proxies in front of them."""
 
 import http.server
+import random
 import threading
+from urllib.parse import unquote
 
 import pytest
 
 from polaris_relay.config.cluster import ObjectStoreConfig
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import CorruptDataError, RetryableError
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.object_store_messages import RecordKind
 from polaris_relay.storage.bucket import UPLOAD_PART_BYTES, Bucket
 from tests.object_store.test_bucket import create_file
+from tests.publication.samples import create_manifest
+
+
+def format_error(code):
+    return f"<Error><Code>{code}</Code></Error>".encode()
+
+
+def format_listing(is_truncated, items=""):
+    return f"<ListBucketResult><IsTruncated>{is_truncated}</IsTruncated>{items}</ListBucketResult>".encode()
 
 
 class ObjectHandler(http.server.BaseHTTPRequestHandler):
@@ -19,23 +31,35 @@ class ObjectHandler(http.server.BaseHTTPRequestHandler):
 
     def do_PUT(self):
         metadata = {name.title(): value for name, value in self.headers.items() if "-meta-" in name.lower()}
-        self.server.objects[self.path] = metadata, self.rfile.read(int(self.headers["Content-Length"]))
-        self.send_reply(200, {}, b"")
+        content = self.rfile.read(int(self.headers["Content-Length"]))
+        headers = {"ETag": f'"{random.getrandbits(64):x}"'}  # Under SSE-KMS it is no MD5 digest.
+        self.server.objects[self.path] = metadata | headers, content
+        self.send_reply(200, headers, b"")
 
     def do_GET(self):
-        stored = self.server.objects.get(self.path)
-        self.send_reply(200 if stored else 404, *(stored or ({}, b"")))
+        if self.server.override_reply(self):
+            return
+        if "list-type" in self.path:
+            items = (
+                f"<Contents><Key>{key}</Key><ETag>{headers['ETag']}</ETag></Contents>"
+                for path, (headers, _) in self.server.objects.items()
+                for key in [unquote(path).split("/", 2)[2]]
+            )
+            self.send_reply(200, {}, format_listing("false", "".join(items)))
+        elif stored := self.server.objects.get(self.path):
+            is_range = "Range" in self.headers
+            self.send_reply(206 if is_range else 200, stored[0], stored[1][:1] if is_range else stored[1])
+        else:
+            self.send_reply(404, {}, format_error("NoSuchKey"))
 
-    def do_HEAD(self):
-        self.do_GET()
-
-    def send_reply(self, status, headers, body):
+    def send_reply(self, status, headers, body, sent_bytes=None):
         self.send_response(status)
         for name, value in {**headers, "Content-Length": len(body)}.items():
             self.send_header(name, value)
         self.end_headers()
-        if self.command != "HEAD":
-            self.wfile.write(body)
+        self.wfile.write(body[:sent_bytes])
+        self.close_connection = sent_bytes is not None
+        return True
 
     def log_message(self, *arguments):
         pass
@@ -44,7 +68,7 @@ class ObjectHandler(http.server.BaseHTTPRequestHandler):
 @pytest.fixture
 def server():
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), ObjectHandler) as server:
-        server.objects = {}
+        server.objects, server.override_reply = {}, lambda handler: False
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
         server.shutdown()
@@ -56,9 +80,10 @@ def bucket(server, monkeypatch):
     monkeypatch.setenv("AWS_ACCESS_KEY_ID", "test")
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "test")
     monkeypatch.delenv("AWS_PROFILE", raising=False)
+    monkeypatch.setattr("polaris_relay.storage.bucket.READ_RETRY_DELAY_S", 0.0)
     bucket = Bucket(ObjectStoreConfig("survey", endpoint_url=f"http://127.0.0.1:{server.server_port}"))
     yield bucket
-    bucket._get_client().close()
+    bucket._s3._get_client().close()
 
 
 def test_file_is_not_overwritten_if_the_server_capitalizes_metadata_names(bucket, tmp_path):
@@ -73,17 +98,118 @@ def test_file_is_not_overwritten_if_the_server_capitalizes_metadata_names(bucket
 def test_web_page_in_place_of_a_reply_is_a_retryable_error(bucket, tmp_path, monkeypatch, page):
     def send_page(handler):
         handler.rfile.read(int(handler.headers.get("Content-Length", 0)))
-        handler.send_reply(404 if handler.command == "HEAD" else 200, {}, page)
+        handler.send_reply(200, {}, page)
 
-    for name in ("do_GET", "do_POST"):
+    for name in ("do_POST", "do_GET"):
         monkeypatch.setattr(ObjectHandler, name, send_page, raising=False)
+        with pytest.raises(RetryableError):
+            bucket.upload_file(*create_file(tmp_path, UPLOAD_PART_BYTES + 1))
     with pytest.raises(RetryableError):
         bucket.list_records(RecordKind.DAMAGE)
-    with pytest.raises(RetryableError):
-        bucket.upload_file(*create_file(tmp_path, UPLOAD_PART_BYTES + 1))
 
 
 def test_object_is_not_corrupt_if_the_whole_service_fails(bucket, tmp_path, monkeypatch):
     monkeypatch.setattr(ObjectHandler, "do_GET", lambda handler: handler.send_reply(503, {}, b""))
     with pytest.raises(RetryableError):
         bucket.verify_file(create_file(tmp_path, 100)[0])
+
+
+@pytest.mark.parametrize(
+    ("status", "body"),
+    [
+        (404, b"no route"),
+        (404, b"<html><body>Not Found</body></html>"),
+        (502, b"Bad Gateway"),
+        (503, format_error("SlowDown")),
+        (503, format_error("ServiceUnavailable")),
+        (200, b"<html><body>Sign in</body></html>"),
+    ],
+)
+def test_proxy_or_throttle_of_object_reads_is_an_outage(server, bucket, tmp_path, status, body):
+    (file, path), manifest = create_file(tmp_path, 100), create_manifest()
+    bucket.upload_file(file, path)
+    bucket.write_record(RecordKind.MANIFEST, manifest.sequence, manifest)
+    server.override_reply = lambda handler: (
+        "list-type" not in handler.path and handler.send_reply(status, {"ETag": '"page"'}, body)
+    )
+    with pytest.raises(RetryableError):
+        bucket.verify_file(file)
+    with pytest.raises(RetryableError):
+        bucket.read_record(RecordKind.MANIFEST, manifest.sequence)
+
+
+def test_proxy_that_cuts_long_replies_is_an_outage(server, bucket, tmp_path):
+    file, path = create_file(tmp_path, 10_000)
+    bucket.upload_file(file, path)
+    server.override_reply = lambda handler: (
+        "Range" not in handler.headers
+        and handler.path in server.objects
+        and handler.send_reply(200, *server.objects[handler.path], sent_bytes=5000)
+    )
+    with pytest.raises(RetryableError):
+        bucket.verify_file(file)
+
+
+def test_write_that_a_proxy_answers_is_not_stored(bucket, tmp_path, monkeypatch):
+    def send_page(handler):
+        handler.rfile.read(int(handler.headers["Content-Length"]))
+        handler.send_reply(200, {}, b"<html><body>Down for maintenance</body></html>")
+
+    monkeypatch.setattr(ObjectHandler, "do_PUT", send_page)
+    with pytest.raises(RetryableError, match="not from S3"):
+        bucket.upload_file(*create_file(tmp_path, 100))
+    with pytest.raises(RetryableError, match="not from S3"):
+        bucket.write_record(RecordKind.DAMAGE, SequenceNumber(1, 1), None)
+
+
+@pytest.mark.parametrize(
+    "listing",
+    [
+        format_listing("true"),
+        format_listing("true", "<NextContinuationToken>same</NextContinuationToken>"),
+        format_listing("false", "<Contents><Size>1</Size></Contents>"),
+        format_listing("false", "<Contents><Key>key</Key><Size>large</Size></Contents>"),
+    ],
+)
+def test_malformed_listing_is_an_outage(server, bucket, listing):
+    server.override_reply = lambda handler: handler.send_reply(200, {}, listing)
+    with pytest.raises(RetryableError):
+        bucket.list_records(RecordKind.DAMAGE)
+
+
+def test_unreadable_object_is_repaired_if_etags_are_not_md5_digests(server, bucket, tmp_path):
+    file, path = create_file(tmp_path, 100)
+    bucket.upload_file(file, path)
+    server.override_reply = lambda handler: (
+        handler.path.startswith("/survey/images/")
+        and handler.send_reply(500, {}, format_error("InternalError"))
+    )
+    with pytest.raises(CorruptDataError):
+        bucket.verify_file(file)
+    bucket.upload_file(file, path)
+    assert b"".join(bucket.read_file(file)) == path.read_bytes()
+
+
+@pytest.mark.parametrize(("status", "code"), [(403, "InvalidAccessKeyId"), (400, "ExpiredToken")])
+def test_rotated_credentials_file_is_read_again(server, bucket, tmp_path, monkeypatch, status, code):
+    def rotate_key(key_id):
+        path.write_text(f"[default]\naws_access_key_id = {key_id}\naws_secret_access_key = secret\n")
+        server.override_reply = lambda handler: (
+            f"={key_id}/" not in handler.headers["Authorization"]
+            and handler.send_reply(status, {}, format_error(code))
+        )
+
+    monkeypatch.delenv("AWS_ACCESS_KEY_ID")
+    monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(path := tmp_path / "credentials"))
+    rotate_key("first")
+    assert not bucket.list_records(RecordKind.DAMAGE)
+    rotate_key("second")
+    with pytest.raises(RetryableError, match=code):
+        bucket.list_records(RecordKind.DAMAGE)
+    assert not bucket.list_records(RecordKind.DAMAGE)
+
+
+def test_bucket_of_a_ceph_tenant_is_addressed_by_path(server, bucket, tmp_path):
+    config = ObjectStoreConfig("tenant:survey", endpoint_url=f"http://127.0.0.1:{server.server_port}")
+    Bucket(config).upload_file(*create_file(tmp_path, 100))
+    assert [path.split("/")[1] for path in server.objects] == ["tenant%3Asurvey"]

@@ -18,7 +18,8 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.object_store_sync import ObjectStoreSync
 from polaris_relay.protocol.object_store_messages import RecordKind
-from polaris_relay.storage.bucket import Bucket, ServiceError
+from polaris_relay.storage.bucket import Bucket
+from polaris_relay.storage.s3_client import S3Client, ServiceError
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT
 from tests.polling import wait_until
 from tests.simulation.test_small_disks import create_cluster
@@ -37,7 +38,7 @@ async def test_manifest_is_restored_after_server_errors(monkeypatch):
     async def call_core(function):
         return function(core, 0.0)
 
-    monkeypatch.setattr(Bucket, "_send_request", MagicMock())
+    monkeypatch.setattr(S3Client, "send_request", MagicMock())
     monkeypatch.setattr(
         Bucket, "_read_record", MagicMock(side_effect=[ServiceError("")] * 3 + [(manifest, None)])
     )

@@ -71,3 +71,16 @@ def test_queued_table_creation_does_not_fail_a_query_on_a_full_disk(tmp_path):
         finally:
             resource.setrlimit(resource.RLIMIT_FSIZE, limits)
         database.commit()
+
+
+@pytest.mark.parametrize("code", [sqlite3.SQLITE_PROTOCOL, sqlite3.SQLITE_LOCKED, sqlite3.SQLITE_PERM])
+def test_error_that_says_nothing_of_the_content_keeps_the_database(tmp_path, monkeypatch, code):
+    with contextlib.closing(Database(tmp_path / "test.db", "CREATE TABLE items (value)", 1)) as database:
+        database.write("INSERT INTO items VALUES (1)")
+        database.commit()
+        error = sqlite3.OperationalError("injected")
+        error.sqlite_errorcode = code
+        with monkeypatch.context() as patch, pytest.raises(RetryableError):
+            patch.setattr(database, "_apply_writes", Mock(side_effect=error))
+            database.query("SELECT * FROM items")
+        assert database.query("SELECT * FROM items") == [(1,)]

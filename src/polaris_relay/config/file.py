@@ -30,7 +30,7 @@ _LABEL = r"[A-Za-z0-9]([A-Za-z0-9-]{0,61}[A-Za-z0-9])?"
 _NAME_PATTERN = re.compile(_LABEL)
 """A name is a DNS label, because a node's certificate lists the node's name as a host name."""
 _HOST_PATTERN = re.compile(rf"(?![0-9.]+$){_LABEL}(\.{_LABEL})*")
-_BUCKET_PATTERN = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{2,254}")
+_BUCKET_PATTERN = re.compile(r"([A-Za-z0-9_]*:)?[A-Za-z0-9][A-Za-z0-9._-]{2,254}")
 _KEY_PREFIX_PATTERN = re.compile(r"([A-Za-z0-9_][A-Za-z0-9._-]{0,63}/){0,6}")
 _LABEL_RULE = f"expected 1 to {MAX_LABEL_LENGTH} printable characters, without outer spaces"
 _RESERVED_NODE_NAMES = (CA_NAME, "token-signing", *CLIENT_NAMES)

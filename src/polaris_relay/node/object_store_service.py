@@ -31,8 +31,9 @@ from polaris_relay.protocol.object_store_messages import (
     format_bucket_id,
 )
 from polaris_relay.runtime.tasks import TaskSet
-from polaris_relay.storage.bucket import Bucket, ServiceError
+from polaris_relay.storage.bucket import Bucket
 from polaris_relay.storage.file_store import FileStore
+from polaris_relay.storage.s3_client import ServiceError
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 logger = logging.getLogger(__name__)

@@ -3,7 +3,8 @@
 Invariants:
 - An object becomes visible only if the bytes that were sent match the file's digest.
 - No file replaces another of the same name, and no reader gets all the bytes of a file that has changed.
-- An object that the service keeps failing to return, while it lists the bucket, counts as no copy. It may
+- Only the store's own answer makes an object absent or corrupt. See `storage.s3_client`.
+- An object that the store keeps failing to return, while it lists the bucket, counts as no copy. It may
   still be intact, so only the same bytes replace it.
 """
 
@@ -11,25 +12,13 @@ import base64
 import contextlib
 import hashlib
 import re
-import threading
 import time
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
 
-import botocore.config
-import botocore.session
 from blake3 import blake3
-from botocore.exceptions import (
-    BotoCoreError,
-    ClientError,
-    HTTPClientError,
-    IncompleteReadError,
-    NoCredentialsError,
-)
-from botocore.parsers import ResponseParserError
-from urllib3.exceptions import HTTPError
 
 from polaris_relay.config.cluster import ObjectStoreConfig
 from polaris_relay.model.batch import CommittedBatch
@@ -39,24 +28,17 @@ from polaris_relay.model.manifest import Manifest, decode_manifest
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.object_store_messages import RecordKind
+from polaris_relay.storage.s3_client import BadRequestError, KeyExistsError, Reply, S3Client, ServiceError
 
 RECORDS_PER_GROUP = 1000
 """One listing request returns this many keys."""
 UPLOAD_PART_BYTES = 40 * 1024**2
 """A detector's file is one request, and the largest permitted file is under the limit of 10,000 parts."""
 READ_BYTES = 1024**2
-TIMEOUT_S = 10.0
 MAX_READ_ATTEMPTS = 3
 READ_RETRY_DELAY_S = 0.5
-_MAX_CONNECTIONS = 32
 _DIGEST_METADATA = "blake3"
 _COMMIT_TIME_METADATA = "commit-time"
-_REQUIRED_FIELDS = {
-    "list_objects_v2": "IsTruncated",
-    "create_multipart_upload": "UploadId",
-    "upload_part": "ETag",
-}
-"""By operation. botocore accepts any empty or well-formed page with the status 200 as a reply."""
 _GROUP_PATTERN = re.compile(r"([0-7][0-9a-f]{15})-([0-9]{1,9})/")
 _RECORD_PATTERN = re.compile(r"([0-7][0-9a-f]{15})-([0-9]{1,12})")
 
@@ -66,20 +48,8 @@ Record = Manifest | CommittedBatch
 T = TypeVar("T")
 
 
-class ServiceError(RetryableError):
-    """The service took a request and failed it. MinIO answers so for an object that has rotted."""
-
-
 class UnreadableObjectError(CorruptDataError):
-    """The service keeps failing to return an object. It may have rotted, or be intact and throttled."""
-
-
-class _BadRequestError(RetryableError):
-    """The service answered with the status 400. A reply to HEAD has no other detail."""
-
-
-class _KeyExistsError(RetryableError):
-    """A conditional write found its key taken."""
+    """The service keeps failing to return an object. It has probably rotted, but may be intact."""
 
 
 def _has_dot_component(path: str) -> bool:
@@ -113,31 +83,30 @@ class Bucket:
     def __init__(self, config: ObjectStoreConfig) -> None:
         self._config = config
         self._prefix = config.key_prefix
-        self._client: Any = None
-        self._mutex = threading.Lock()
+        self._s3 = S3Client(config)
 
     def read_file(self, file: FileKey) -> Generator[bytes, None, None]:
         """Yield the file in parts. Raises CorruptDataError before the last if the digest differs."""
-        primary_key, alternate_key = self._format_file_keys(file)
+        key, alternate_key = self._format_file_keys(file)
         try:
-            reply = self._find_object("get_object", primary_key)
+            reply = self._find_object(key)
         except ServiceError:
-            if (reply := self._find_object("get_object", alternate_key)) is None:
+            if (reply := self._find_object(key := alternate_key)) is None:
                 raise
         if reply is None or reply["Metadata"].get(_DIGEST_METADATA) != file.digest.hex():
-            alternate = self._find_object("get_object", alternate_key)
+            alternate = self._find_object(alternate_key)
             if reply and (alternate or self._is_other_file(reply, file)):
                 reply["Body"].close()
                 reply = None
-            reply = alternate or reply
+            key, reply = (alternate_key, alternate) if alternate else (key, reply)
         if reply is None:
             raise NotFoundError(f"{self._config.url} does not hold {file}")
-        with contextlib.closing(reply["Body"]) as body, self._convert_errors():
+        with self._open_object(key, reply) as body:
             yield from _read_verified_parts(file, body, READ_BYTES)
 
     def has_file(self, file: FileKey) -> bool:
         """Return whether a file of this name exists, without reading it."""
-        return any(self._find_object("head_object", key) for key in self._format_file_keys(file))
+        return any(map(self._read_headers, self._format_file_keys(file)))
 
     def verify_file(self, file: FileKey) -> None:
         self._retry_read(lambda: sum(map(len, self.read_file(file))))
@@ -146,7 +115,7 @@ class Bucket:
         """Store `path` unless the bucket has `file` intact. Raises CorruptDataError if `path` has changed."""
         try:
             self._upload_unless_intact(file, path)
-        except _KeyExistsError:  # Another relay, or an attempt that seemed to time out, has just written it.
+        except KeyExistsError:  # Another relay, or an attempt that seemed to time out, has just written it.
             self._upload_unless_intact(file, path)
 
     def _upload_unless_intact(self, file: FileKey, path: Path) -> None:
@@ -154,10 +123,10 @@ class Bucket:
         key = alternate_key if _has_dot_component(key) else key
         condition = {"IfNoneMatch": "*"}
         try:
-            existing = self._retry_read(lambda: self._find_object("head_object", key))
+            existing = self._retry_read(lambda: self._read_headers(key))
         except UnreadableObjectError:
             existing, condition = None, {}
-            key = alternate_key if self._lists_other_bytes(key, file, path) else key
+            key = alternate_key if self._may_hold_other_bytes(key, file, path) else key
         if existing:
             with contextlib.suppress(NotFoundError, CorruptDataError):
                 return self.verify_file(file)
@@ -169,16 +138,18 @@ class Bucket:
                 return self._put_object(key, next(parts), Metadata=metadata, **condition)
             return self._put_parts(key, parts, metadata, condition)
 
-    def _lists_other_bytes(self, key: str, file: FileKey, path: Path) -> bool:
-        """Return whether `key` is listed with another ETag than an upload of `file` gets."""
-        listing = self._send_request("list_objects_v2", Prefix=key, MaxKeys=1).get("Contents", ())
+    def _may_hold_other_bytes(self, key: str, file: FileKey, path: Path) -> bool:
+        """Return whether `key` is listed, and its ETag does not prove that it was an upload of `file`.
+
+        Under SSE-KMS an ETag is no MD5 digest and proves nothing, so the repair uses the alternate key.
+        """
         with path.open("rb") as source:
             parts = _read_verified_parts(file, source, UPLOAD_PART_BYTES)
             digests = [hashlib.md5(part, usedforsecurity=False).digest() for part in parts]
         etag = digests[0].hex()
         if len(digests) > 1:
             etag = f"{hashlib.md5(b''.join(digests), usedforsecurity=False).hexdigest()}-{len(digests)}"
-        return any(item["Key"] == key and item.get("ETag", "").strip('"') != etag for item in listing)
+        return self._s3.get_listed_etag(key) not in (None, etag)
 
     def write_record(
         self,
@@ -203,36 +174,38 @@ class Bucket:
                 return read_object()
             except ServiceError as error:
                 cause = str(error)
-                self._send_request("list_objects_v2", Prefix=f"{self._prefix}{RecordKind.DAMAGE}/", MaxKeys=1)
+                self._s3.send_request(
+                    "list_objects_v2", Prefix=f"{self._prefix}{RecordKind.DAMAGE}/", MaxKeys=1
+                )
         raise UnreadableObjectError(f"the object is unreadable: attempt_count={MAX_READ_ATTEMPTS}: {cause}")
 
     def _read_record(self, kind: RecordKind, sequence: SequenceNumber) -> tuple[Record, float | None]:
         key = self._format_record_key(kind, sequence)
-        reply = self._send_request("get_object", Key=key)
-        with contextlib.closing(reply["Body"]) as body, self._convert_errors():
+        reply = self._s3.send_request("get_object", Key=key)
+        with self._open_object(key, reply) as body:
             content = body.read()
-        record: Record
-        if kind is RecordKind.BATCH:
-            record = decode_record(content, CommittedBatch)
-        else:
-            record = decode_manifest(content)
+            record = (
+                decode_record(content, CommittedBatch)
+                if kind is RecordKind.BATCH
+                else decode_manifest(content)
+            )
         if (record.manifest if isinstance(record, CommittedBatch) else record).sequence != sequence:
             raise CorruptDataError(f"the record has another sequence number: key={key}")
         commit_time = reply["Metadata"].get(_COMMIT_TIME_METADATA, "")
         return record, float(commit_time) if re.fullmatch(r"[0-9]{1,11}\.[0-9]+", commit_time) else None
 
     def delete_record(self, kind: RecordKind, sequence: SequenceNumber) -> None:
-        self._send_request("delete_object", Key=self._format_record_key(kind, sequence))
+        self._s3.send_request("delete_object", Key=self._format_record_key(kind, sequence))
 
     def list_groups(self, kind: RecordKind) -> list[Group]:
         prefix = f"{self._prefix}{kind}/"
-        names = self._list_names(prefix, "CommonPrefixes", "Prefix", Delimiter="/")
+        names = self._s3.list_names(prefix, "CommonPrefixes", "Prefix", Delimiter="/")
         matches = (_GROUP_PATTERN.fullmatch(name.removeprefix(prefix)) for name in names)
         return [(int(match[1], 16), int(match[2])) for match in matches if match]
 
     def list_records(self, kind: RecordKind, group: Group | None = None) -> SequenceSet:
         prefix = self._format_group_prefix(kind, group) if group else f"{self._prefix}{kind}/"
-        keys = self._list_names(prefix, "Contents", "Key")
+        keys = self._s3.list_names(prefix, "Contents", "Key")
         matches = (_RECORD_PATTERN.fullmatch(key.rpartition("/")[2]) for key in keys)
         return SequenceSet.from_numbers(SequenceNumber(int(m[1], 16), int(m[2])) for m in matches if m)
 
@@ -251,105 +224,59 @@ class Bucket:
         return f"{self._format_group_prefix(kind, group)}{sequence}"
 
     @staticmethod
-    def _is_other_file(reply: dict[str, Any], file: FileKey) -> bool:
+    def _is_other_file(reply: Reply, file: FileKey) -> bool:
         """An object without a digest was written by another program, so it is `file`, possibly altered."""
         return reply["Metadata"].get(_DIGEST_METADATA) not in (None, file.digest.hex())
 
-    def _find_object(self, operation: str, key: str) -> dict[str, Any] | None:
+    @contextlib.contextmanager
+    def _open_object(self, key: str, reply: Reply) -> Iterator[Any]:
+        """Yield the body of `reply`. Wrong content is corrupt only if the bucket lists the reply's ETag."""
         try:
-            return self._send_request(operation, Key=key)
+            with self._s3.open_body(key, reply) as body:
+                yield body
+        except CorruptDataError as error:
+            # A compressing proxy marks the ETag as weak.
+            if self._s3.get_listed_etag(key) != reply.get("ETag", "").removeprefix("W/").strip('"'):
+                raise RetryableError(
+                    f"{self._config.url}: the reply is not the listed object: {key=}"
+                ) from error
+            raise
+
+    def _read_headers(self, key: str) -> Reply | None:
+        if reply := self._find_object(key):
+            reply["Body"].close()
+        return reply
+
+    def _find_object(self, key: str) -> Reply | None:
+        try:
+            return self._s3.send_request("get_object", Key=key)
         except NotFoundError:
             return None
-        except _BadRequestError:
+        except BadRequestError:
             if _has_dot_component(key):
                 return None
             raise
 
     def _put_object(self, key: str, content: bytes, **parameters: object) -> None:
-        self._send_request(
+        self._s3.send_request(
             "put_object", Key=key, Body=content, ContentMD5=_compute_md5(content), **parameters
         )
 
     def _put_parts(
         self, key: str, parts: Iterator[bytes], metadata: dict[str, str], condition: dict[str, str]
     ) -> None:
-        upload_id = self._send_request("create_multipart_upload", Key=key, Metadata=metadata)["UploadId"]
+        upload_id = self._s3.send_request("create_multipart_upload", Key=key, Metadata=metadata)["UploadId"]
         upload, sent_parts = {"Key": key, "UploadId": upload_id}, []
         try:
             for number, part in enumerate(parts, 1):
-                reply = self._send_request(
+                reply = self._s3.send_request(
                     "upload_part", **upload, PartNumber=number, Body=part, ContentMD5=_compute_md5(part)
                 )
                 sent_parts.append({"PartNumber": number, "ETag": reply["ETag"]})
-            self._send_request(
+            self._s3.send_request(
                 "complete_multipart_upload", **upload, MultipartUpload={"Parts": sent_parts}, **condition
             )
         except Exception:
             with contextlib.suppress(NotFoundError, RetryableError):
-                self._send_request("abort_multipart_upload", **upload)
+                self._s3.send_request("abort_multipart_upload", **upload)
             raise
-
-    def _list_names(self, prefix: str, section: str, field: str, **parameters: str) -> Iterator[str]:
-        while True:
-            reply = self._send_request("list_objects_v2", Prefix=prefix, **parameters)
-            yield from (item[field] for item in reply.get(section, ()))
-            if not reply["IsTruncated"]:
-                return
-            parameters["ContinuationToken"] = reply["NextContinuationToken"]
-
-    def _send_request(self, operation: str, **parameters: object) -> dict[str, Any]:
-        with self._convert_errors():
-            try:
-                reply: dict[str, Any] = getattr(self._get_client(), operation)(
-                    Bucket=self._config.bucket, **parameters
-                )
-            except NoCredentialsError:
-                self._client = None  # Only a new client searches the credential chain again.
-                raise
-        if (field := _REQUIRED_FIELDS.get(operation)) and field not in reply:
-            raise RetryableError(f"{self._config.url}: the reply is not from S3: {operation} has no {field}")
-        # These are names of HTTP headers. A server or a proxy may change their case, and botocore keeps it.
-        reply["Metadata"] = {name.lower(): value for name, value in reply.get("Metadata", {}).items()}
-        return reply
-
-    def _get_client(self) -> Any:
-        """The first call can block on the credential chain, so no constructor makes it."""
-        config = self._config
-        with self._mutex:
-            if self._client is None:
-                session = botocore.session.Session(profile=config.profile)
-                # Nothing reads a timestamp, and parsing them takes two thirds of a listing's time.
-                session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=str)
-                options = botocore.config.Config(
-                    connect_timeout=TIMEOUT_S,
-                    read_timeout=TIMEOUT_S,
-                    retries={"mode": "standard", "total_max_attempts": 2},
-                    max_pool_connections=_MAX_CONNECTIONS,
-                    request_checksum_calculation="when_required",
-                    response_checksum_validation="when_required",
-                )
-                self._client = session.create_client(
-                    "s3", region_name=config.region, endpoint_url=config.endpoint_url, config=options
-                )
-            return self._client
-
-    @contextlib.contextmanager
-    def _convert_errors(self) -> Iterator[None]:
-        try:
-            yield
-        except ClientError as error:
-            code = error.response["Error"].get("Code")
-            if code in ("NoSuchKey", "404"):
-                raise NotFoundError(f"{self._config.url}: {error}") from error
-            if code == "PreconditionFailed":
-                raise _KeyExistsError(f"{self._config.url}: {error}") from error
-            status = error.response.get("ResponseMetadata", {}).get("HTTPStatusCode", 0)
-            if status == 400:
-                raise _BadRequestError(f"{self._config.url}: {error}") from error
-            raise (ServiceError if status >= 500 else RetryableError)(
-                f"{self._config.url}: {error}"
-            ) from error
-        except (HTTPClientError, IncompleteReadError, HTTPError) as error:
-            raise ServiceError(f"{self._config.url}: {error}") from error
-        except (BotoCoreError, ResponseParserError) as error:
-            raise RetryableError(f"{self._config.url}: {error}") from error

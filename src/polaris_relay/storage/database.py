@@ -19,13 +19,14 @@ _Write = tuple[str, Sequence[object]]
 _OPEN_RETRY_INTERVAL_S = 0.5
 _PAGE_CACHE_KIB = 128
 """Holds the upper B-tree levels; the kernel caches the rest. SQLite's default, 2 MiB, fills for hours."""
-_TRANSIENT_CODES = (
-    sqlite3.SQLITE_BUSY,
-    sqlite3.SQLITE_CANTOPEN,
-    sqlite3.SQLITE_FULL,
-    sqlite3.SQLITE_IOERR,
-    sqlite3.SQLITE_READONLY,
+_CORRUPTION_CODES = (
+    0,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_TOOBIG,
 )
+"""Any other code says nothing of the content. 0 is undecodable text, and SQLITE_ERROR a damaged schema."""
 
 
 class DatabaseLostError(InvariantError):
@@ -79,7 +80,7 @@ def open_database(
     try:
         return _connect(path, schema, version, migrations, "NORMAL")
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
-        if _get_primary_code(error) in _TRANSIENT_CODES:
+        if _get_primary_code(error) not in _CORRUPTION_CODES:
             # Exclusive locking keeps the WAL index in memory, so it works on a full disk.
             connection = _connect(path, schema, version, migrations, "EXCLUSIVE")
             with contextlib.suppress(sqlite3.OperationalError):
@@ -209,7 +210,7 @@ class Database:
         if isinstance(error, sqlite3.ProgrammingError | sqlite3.IntegrityError):
             return InvariantError(f"invalid statement: path={self._path}: {error}")
         code = _get_primary_code(error)
-        if code not in _TRANSIENT_CODES:
+        if code in _CORRUPTION_CODES:
             return self.discard(str(error))
         self._connection.rollback()
         self._unapplied_writes = self._pending_writes.copy()
