@@ -100,15 +100,56 @@ async def test_worker_reads_the_memory_copy_in_place_of_the_stored_file(tmp_path
             await pool.run_task(task, science_path, reference_path, (0, 0.0))
 
 
-async def test_plugin_never_gets_the_path_of_a_corrupt_file_that_has_an_intact_memory_copy(tmp_path, pairs):
+async def test_plugin_gets_the_intact_memory_copy_of_a_corrupt_file(tmp_path, pairs):
     task, (science_path, reference_path) = create_task(*pairs[0], "logging"), pairs[0]
     copy_path, log_path = tmp_path / "copy", tmp_path / "calls"
     copy_path.write_bytes(science_path.read_bytes())
     flip_bit(science_path, science_path.stat().st_size // 2)
-    async with start_pool(1, {"logging": {"log_path": str(log_path), "fault": "none"}}) as pool:
+    parameters = {"log_path": str(log_path), "fault": "digest", "fault_count": 9}
+    async with start_pool(1, {"logging": parameters}) as pool:
         with pytest.raises(CorruptInputError):
-            await pool.run_task(task, science_path, reference_path, (0, 0.0), copy_path)
-    assert not read_calls(log_path)
+            await pool.run_task(task, science_path, reference_path, (0, 0.0))
+        assert not read_calls(log_path)
+        result = await pool.run_task(task, science_path, reference_path, (0, 0.0), copy_path)
+    assert result.problems[0].reason == task.science.digest.hex()
+
+
+async def test_plugin_that_writes_to_its_paths_changes_no_stored_file(tmp_path, pairs):
+    expected_contents, log_path = [path.read_bytes() for path in pairs[0]], tmp_path / "calls"
+    parameters = {"log_path": str(log_path), "fault": "overwrite", "fault_count": 9}
+    async with start_pool(1, {"logging": parameters}) as pool:
+        results = [await run_pair(pool, pairs[0], "logging") for _ in range(2)]
+    assert [path.read_bytes() for path in pairs[0]] == expected_contents
+    assert not list(tmp_path.rglob("*.cat"))
+    for result in results:
+        sizes = np.frombuffer(result.detections, DETECTION_FIELDS)["psfFlux"]
+        assert sorted(sizes) == sorted(map(len, expected_contents))
+    assert not any(Path(call[3]).parent.exists() for call in read_calls(log_path))
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="only Linux has child subreapers")
+@pytest.mark.parametrize("fault", ["hang", "kill"])
+async def test_timeout_or_crash_leaves_no_descendant_and_no_private_copy(tmp_path, pairs, fault):
+    log_path, child_log_path = tmp_path / "calls", tmp_path / "children"
+    parameters = {"log_path": str(log_path), "child_log_path": str(child_log_path), "timeout_s": 1}
+    async with start_pool(1, {"logging": parameters | {"fault": fault, "fault_count": 9}}) as pool:
+        assert (await run_pair(pool, pairs[0], "logging")).status is DetectorStatus.FAILED
+        process_ids = child_log_path.read_text().split()
+        assert process_ids and not any(map(is_running, process_ids))
+        await wait_until(lambda: not any(Path(call[3]).parent.exists() for call in read_calls(log_path)))
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [("stop", "no result within timeout_s"), ("retry", "catalog server is down")],
+)
+async def test_plugin_that_never_succeeds_ends_in_a_named_failure(tmp_path, pairs, fault, expected_reason):
+    parameters = {"log_path": str(tmp_path / "calls"), "fault": fault, "fault_count": 999}
+    async with start_pool(
+        1, {"logging": parameters | {"timeout_s": 0.02 if fault == "stop" else 60}}
+    ) as pool:
+        result = await asyncio.wait_for(run_pair(pool, pairs[0], "logging"), 120)
+    assert result.status is DetectorStatus.FAILED and expected_reason in result.reason
 
 
 async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path, pairs):
@@ -120,7 +161,7 @@ async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path,
         tasks.pop(2).cancel()
         results = await asyncio.gather(*tasks)
     calls = read_calls(log_path)
-    assert [name[:4] for *_, name in calls] == ["D003", "D001", "D000"]
+    assert [name[:4] for *_, name, _ in calls] == ["D003", "D001", "D000"]
     worker_niceness = np.frombuffer(results[0].detections, DETECTION_FIELDS)["psfFlux"][0] - 100
     assert worker_niceness == os.nice(0)
     assert not any(map(is_running, calls[0][:2]))
@@ -342,4 +383,4 @@ async def test_queued_job_that_passes_its_deadline_yields_to_a_fresh_one(tmp_pat
         task = create_task(*pairs[0], "logging")
         late = pool.run_task(task, *pairs[0], (0, 1.0), get_order=lambda now: (2, 1.0))
         await asyncio.gather(late, run_pair(pool, pairs[1], "logging", (0, 2.0)))
-    assert [name[:4] for *_, name in read_calls(log_path)] == ["D001", "D000"]
+    assert [name[:4] for *_, name, _ in read_calls(log_path)] == ["D001", "D000"]

@@ -18,7 +18,9 @@ def list_signatures() -> set[str]:
     return {
         f"{item.__name__}{signature}"
         for item in gc.get_objects()
-        if type(item) is numba.core.registry.CPUDispatcher and "testbed" not in item.__module__
+        if type(item) is numba.core.registry.CPUDispatcher
+        # With an empty cache, the synthetic sky's loops also compile numba's own overloads.
+        and not item.__module__.startswith(("numba.", "polaris_relay.testbed."))
         for signature in item.signatures
     }
 

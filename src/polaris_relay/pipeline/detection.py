@@ -20,6 +20,7 @@ from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.calibration import calibrate_sources
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
+from polaris_relay.pipeline.private_copies import PrivateCopyError
 from polaris_relay.plugin.interface import Detections, Image, Parameters, Pipeline
 
 MAX_ALERTS_PER_DETECTOR = 50_000
@@ -101,7 +102,13 @@ def _process_extension(
 ) -> tuple[Rows, tuple[str, ...]]:
     mask_warnings: list[str] = []
     science, reference = files.read_images(index, mask_warnings.append)
-    detections = _call_pipeline(pipeline, science, reference, parameters)
+    try:
+        detections = _call_pipeline(pipeline, science, reference, parameters)
+    except PrivateCopyError:
+        raise
+    except RetryableError as error:
+        # As a fault of the relay, it would be retried without a limit and delay the whole batch.
+        raise RuntimeError(error) from error
     columns = _validate_detections(detections, _get_declaration(pipeline))
     rows = _create_rows(pipeline, len(columns["x"]))
     for field, name in (

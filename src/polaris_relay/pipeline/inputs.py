@@ -24,6 +24,7 @@ from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
 from polaris_relay.pipeline.masks import mask_non_sky_pixels
+from polaris_relay.pipeline.private_copies import PrivateCopy
 from polaris_relay.plugin.interface import Image
 
 _MAP_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
@@ -74,7 +75,7 @@ def _verify_digest(file: FileKey, data: bytes | mmap.mmap) -> None:
 
 
 def _verify_readable(file: FileKey, stream: BinaryIO) -> None:
-    """A mapping outlasts a failure of its file system, whereas a plug-in may have read `Image.path`."""
+    """A mapping outlasts a failure of its file system, which the relay must learn of."""
     try:
         os.pread(stream.fileno(), 1, 0)
     except OSError as error:
@@ -99,7 +100,9 @@ def _open_verified(
         stack.callback(_verify_digest, file, data)
         stack.callback(_verify_readable, file, stream)
     with _name_file_in_errors(file):
-        return FitsFile(path, cast(BinaryIO, _MappedStream(data)), data, keywords)
+        return FitsFile(
+            PrivateCopy(file.name, data, stack), cast(BinaryIO, _MappedStream(data)), data, keywords
+        )
 
 
 def _read_image(

@@ -25,7 +25,7 @@ from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
 from polaris_relay.pipeline.processes import WorkerProcess, create_fork_server
-from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID, list_pipeline_ids
+from polaris_relay.pipeline.registry import list_pipeline_ids
 from polaris_relay.runtime.tasks import TaskSet
 
 if TYPE_CHECKING:
@@ -42,6 +42,8 @@ _BASE_TIMEOUT_S = 15
 """Three attempts end within the 60 s deadline of the other detectors' alerts."""
 _BYTES_PER_EXTRA_SECOND = 10_000_000
 _MAX_START_BACKOFF_S = 60
+_MAX_STARVED_RUNS = 6
+"""For each attempt. The last has 32 times the timeout, which only a stopped or blocked worker exceeds."""
 _MEMORY_PER_FILE_BYTE = 8.5
 """Four float32 images and smaller arrays, for a file of 16 bits a pixel."""
 _MIN_PREFAULT_BYTES = 16 * 1024**2
@@ -147,8 +149,6 @@ class WorkerPool:
         Raises CorruptInputError if a file is absent or fails its digest, and RetryableError if this relay
         cannot run the pipeline.
         """
-        if task.pipeline_id != BUILTIN_PIPELINE_ID:
-            science_copy_path = None  # A plug-in may open `Image.path`, so the worker must verify that file.
         job = Job(
             task,
             str(science_path),
@@ -273,11 +273,14 @@ class WorkerPool:
 async def _run_attempt(worker: WorkerProcess, job: Job, timeout_s: float) -> Reply:
     """Repeat a starved run with twice the timeout, so that an overloaded host fails no detector."""
     min_cpu_s = timeout_s / 2
-    while (reply := await worker.run_job(job, timeout_s, min_cpu_s)).failure is FailureKind.STARVED:
+    for run_index in range(_MAX_STARVED_RUNS):
+        reply = await worker.run_job(job, timeout_s * 2**run_index, min_cpu_s)
+        if reply.failure is not FailureKind.STARVED:
+            return reply
         image_id = job.task.science.object_key.object_id
         logger.warning("pipeline worker starved: %s", reply.reason, extra={"image_id": image_id})
-        timeout_s *= 2
-    return reply
+    reason = f"{reply.reason}; the worker was stopped or blocked in {_MAX_STARVED_RUNS} runs"
+    return msgspec.structs.replace(reply, failure=FailureKind.CRASH, reason=reason)
 
 
 def _validate_timeout(pipeline_id: str, value: bool | int | float | str) -> float:

@@ -26,7 +26,9 @@ from polaris_relay.pipeline.jobs import (
     Reply,
     encode_frame,
 )
+from polaris_relay.pipeline.private_copies import delete_abandoned_copies
 from polaris_relay.pipeline.registry import load_pipeline
+from polaris_relay.runtime.fork_server import reap_children
 
 _IDLE_TIMEOUT_S = 120.0
 """Above the cadence, so that a worker keeps its buffers only while images are arriving."""
@@ -91,6 +93,7 @@ def _release_memory_if_idle(connection: socket.socket) -> None:
 
 def serve_jobs(connection: socket.socket) -> None:
     """Reply to the jobs on `connection` until the relay closes it."""
+    delete_abandoned_copies()
     # Reads are unbuffered, because `select` would not see a job that was read along with a prefault request.
     while prefix := connection.recv(FRAME_LENGTH.size, socket.MSG_WAITALL):
         request = _request_decoder.decode(connection.recv(FRAME_LENGTH.unpack(prefix)[0], socket.MSG_WAITALL))
@@ -101,4 +104,5 @@ def serve_jobs(connection: socket.socket) -> None:
             connection.sendall(encode_frame(_import_pipeline(request)))
         else:
             _prefault_heap(request)
+        reap_children()
         _release_memory_if_idle(connection)

@@ -42,7 +42,7 @@ class Image:
 
     @property
     def path(self) -> Path:
-        """The file, for a plug-in that reads other HDUs such as a variance map."""
+        """A private copy of the file, for other HDUs or an external program. It lasts for this job."""
         return Path(self.file)
 
 

@@ -4,6 +4,8 @@ Invariants:
 - The server's standard input is a socket whose other end only the node holds. At its end of file, however the
   node ended, the server kills every worker and exits. On Linux, the workers also end with a killed server.
 - A worker is reaped only after it has been sent SIGKILL, so its process ID cannot have been reused.
+- On Linux, a worker's descendants end with it, also those in another process group or session. The worker
+  adopts their orphans while it lives, so each child of the server that is no worker is a dead worker's.
 - The server has one thread and no event loop, so forking is safe.
 - Workers keep the node's CPU priority.
 """
@@ -12,6 +14,7 @@ import asyncio
 import contextlib
 import ctypes
 import gc
+import glob
 import os
 import pickle
 import signal
@@ -31,6 +34,7 @@ _STOP_TIMEOUT_S = 2.0
 _MAX_ERROR_BYTES = 600
 _MAX_DESCRIPTORS = 8
 _PR_SET_PDEATHSIG = 1
+_PR_SET_CHILD_SUBREAPER = 36
 _INTEGER = struct.Struct("<I")
 """A worker's index in a request, and its process ID as the first bytes on its connection."""
 _READY = b"\0"
@@ -137,6 +141,18 @@ def end_with_parent() -> None:
         ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
 
 
+def _adopt_orphans() -> None:
+    if sys.platform == "linux":
+        ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
+
+
+def reap_children() -> None:
+    """Release the children of this worker that have exited, which include the adopted ones."""
+    with contextlib.suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+
+
 def serve_fork_requests(load_worker: Callable[..., RunWorker]) -> NoReturn:
     """Call `load_worker` once with the arguments of the ForkServer, and its result in each worker."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the node too.
@@ -150,13 +166,14 @@ def serve_fork_requests(load_worker: Callable[..., RunWorker]) -> NoReturn:
         os._exit(1)
     gc.freeze()  # Collections in a worker would otherwise copy every page that holds an imported object.
     gc.enable()
+    _adopt_orphans()
     process_ids: dict[int, int] = {}
     try:
         control.sendall(_READY)
         while (request := socket.recv_fds(control, _INTEGER.size, _MAX_DESCRIPTORS))[0]:
             (worker_index,), descriptors = _INTEGER.unpack(request[0]), request[1]
             if worker_index in process_ids:
-                _kill_workers([process_ids.pop(worker_index)])
+                _kill_workers([process_ids.pop(worker_index)], process_ids.values())
             if (process_id := os.fork()) == 0:
                 _run_worker(run_worker, *descriptors)
             process_ids[worker_index] = process_id
@@ -165,13 +182,14 @@ def serve_fork_requests(load_worker: Callable[..., RunWorker]) -> NoReturn:
     except ConnectionError:
         pass
     finally:
-        _kill_workers(process_ids.values())
+        _kill_workers(process_ids.values(), ())
     os._exit(0)
 
 
 def _run_worker(run_worker: RunWorker, connection_descriptor: int, *descriptors: int) -> NoReturn:
     try:
         end_with_parent()
+        _adopt_orphans()
         os.dup2(os.open(os.devnull, os.O_RDONLY), sys.stdin.fileno())
         connection = socket.socket(fileno=connection_descriptor)
         connection.sendall(_INTEGER.pack(os.getpid()))
@@ -180,8 +198,24 @@ def _run_worker(run_worker: RunWorker, connection_descriptor: int, *descriptors:
         os._exit(0)
 
 
-def _kill_workers(process_ids: Collection[int]) -> None:
-    for process_id in process_ids:
-        os.kill(process_id, signal.SIGKILL)
-    for process_id in process_ids:
-        os.waitpid(process_id, 0)
+def _list_children() -> set[int]:
+    children = set()
+    for path in glob.glob("/proc/[0-9]*"):
+        with contextlib.suppress(OSError, IndexError), open(f"{path}/stat", "rb") as stat:
+            if int(stat.read().rpartition(b")")[2].split()[1]) == os.getpid():
+                children.add(int(os.path.basename(path)))
+    return children
+
+
+def _kill_workers(process_ids: Collection[int], other_worker_ids: Collection[int]) -> None:
+    """Kill `process_ids`, and then each generation of their descendants as the server adopts it."""
+    spared_ids = set(other_worker_ids)
+    while process_ids:
+        for process_id in process_ids:
+            try:
+                os.kill(process_id, signal.SIGKILL)
+            except PermissionError:  # It has changed its user.
+                spared_ids.add(process_id)
+        for process_id in set(process_ids) - spared_ids:
+            os.waitpid(process_id, 0)
+        process_ids = _list_children() - spared_ids

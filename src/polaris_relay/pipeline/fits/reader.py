@@ -7,9 +7,9 @@ rows, which cameras and fpack write, go to fits.rice. Every other encoding goes 
 import io
 import math
 import mmap
+import os
 from dataclasses import dataclass
 from functools import cached_property
-from pathlib import Path
 from typing import Any, BinaryIO
 
 import numpy as np
@@ -166,7 +166,11 @@ class FitsFile:
     """The file open as `stream`, whose bytes are `data`. Methods raise InvalidInputError for bad content."""
 
     def __init__(
-        self, path: Path, stream: BinaryIO, data: bytes | mmap.mmap, keywords: KeywordMap = COMMON_KEYWORDS
+        self,
+        path: os.PathLike[str],
+        stream: BinaryIO,
+        data: bytes | mmap.mmap,
+        keywords: KeywordMap = COMMON_KEYWORDS,
     ) -> None:
         if is_compressed(data[:8]):
             data = _decompress_file(stream)

@@ -1,0 +1,56 @@
+"""The files that a pipeline may open. It never gets the path of a stored file.
+
+A copy is in a temporary directory of its own, which the worker locks until the job ends. An unlocked
+directory therefore belongs to a worker that was killed.
+See journal/bugs/subtraction/k386-plug-in-isolation.md.
+"""
+
+import fcntl
+import mmap
+import os
+import shutil
+import tempfile
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.runtime.durable import open_descriptor
+
+_PREFIX = "polaris-pipeline-input-"
+
+
+class PrivateCopyError(RetryableError):
+    """The host cannot store a copy. Neither the file nor the pipeline is at fault."""
+
+
+class PrivateCopy(os.PathLike[str]):
+    """The path of a file with `name` and `data`. It is written on first use, and deleted with `stack`."""
+
+    def __init__(self, name: str, data: bytes | mmap.mmap, stack: ExitStack) -> None:
+        self._name, self._data, self._stack = name, data, stack
+        self._path: Path | None = None
+
+    def __fspath__(self) -> str:
+        if self._path is None:
+            try:
+                directory = Path(tempfile.mkdtemp(prefix=_PREFIX))
+                self._stack.callback(shutil.rmtree, directory, ignore_errors=True)
+                fcntl.flock(self._stack.enter_context(open_descriptor(directory)), fcntl.LOCK_EX)
+                (directory / self._name).write_bytes(self._data)
+            except OSError as error:
+                raise PrivateCopyError(
+                    f"cannot copy {self._name} to TMPDIR for the pipeline: {error}"
+                ) from error
+            self._path = directory / self._name
+        return str(self._path)
+
+
+def delete_abandoned_copies() -> None:
+    with suppress(OSError):
+        for directory in Path(tempfile.gettempdir()).glob(f"{_PREFIX}*"):
+            # An empty directory may be about to be locked.
+            with suppress(OSError):
+                if any(directory.iterdir()):
+                    with open_descriptor(directory) as descriptor:
+                        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                        shutil.rmtree(directory)
