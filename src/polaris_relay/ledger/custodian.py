@@ -106,6 +106,7 @@ class Custodian:
         match envelope.message:
             case RelayReport() as report:
                 self._holdings.handle_report(source, report, now)
+                self._holdings.report_times[source] = envelope.sent_time
             case ShareReply() as reply:
                 self._share_queries.handle_reply(source, reply, now)
             case FilesStored(files):

@@ -118,6 +118,8 @@ class SiteHoldings:
         self._shared = SharedPlacementChecker(context, manifests, self._calculator)
         self.reports: dict[str, RelayReport] = {}
         """The current report of each relay that is answering."""
+        self.report_times: dict[str, float] = {}
+        """When each relay sent the last of its periodic reports that this ledger has handled."""
         self.expected_bytes = 0
         """Size of the uploads that the summit is waiting for. It counts as used space."""
         self.next_file_bytes = 0

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Collection
 
 from aiohttp import StreamReader, web
 
+from polaris_relay.custody.relay.slow_uploads import SlowUploadTracker
 from polaris_relay.ledger.ingest.tickets import Ticket, decode_ticket
 from polaris_relay.model.api import DIGEST_HEADER, TICKET_HEADER
 from polaris_relay.model.errors import (
@@ -27,6 +28,32 @@ from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.security.credentials import CredentialRole
 from polaris_relay.storage.file_store import FileStore
+
+
+class _WriteTracker:
+    """Counts an upload as active until it is closed, except while the relay waits for the camera's bytes."""
+
+    def __init__(self, uploads: SlowUploadTracker, tickets: Collection[Ticket], start_time: float) -> None:
+        self._uploads, self._tickets, self._start_time = uploads, tickets, start_time
+        self._start_writes()
+
+    async def iterate_parts(self, parts: AsyncIterator[Buffer]) -> AsyncIterator[Buffer]:
+        self.close()
+        async for part in parts:
+            self._start_writes()
+            yield part
+            self.close()
+        self._start_writes()
+
+    def close(self) -> None:
+        while self._write_ids:
+            self._uploads.finish_write(self._write_ids.pop(), time.monotonic())
+
+    def _start_writes(self) -> None:
+        self._write_ids = [
+            self._uploads.start_write(ticket.object_key, ticket.exposure, self._start_time - ticket.age_s)
+            for ticket in self._tickets
+        ]
 
 
 class RelayApi:
@@ -91,7 +118,8 @@ class RelayApi:
             return file
 
         try:
-            await self._store.write_file(file, parts, log_upload)
+            with contextlib.closing(_WriteTracker(self._driver.slow_uploads, [ticket], start_time)) as writes:
+                await self._store.write_file(file, writes.iterate_parts(parts), log_upload)
         except (ConnectionError, TimeoutError) as error:
             raise RetryableError(f"the upload of {file} was interrupted") from error
         except RetryableError as error:
@@ -111,9 +139,11 @@ class RelayApi:
             except PolarisError as error:
                 errors[index] = error
         log_writes = {uploads.log_upload(ticket.submission_id, file) for ticket, file in accepted.values()}
-        outcomes = await self._store.write_files(
-            [(file, files[index][1]) for index, (_, file) in accepted.items()]
-        )
+        tickets = {ticket.object_key: ticket for ticket, _ in accepted.values()}.values()
+        with contextlib.closing(_WriteTracker(self._driver.slow_uploads, tickets, start_time)):
+            outcomes = await self._store.write_files(
+                [(file, files[index][1]) for index, (_, file) in accepted.items()]
+            )
         for (index, (ticket, file)), outcome in zip(accepted.items(), outcomes, strict=True):
             errors[index] = outcome
             self._finish_upload(ticket, file, start_time, outcome)

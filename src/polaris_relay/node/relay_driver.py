@@ -83,6 +83,7 @@ class RelayDriver:
         self._outbox = Outbox()
         pipeline_ids = list_pipeline_ids() if pool else []
         self._core = RelayCore(config, node_name, store, pipeline_ids, self._outbox, random.SystemRandom())
+        self.slow_uploads = self._core.slow_uploads
         self.mesh = Mesh(
             config,
             node_name,

@@ -130,6 +130,14 @@ class FileRequest(Message, frozen=True):
     age_s: float
 
 
+class SlowUpload(msgspec.Struct, frozen=True, array_like=True):
+    """An image of which a summit relay is still taking files in the second half of its deadline, or later."""
+
+    readout_time: float
+    object_key: ObjectKey
+    instrument: str | None
+
+
 class RelayReport(Message, frozen=True, kw_only=True):
     """Relay to its ledgers, periodically and on change: everything that the relay holds now."""
 
@@ -147,6 +155,8 @@ class RelayReport(Message, frozen=True, kw_only=True):
     faults: tuple[StorageFault, ...] = ()
     is_overloaded: bool = False
     """The relay's event loop is short of CPU time."""
+    slow_uploads: tuple[SlowUpload, ...] = ()
+    """The oldest one of each instrument."""
 
 
 class ReportRequest(Message, frozen=True):

@@ -16,6 +16,7 @@ from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
+from polaris_relay.custody.relay.slow_uploads import SlowUploadTracker
 from polaris_relay.custody.relay.task_scheduler import TaskScheduler
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.custody.senders import SenderFilter
@@ -89,6 +90,7 @@ class RelayCore:
             outbox,
             self._instructions,
         )
+        self.slow_uploads = SlowUploadTracker(config)
         self._live_ledgers: frozenset[str] = frozenset()
         self._unsent_signals: dict[str, list[FileCustody]] = {}
         self._unreported_files: dict[FileKey, None] = {}
@@ -181,6 +183,7 @@ class RelayCore:
             and now % _DEFERRAL_CYCLE_S < _DEFERRAL_S
         )
         self._sender.handle_tick(now)
+        self._reporter.slow_uploads = self.slow_uploads.list_oldest_uploads(now)
         self._reporter.handle_tick(now)
 
     def get_query_order(self, key: ObjectKey, now: float) -> float:

@@ -34,6 +34,7 @@ from polaris_relay.protocol.custody_messages import (
     ReportRequest,
     ShareQuery,
     ShareReply,
+    SlowUpload,
 )
 from polaris_relay.protocol.network import Outbox
 
@@ -95,6 +96,7 @@ class ShareReporter:
         self._outbox = outbox
         self._instructions = instructions
         self.is_overloaded = False
+        self.slow_uploads: tuple[SlowUpload, ...] = ()
         self._version = 0
         self._nonces: dict[str, int] = {}
         self._broadcast_claims = NO_CLAIMS
@@ -218,4 +220,5 @@ class ShareReporter:
             nonces=tuple(self._nonces.values()),
             faults=self._store.faults,
             is_overloaded=self.is_overloaded,
+            slow_uploads=self.slow_uploads,
         )

@@ -4,17 +4,21 @@ Invariants:
 - A manifest lists the files of one submission, which also has every file that was sealed before.
 - Any replica may seal. They take turns only to avoid duplicate manifests, which are harmless.
 - A rival's late files, and a copy of a rival, are sealed only by a replica that has a sibling's manifests.
-- An image is sealed without a declared file only if that is abandoned, if the deadline is near, or after
-  `seal_timeout_s`. The timeout runs only while the summit can take files.
+- An image is sealed without a declared file only if that is abandoned, or if its camera has stopped and the
+  deadline is near or `seal_timeout_s` has passed. Only the relays' reports show that a camera has stopped.
+  No time counts in which the summit cannot take files, or is taking those of an earlier image.
 - A sealed image is closed only after a manifest has recorded each of its declared files.
 """
 
 import logging
+import math
 from collections.abc import Callable
+from weakref import WeakKeyDictionary
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from polaris_relay.custody.relay.slow_uploads import STALL_TIMEOUT_S as STALL_TIMEOUT_S
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
@@ -39,8 +43,6 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES
 
 logger = logging.getLogger(__name__)
 
-STALL_TIMEOUT_S = 2.0
-"""An upload without a new file for this long has stalled. It also lets the relays' reports arrive."""
 DEADLINE_RESERVE_SHARE = 1 / 6
 """The share of `deadline_s` that is left for the batch of an image that is sealed without some files."""
 TAKEOVER_DELAY_S = 0.5
@@ -49,6 +51,8 @@ _RANK_OFFSET_S = TAKEOVER_DELAY_S / 4
 _CATCH_UP_TURN_COUNT = 4
 """Further delays for a replica that is still fetching manifests, one of which may be of the same object."""
 _CHECK_INTERVAL_S = 0.25
+_EMPTY_CHECK_INTERVAL_S = 4.0
+"""For an object without files, which can only time out. Its first file makes the check due at once."""
 
 
 def _get_labels(submission: Submission) -> tuple[object, ...]:
@@ -100,6 +104,8 @@ class Sealer:
         self._step_time = context.start_time
         self._resume_time = context.start_time
         """When this process started or last resumed from a pause."""
+        self._queue_times: WeakKeyDictionary[OpenObject, float] = WeakKeyDictionary()
+        """When the files of each image last may have been queued behind those of an earlier image."""
         self._rival_sequences = EMPTY_SEQUENCES
         self._rival_keys: dict[bytes, ObjectKey] = {}
         """By digest, the object of each science file of `_rival_sequences`."""
@@ -145,14 +151,16 @@ class Sealer:
         submission = open_object.find_leading_submission()
         if submission and self._is_upload_blocked(submission):
             open_object.progress_time = now
-        idle_s = now - open_object.progress_time
+        idle_s, timeout_s = now - open_object.progress_time, self._context.config.settings.seal_timeout_s
+        if submission and not submission.files and not open_object.contents.is_sealed:
+            open_object.check_time = now + min(_EMPTY_CHECK_INTERVAL_S, max(timeout_s - idle_s, 0.0))
         if submission is None or not self._is_manifest_due(open_object, submission, idle_s, now):
             submission = (
                 convert_contents(open_object.contents) if open_object.has_unrecorded_contention() else None
             )
         if submission is None:
             open_object.due_time = None
-            if idle_s >= self._context.config.settings.seal_timeout_s:
+            if idle_s >= timeout_s and not self._awaits_first_manifest(open_object):
                 # An empty image or a partial reference is useless, and a later declaration opens it again.
                 self._open_objects.close_object(open_object)
             return None
@@ -167,6 +175,10 @@ class Sealer:
         if self._open_objects.refresh_contents(open_object.key):
             return None  # Another replica's manifest has arrived in this step.
         return submission
+
+    def _awaits_first_manifest(self, open_object: OpenObject) -> bool:
+        leading = None if open_object.contents.is_sealed else open_object.find_leading_submission()
+        return bool(leading and leading.files) and open_object.key.kind is ObjectKind.IMAGE
 
     def _shares_files_with_rival(self, submission: Submission) -> bool:
         return submission.storage_key != submission.object_key or bool(
@@ -184,22 +196,47 @@ class Sealer:
         is_stalled = idle_s >= min(STALL_TIMEOUT_S, settings.seal_timeout_s)
         if not is_stalled or open_object.key.kind is ObjectKind.REFERENCE:
             return False
+        deadline_s = self._context.config.get_deadline_s(submission.exposure.instrument)
         if contents.is_sealed:
             new_names = submission.assignments.keys() - contents.entries.keys() - contents.absent_names
             return (
                 has_new_files
                 or not submission.abandoned_names.isdisjoint(contents.missing_names)
-                or (bool(new_names) and idle_s >= min(settings.deadline_s, settings.seal_timeout_s))
+                or (bool(new_names) and idle_s >= min(deadline_s, settings.seal_timeout_s))
             )
+        if not has_new_files:
+            return False
+        if submission.assignments.keys() - submission.files.keys() <= submission.abandoned_names:
+            return True
+        if not self._has_camera_stopped(open_object, submission, now):
+            return False
         age_s = self._context.timeline.estimate_age(open_object.key, submission.exposure, now)
         # After an outage that outlasted the deadline, a camera gets that long again to send most files.
-        is_resuming = age_s >= settings.deadline_s and 2 * file_count <= declared_count
+        is_resuming = age_s >= deadline_s and 2 * file_count <= declared_count
         waited_s = idle_s if is_resuming or submission.was_declared_late else age_s
-        is_deadline_near = waited_s >= settings.deadline_s * (1 - DEADLINE_RESERVE_SHARE)
-        return has_new_files and (
-            idle_s >= settings.seal_timeout_s
-            or submission.assignments.keys() - submission.files.keys() <= submission.abandoned_names
-            or is_deadline_near
+        unqueued_s = now - self._queue_times.get(open_object, -math.inf)
+        is_deadline_near = min(waited_s, unqueued_s) >= deadline_s * (1 - DEADLINE_RESERVE_SHARE)
+        return is_deadline_near or min(idle_s, unqueued_s) >= settings.seal_timeout_s
+
+    def _has_camera_stopped(self, open_object: OpenObject, submission: Submission, now: float) -> bool:
+        """Whether every relay has reported, after the stall, that it takes no file of this or an older image.
+
+        A client uploads its oldest image first. One that has every file may serve several instruments.
+        """
+        holdings, exposure, has_stopped = self._holdings, submission.exposure, True
+        for upload in (upload for report in holdings.reports.values() for upload in report.slow_uploads):
+            if upload.object_key == submission.storage_key:
+                has_stopped = False
+            elif upload.readout_time <= exposure.readout_time and (
+                submission.is_single_host or upload.instrument == exposure.instrument
+            ):
+                has_stopped, self._queue_times[open_object] = False, now
+        stall_s = min(STALL_TIMEOUT_S, self._context.config.settings.seal_timeout_s)
+        report_times = (holdings.report_times.get(relay, -math.inf) for relay in holdings.reports)
+        return (
+            has_stopped
+            and holdings.has_no_recent_absence(now)
+            and min(report_times) >= open_object.progress_time + stall_s
         )
 
     def _compute_turn_time(self, open_object: OpenObject, submission: Submission, due_time: float) -> float:

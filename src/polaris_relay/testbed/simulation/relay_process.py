@@ -69,7 +69,8 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         return file in self.disk.blocks or file.size <= self._store.free_bytes
 
     def store_upload(self, file: FileKey, ticket: Ticket) -> None:
-        now = self._scheduler.now
+        now, uploads = self._scheduler.now, self.machine.slow_uploads
+        uploads.finish_write(uploads.start_write(file.object_key, ticket.exposure, now - ticket.age_s), now)
         if self._store.write_blocks(file, file.all_blocks, Urgency.FRESH):
             self.disk.uploads[ticket.submission_id, file] = None
             self.machine.send_to_ledgers(
