@@ -11,7 +11,7 @@ from polaris_relay.cli.batch_formats import open_stdout
 from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_table
-from polaris_relay.cli.selection_options import AlertOptions
+from polaris_relay.cli.selection_options import AlertOptions, InstrumentsOption
 from polaris_relay.cli.time_range import SinceOption, UntilOption, parse_time_range
 from polaris_relay.gateway_api.alert_search import MAX_LIMIT, ResultFormat
 from polaris_relay.model.alert_fields import ALERT_FIELDS
@@ -81,6 +81,7 @@ def search_alerts(
     ] = None,
     as_json: JsonOption = False,
     allow_partial: AllowPartialOption = False,
+    instruments: InstrumentsOption = None,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
 ) -> None:
@@ -99,7 +100,7 @@ def search_alerts(
     selections = alert_options.read_selections()
     access = gateway.resolve_access()
     result_format = ResultFormat.COLUMNS if output_format is OutputFormat.TABLE else output_format.value
-    with Subscriber(*access, **selections) as subscriber:
+    with Subscriber(*access, instrument=instruments, **selections) as subscriber:
         body = subscriber.export_alerts(
             result_format, since, until, limit, alert_id=alert_id, allow_partial=allow_partial
         )

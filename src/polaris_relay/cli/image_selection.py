@@ -24,6 +24,7 @@ class ImageOptions:
     night: NightOption = None
     since: SinceOption = None
     until: UntilOption = None
+    instrument: Annotated[str | None, typer.Option(help="Only images of this instrument.")] = None
     field: Annotated[str | None, typer.Option(help="Only images of this sky field.")] = None
     band: Annotated[str | None, typer.Option(help="Only images in this band.")] = None
     frame_type: Annotated[FrameType | None, typer.Option(help="Only images of this type.")] = None
@@ -36,7 +37,7 @@ class ImageOptions:
     @property
     def selection(self) -> ImageSelection:
         return ImageSelection(
-            self.field, self.band, self.frame_type, self.min_mjd, self.max_mjd, self.problems
+            self.field, self.band, self.frame_type, self.min_mjd, self.max_mjd, self.problems, self.instrument
         )
 
     @property

@@ -47,9 +47,10 @@ def _print_images(images: list[ImageListing]) -> None:
         (
             image.image_id,
             image.readout_time,
+            image.instrument,
             image.field,
             image.band,
-            image.frame_type,
+            "archive-only" if image.archive_only else image.frame_type,
             None if image.midpoint_mjd_tai is None else f"{image.midpoint_mjd_tai:.5f}",
             _format_state(image),
             image.alert_count,
@@ -61,7 +62,7 @@ def _print_images(images: list[ImageListing]) -> None:
         )
         for image in images
     )
-    exposure_columns = ["IMAGE", "READOUT", "FIELD", "BAND", "TYPE", "MJD"]
+    exposure_columns = ["IMAGE", "READOUT", "INSTRUMENT", "FIELD", "BAND", "TYPE", "MJD"]
     batch_columns = ["BATCH", "ALERTS", "REFERENCE", "PIPELINE", "PROCESSED AT", "COMMITTED AFTER"]
     print_table([*exposure_columns, *batch_columns, "NOTES"], rows)
 

@@ -83,7 +83,7 @@ def reprocess_images(
         if image_id is None:
             images = stack.enter_context(image_options.list_images(get_gateway_access(config)))
             image_ids = list_exposure_ids(
-                [image for image in images if image.frame_type is not FrameType.CALIBRATION]
+                [image for image in images if image.frame_type is FrameType.SCIENCE]
             )
             typer.echo(f"Reprocessing {format_count(len(image_ids), 'image')}", err=True)
         else:

@@ -11,6 +11,20 @@ from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.model.errors import InvalidInputError
 
 
+def _split_instruments(values: list[str] | None) -> list[str] | None:
+    """A value with commas selects each of its parts, and also the instrument with that whole name."""
+    names = (name for value in values or () for name in (value, *filter(str.strip, value.split(","))))
+    return list(dict.fromkeys(names)) or None
+
+
+InstrumentsOption = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--instrument", metavar="NAME", callback=_split_instruments, help="Only this one. Repeatable."
+    ),
+]
+
+
 class Selections(TypedDict):
     """Keyword arguments of a subscriber."""
 

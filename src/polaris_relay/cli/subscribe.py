@@ -27,7 +27,7 @@ from polaris_relay.cli.batch_formats import (
 )
 from polaris_relay.cli.gateway_options import GatewayOptions, StartOption
 from polaris_relay.cli.options import create_app, expand_option_groups
-from polaris_relay.cli.selection_options import AlertOptions
+from polaris_relay.cli.selection_options import AlertOptions, InstrumentsOption
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.errors import RetryableError
@@ -137,6 +137,7 @@ def stream_batches(
     timeout_s: Annotated[
         float | None, typer.Option("--timeout", min=0, metavar="SECONDS", help="Exit after this time.")
     ] = None,
+    instruments: InstrumentsOption = None,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
 ) -> None:
@@ -144,7 +145,13 @@ def stream_batches(
     access = gateway.resolve_access()
     selections = alert_options.read_selections()
     subscriber = AsyncSubscriber(
-        *access, start=start, cursor=cursor, cursor_file=cursor_file, follow=follow, **selections
+        *access,
+        start=start,
+        cursor=cursor,
+        cursor_file=cursor_file,
+        follow=follow,
+        instrument=instruments,
+        **selections,
     )
     batch_format = BatchFormat.JSONL if as_json else batch_format
     if output_directory is None:

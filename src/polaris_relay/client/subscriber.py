@@ -28,6 +28,7 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, ALLOW_PARTIAL, ResultFormat
 from polaris_relay.gateway_api.image_selection import ImageSelection
+from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, format_instruments
 from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.gateway_api.stream import BatchDelivery, ImageListing
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
@@ -67,6 +68,8 @@ class IncompleteListingError(RetryableError):
 
 
 class StreamOptions(TypedDict, total=False):
+    instrument: str | Sequence[str] | None
+    """One name or several. The stream then has no batch, and a search no alert, of another instrument."""
     filter: str | None
     """A SQL WHERE expression over the alert fields, evaluated by the gateway."""
     watchlist: "SkySelection | Table | str | Path | None"
@@ -156,6 +159,12 @@ class AsyncSubscriber(AsyncClient):
             self._query["extras"] = ",".join(
                 parse_field_names(extras if isinstance(extras, str) else ",".join(extras))
             )
+        self._batch_query = self._query.copy()
+        """A batch that is fetched by its ID may have any instrument."""
+        if (names := options.get("instrument")) is not None:
+            self._query[INSTRUMENT_PARAMETER] = format_instruments(
+                [names] if isinstance(names, str) else names
+            )
         start = options.get("start", "latest")
         is_keyword = start in ("earliest", "latest")
         self._start = (
@@ -231,7 +240,7 @@ class AsyncSubscriber(AsyncClient):
         validate_identifier(image_id, "image ID")
         clock = GatewayClock()
         clock.add_sample(0.0)
-        body = await self._gateways.fetch_body(stream.BATCH_PATH.format(image_id=image_id), self._query)
+        body = await self._gateways.fetch_body(stream.BATCH_PATH.format(image_id=image_id), self._batch_query)
         for event in StreamDecoder().decode_events(body):
             if isinstance(event, BatchDelivery):
                 return AlertBatch.from_delivery(clock.update_late_flag(event))

@@ -24,6 +24,7 @@ from polaris_relay.gateway.framing import encode_text_frame
 from polaris_relay.gateway.scheduler import WorkScheduler
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway_api.cursor import Cursor
+from polaris_relay.gateway_api.instruments import InstrumentSelection, is_selected
 from polaris_relay.gateway_api.stream import STANDBY_INTERVAL_S, Announcement
 from polaris_relay.model.errors import AuthenticationError, LimitExceededError
 from polaris_relay.model.sequence import SequenceNumber
@@ -40,6 +41,7 @@ _POLL_INTERVAL_S = 0.02
 class _FreshBatch(NamedTuple):
     sequence: SequenceNumber
     image_id: str
+    instrument: str | None
     readout_time: float
     due_time: float
     deadline: float
@@ -49,6 +51,7 @@ class _Standby(msgspec.Struct, eq=False):
     transport: TlsTransport
     claims: TokenClaims
     cursor: Cursor
+    instruments: InstrumentSelection
     announced_time: float = 0.0
     """The batches that were due by this time have been announced."""
 
@@ -75,7 +78,7 @@ class Announcer:
     def add_batch(self, batch: EncodedBatch, remaining_s: float) -> None:
         served, now = batch.served, time.monotonic()
         times = served.readout_time, now + ANNOUNCEMENT_DELAY_S, now + remaining_s
-        self._batches.append(_FreshBatch(served.sequence, batch.batch.image_id, *times))
+        self._batches.append(_FreshBatch(served.sequence, batch.batch.image_id, served.instrument, *times))
         # The margin covers the rounding of the event loop's clock.
         asyncio.get_running_loop().call_later(ANNOUNCEMENT_DELAY_S + 0.002, self._is_round_due.set)
 
@@ -96,8 +99,14 @@ class Announcer:
             )
 
     @contextlib.contextmanager
-    def serve_standby(self, transport: TlsTransport, claims: TokenClaims, cursor: Cursor) -> Iterator[None]:
-        standby = _Standby(transport, claims, cursor)
+    def serve_standby(
+        self,
+        transport: TlsTransport,
+        claims: TokenClaims,
+        cursor: Cursor,
+        instruments: InstrumentSelection = None,
+    ) -> Iterator[None]:
+        standby = _Standby(transport, claims, cursor, instruments)
         self._standbys.add(standby)
         self._counts_by_token[claims.token_id] += 1
         try:
@@ -138,6 +147,7 @@ class Announcer:
             if standby.announced_time < batch.due_time <= now
             and batch.sequence not in cursor.received
             and batch.readout_time >= cursor.start_time_ms / 1000
+            and is_selected(batch.instrument, standby.instruments)
         )
         standby.announced_time = now
         standby.transport.write(_encode_announcement(self._is_current, image_ids, self._delay_s))

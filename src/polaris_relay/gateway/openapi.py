@@ -8,6 +8,7 @@ import msgspec
 
 from polaris_relay.gateway_api import alert_search, stream
 from polaris_relay.gateway_api.image_selection import ProblemKind
+from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, MAX_PARAMETER_LENGTH
 from polaris_relay.gateway_api.sky_selections import SelectionKind, UploadReply
 from polaris_relay.gateway_api.stream_codec import StreamSchema, define_stream_schema
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
@@ -91,6 +92,9 @@ _SELECTION_PARAMETERS = (
 _EXTRAS_PARAMETER = _describe_parameter(
     "query", "extras", "Comma-separated extra fields to add to each alert, or * for all."
 )
+_INSTRUMENTS_PARAMETER = _describe_parameter(
+    "query", INSTRUMENT_PARAMETER, "Only these instruments, as one CSV row.", maxLength=MAX_PARAMETER_LENGTH
+)
 _BATCH_PARAMETERS = (
     _VERSION_PARAMETER,
     *_SELECTION_PARAMETERS,
@@ -111,6 +115,7 @@ _STREAM_PARAMETERS = (
     _describe_parameter("query", "start", "earliest, latest or an ISO 8601 readout time.", default="latest"),
     _describe_parameter("header", stream.CURSOR_HEADER, "A cursor from any gateway. Overrides start."),
     _describe_parameter("query", "cursor", f"The cursor if there is no {stream.CURSOR_HEADER} header."),
+    _INSTRUMENTS_PARAMETER,
     *_BATCH_PARAMETERS,
 )
 _PATHS = {
@@ -158,6 +163,7 @@ _PATHS = {
         f"Any image may be absent if the {alert_search.COMPLETE_HEADER} header is false.",
         _describe_json({"type": "array", "items": _refer_to_type(stream.ImageListing)}),
         *_TIME_PARAMETERS,
+        _describe_parameter("query", INSTRUMENT_PARAMETER, "The name of one instrument."),
         _describe_parameter("query", "field", "Sky field."),
         _describe_parameter("query", "band", "Filter band."),
         _describe_parameter("query", "frame_type", "Frame type.", enum=list(stream.FrameType)),
@@ -182,6 +188,7 @@ _PATHS = {
         _RESULT_CONTENT,
         _describe_format(*alert_search.ResultFormat),
         *_SELECTION_PARAMETERS,
+        _INSTRUMENTS_PARAMETER,
         *_TIME_PARAMETERS,
         _EXTRAS_PARAMETER,
         _PARTIAL_PARAMETER,

@@ -28,6 +28,7 @@ from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
+from polaris_relay.gateway_api.instruments import parse_instruments
 from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.gateway_api.stream_codec import StreamSchema
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
@@ -121,7 +122,7 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
     alert_filter = await account.run_call(partial(compile_filter, query["filter"]))
     watchlist, region = await worker.selections.open_selections(claims, query)
     extra_names = parse_field_names(query["extras"]) if "extras" in query else ()
-    return AlertSelector(alert_filter, watchlist, region, extra_names)
+    return AlertSelector(alert_filter, watchlist, region, extra_names, parse_instruments(query))
 
 
 async def _parse_cursor(admission: _Admission, text: str) -> InternedCursor:
@@ -197,7 +198,7 @@ async def _handle_standby(request: web.Request) -> web.StreamResponse:
         return web.Response()
     # After any failure the client opens an ordinary stream, whose response names the cause.
     with contextlib.suppress(ConnectionError, PolarisError), contextlib.closing(transport):
-        with worker.announcer.serve_standby(transport, claims, start_cursor.value):
+        with worker.announcer.serve_standby(transport, claims, start_cursor.value, selector.instruments):
             message = await socket.receive()
         if message.type is WSMsgType.TEXT:
             cursor = await _parse_cursor(admission, message.data)

@@ -1,7 +1,8 @@
 """One open stream.
 
 Invariants:
-- The stream sends exactly the held batches that its cursor lacks, each once, fresh ones first.
+- The stream sends exactly the held batches that its cursor lacks, each once, fresh ones first. A batch of an
+  instrument that is not selected only advances the cursor, which the next event carries.
 - Nothing is queued for a subscriber. One that stops reading holds a cursor, an offset into a payload that
   can be encoded again, and at most one unsent slice.
 - A fresh batch never waits for bulk work: it cancels the preparation of a replayed batch, and makes the rest
@@ -33,6 +34,7 @@ from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway.worker_state import PayloadKey, WorkerState
+from polaris_relay.gateway_api.instruments import is_selected
 from polaris_relay.gateway_api.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
 from polaris_relay.gateway_api.stream_codec import encode_packet
 from polaris_relay.model.errors import RetryableError
@@ -273,7 +275,8 @@ class Subscription:
         """Encode the batch `sequence`. Returns None if the cursor skips it."""
         worker = self._worker
         batch = await worker.get_batch(sequence)
-        if batch.served.readout_time < self._cursor.value.start_time_ms / 1000:
+        is_early = batch.served.readout_time < self._cursor.value.start_time_ms / 1000
+        if is_early or not is_selected(batch.served.instrument, self._selector.instruments):
             self._cursor = worker.cursors.advance_cursor(self._cursor, sequence)
             return None
         return await self._load_payload(batch, account)

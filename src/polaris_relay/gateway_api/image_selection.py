@@ -22,6 +22,7 @@ class ImageSelection(msgspec.Struct, frozen=True, omit_defaults=True):
     max_mjd: float | None = None
     problems: ProblemKind | None = None
     """`any` and `none` consider only the problems that cost alerts."""
+    instrument: str | None = None
 
     @property
     def needs_batch(self) -> bool:
@@ -33,6 +34,7 @@ class ImageSelection(msgspec.Struct, frozen=True, omit_defaults=True):
         mjd = image.midpoint_mjd_tai
         return (
             all(expected in (None, actual) for expected, actual in labels)
+            and self.instrument in (None, image.instrument)
             and (self.min_mjd is None or (mjd is not None and self.min_mjd <= mjd))
             and (self.max_mjd is None or (mjd is not None and mjd < self.max_mjd))
             and (self.problems is None or self.problems in _list_problem_kinds(image))

@@ -18,7 +18,7 @@ from polaris_relay.model.batch import DetectorStatus, TimeSource
 from polaris_relay.model.batch_outcome import BatchOutcome
 
 STREAM_PATH = "/v1/batches/stream"
-"""Query: start=earliest|latest|ISO_TIME, filter=EXPR, format=sse|avro, codec=deflate|zstandard."""
+"""Query: start=earliest|latest|ISO_TIME, instrument=NAMES, filter=EXPR, format=sse|avro, codec."""
 PACKET_STREAM_PATH = "/v1/packets/stream"
 """The Avro form of STREAM_PATH, with the Packet of each alert ahead of its batch. For broker tokens."""
 STANDBY_PATHS = {STREAM_PATH: "/v1/batches/standby", PACKET_STREAM_PATH: "/v1/packets/standby"}
@@ -113,6 +113,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     pending_count: int
     """Committed batches that the gateway has yet to send on this stream, or to fetch first.
 
+    It includes batches that the stream will skip, such as those of other instruments.
     It is at least 1 while a gateway that receives new batches may not know of an earlier one.
     """
     deadline_monotonic: float | None = None
@@ -220,3 +221,6 @@ class ImageListing(msgspec.Struct, frozen=True):
     """Set for a supplementary image, which has the files of that image."""
     repaired_statuses: tuple[DetectorStatus, ...] = ()
     """The statuses in `outcome` whose detectors have got their alerts from later supplementary images."""
+    instrument: str | None = None
+    archive_only: bool = False
+    """Such an image has no `frame_type`, unless it is a calibration frame."""

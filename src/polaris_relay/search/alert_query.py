@@ -11,6 +11,7 @@ from polaris_relay.gateway_api.alert_search import (
     MAX_UNLIMITED_ALERTS,
     ResultFormat,
 )
+from polaris_relay.gateway_api.instruments import InstrumentSelection, parse_instruments
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.times import format_time, parse_time
@@ -29,6 +30,7 @@ class AlertQuery:
     result_format: ResultFormat
     alert_id: str | None
     allows_partial: bool = False
+    instruments: InstrumentSelection = None
 
 
 def parse_time_range(query: Mapping[str, str]) -> tuple[float, float]:
@@ -49,6 +51,7 @@ def parse_alert_query(query: Mapping[str, str]) -> AlertQuery:
         result_format=ResultFormat(query["format"]),
         alert_id=query.get("alert_id"),
         allows_partial=query.get(ALLOW_PARTIAL) == "true",
+        instruments=parse_instruments(query),
     )
 
 

@@ -209,5 +209,12 @@ def _describe_published(header: BatchHeader, commit_time: float | None) -> Image
 
 
 def _add_exposure(listing: ImageListing, exposure: Exposure) -> ImageListing:
-    frame_type = FrameType.CALIBRATION if exposure.is_calibration else FrameType.SCIENCE
-    return msgspec.structs.replace(listing, field=exposure.field, band=exposure.band, frame_type=frame_type)
+    frame_type = FrameType.SCIENCE if exposure.is_science else None
+    return msgspec.structs.replace(
+        listing,
+        field=exposure.field,
+        band=exposure.band,
+        frame_type=FrameType.CALIBRATION if exposure.is_calibration else frame_type,
+        instrument=exposure.instrument,
+        archive_only=exposure.is_archive_only,
+    )

@@ -15,6 +15,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pyarrow.parquet as pq
 from cachetools import LRUCache
+from numpy.typing import NDArray
 
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.scheduler import Steps
@@ -31,12 +32,13 @@ from polaris_relay.search.alert_query import AlertQuery
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.index_files import IndexFile, detect_corruption
 from polaris_relay.search.results import ResultSet
-from polaris_relay.search.tables import CELL, INDEX, READOUT_TIME, TableColumns
+from polaris_relay.search.tables import CELL, IMAGE_ID, INDEX, READOUT_TIME, TableColumns
 from polaris_relay.storage.readers import BatchReader
 
 MAX_UNINDEXED_BATCHES = 2000
 _TABLE_CACHE_BYTES = 32 * 1024**2
 _MAX_OPEN_FILES = 48
+_MAX_CACHED_INSTRUMENTS = 100_000
 
 
 class _Rows(NamedTuple):
@@ -59,6 +61,8 @@ class AlertScanner:
             _TABLE_CACHE_BYTES, lambda table: min(max(table.nbytes, 16_384), _TABLE_CACHE_BYTES)
         )
         self._readers = LRUCache[Path, pq.ParquetFile](_MAX_OPEN_FILES)
+        self._instruments = LRUCache[str, str | None](_MAX_CACHED_INSTRUMENTS)
+        """By image ID."""
 
     def find_alerts(
         self,
@@ -73,7 +77,7 @@ class AlertScanner:
         selector = AlertSelector(alert_filter, watchlist, region, query.extra_names)
         yield from selector.verify_selections()
         if query.alert_id is not None:
-            yield from _select_rows(self._find_alert(query.alert_id), query, selector, [], results)
+            yield from self._select_rows(self._find_alert(query.alert_id), query, selector, [], results)
             return
         coverages = list(filter(None, [coverage.cover_filter(alert_filter)]))
         if watchlist is not None:
@@ -94,7 +98,7 @@ class AlertScanner:
             if source.latest_time < max(query.since, results.earliest_time):
                 break
             for rows in source.list_rows():
-                yield from _select_rows(rows, query, selector, coverages, results)
+                yield from self._select_rows(rows, query, selector, coverages, results)
             results.discard_surplus()
 
     def _list_headers(self, sequences: SequenceSet, query: AlertQuery) -> list[BatchHeader]:
@@ -162,38 +166,53 @@ class AlertScanner:
         for path in self._readers.keys() - {file.path for file in self._index.files}:
             del self._readers[path]
 
+    def _select_rows(
+        self,
+        rows: _Rows,
+        query: AlertQuery,
+        selector: AlertSelector,
+        coverages: list[coverage.Coverage],
+        results: ResultSet,
+    ) -> Steps[None]:
+        yield
+        keys = rows.read_columns([READOUT_TIME, CELL] if coverages else [READOUT_TIME])
+        times = keys[READOUT_TIME].to_numpy()
+        is_candidate = (times >= max(query.since, results.earliest_time)) & (times < query.until)
+        for part in coverages:
+            is_candidate &= part.intersects(cells := keys[CELL].to_numpy(), cells)
+        if query.instruments is not None and is_candidate.any():
+            image_ids = rows.read_columns([IMAGE_ID])[IMAGE_ID].combine_chunks().filter(is_candidate)
+            is_candidate[np.flatnonzero(is_candidate)] = self._match_instruments(image_ids, query.instruments)
+        if not len(candidates := np.flatnonzero(is_candidate)):
+            return
 
-def _select_rows(
-    rows: _Rows,
-    query: AlertQuery,
-    selector: AlertSelector,
-    coverages: list[coverage.Coverage],
-    results: ResultSet,
-) -> Steps[None]:
-    yield
-    keys = rows.read_columns([READOUT_TIME, CELL] if coverages else [READOUT_TIME])
-    times = keys[READOUT_TIME].to_numpy()
-    is_candidate = (times >= max(query.since, results.earliest_time)) & (times < query.until)
-    for part in coverages:
-        is_candidate &= part.intersects(cells := keys[CELL].to_numpy(), cells)
-    if not len(candidates := np.flatnonzero(is_candidate)):
-        return
+        @functools.cache
+        def read_column(name: str) -> pa.Array:
+            array = rows.read_columns([name])[name].combine_chunks()
+            return array if len(candidates) == len(array) else array.take(candidates)
 
-    @functools.cache
-    def read_column(name: str) -> pa.Array:
-        array = rows.read_columns([name])[name].combine_chunks()
-        return array if len(candidates) == len(array) else array.take(candidates)
+        selected = yield from selector.select_alerts(TableColumns(len(candidates), rows.names, read_column))
+        results.add_warnings(selected.warnings)
+        if len(selected.indexes):
+            names = [
+                name
+                for name in rows.names
+                if name != CELL
+                and (
+                    not name.startswith(PREFIX)
+                    or {ALL_FIELDS, name.removeprefix(PREFIX).lower()} & {*query.extra_names}
+                )
+            ]
+            results.add_rows(rows.read_columns(names).take(candidates[selected.indexes]), selected.matches)
 
-    selected = yield from selector.select_alerts(TableColumns(len(candidates), rows.names, read_column))
-    results.add_warnings(selected.warnings)
-    if len(selected.indexes):
-        names = [
-            name
-            for name in rows.names
-            if name != CELL
-            and (
-                not name.startswith(PREFIX)
-                or {ALL_FIELDS, name.removeprefix(PREFIX).lower()} & {*query.extra_names}
-            )
-        ]
-        results.add_rows(rows.read_columns(names).take(candidates[selected.indexes]), selected.matches)
+    def _match_instruments(self, image_ids: pa.Array, instruments: frozenset[str]) -> NDArray[np.bool_]:
+        """The index has no instruments, so each image's comes from the header of its batch."""
+        encoded, is_selected = pc.dictionary_encode(image_ids.cast(pa.string())), []
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+            for image_id in encoded.dictionary.to_pylist():
+                if image_id not in self._instruments:
+                    if (summary := batches.get_summary(image_id)) is None:
+                        raise RetryableError(f"this gateway has lost the header of image {image_id}")
+                    self._instruments[image_id] = summary.exposure.instrument if summary.exposure else None
+                is_selected.append(self._instruments[image_id] in instruments)
+        return np.isin(encoded.indices.to_numpy(), np.flatnonzero(is_selected))

@@ -50,9 +50,14 @@ def create_random_batch(image_id: str, alert_count: int, seed: int, detector_cou
     return Batch(image_id=image_id, results=tuple(results))
 
 
-def create_committed_batch(batch: Batch, sequence: SequenceNumber, readout_time: float) -> CommittedBatch:
+def create_committed_batch(
+    batch: Batch, sequence: SequenceNumber, readout_time: float, instrument: str | None = None
+) -> CommittedBatch:
     object_key = ObjectKey(ObjectKind.IMAGE, batch.image_id)
     manifest = ImageManifest(
-        sequence=sequence, object_key=object_key, exposure=Exposure(readout_time), entries=()
+        sequence=sequence,
+        object_key=object_key,
+        exposure=Exposure(readout_time, instrument=instrument),
+        entries=(),
     )
     return CommittedBatch(manifest, encode_record(batch), "main", time.time())

@@ -15,6 +15,7 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.matching import Matches, match_region, match_watchlist
 from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
 from polaris_relay.gateway.sky_selections.store import OpenSelection
+from polaris_relay.gateway_api.instruments import InstrumentSelection
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.model.extra_fields import ALL_FIELDS
 
@@ -59,7 +60,10 @@ class AlertSelector:
         watchlist: OpenSelection | None = None,
         region: OpenSelection | None = None,
         extra_names: tuple[str, ...] = (),
+        instruments: InstrumentSelection = None,
     ) -> None:
+        self.instruments = instruments
+        """The caller omits the batches of other instruments, so this is no part of `key`."""
         self._filter = alert_filter
         self._watchlist = watchlist
         self._region = region
