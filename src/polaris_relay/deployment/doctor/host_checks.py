@@ -17,6 +17,7 @@ from polaris_relay.model.errors import ConfigError
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.security.tokens import read_revocation_keys
+from polaris_relay.storage.files.disk_space import measure_file_system
 from polaris_relay.storage.space import get_reserved_bytes
 from polaris_relay.transport.sockets import is_bbr_available
 
@@ -58,6 +59,10 @@ def check_disk(config: ClusterConfig, node_name: str) -> CheckResult:
     detail = f"{usage.free / 1e9:.1f} of {usage.total / 1e9:.1f} GB free"
     if usage.free < get_reserved_bytes(usage.total):
         return create_result(Severity.WARNING, f"{detail}, below the reserve for fresh images; add space")
+    inode_fraction = measure_file_system(existing_path).free_inode_fraction
+    if inode_fraction * usage.total < get_reserved_bytes(usage.total):
+        detail += f", but only {inode_fraction:.1%} of the inodes; use a file system with more inodes"
+        return create_result(Severity.WARNING, detail)
     if node.capacity_gb and node.capacity_gb * 1e9 > usage.total:
         return create_result(Severity.WARNING, f"{detail}; capacity_gb={node.capacity_gb:g} exceeds the disk")
     return create_result(Severity.OK, detail)

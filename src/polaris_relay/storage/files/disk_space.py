@@ -14,12 +14,31 @@ from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 _MAX_METADATA_BYTES = 256 * 1024**2
 """Image files leave this much of the file system, or 2% if that is less, to catalogs and batches."""
+_MAX_METADATA_INODES = 4096
 
 
 class SpaceUsage(NamedTuple):
     free_bytes: int
     capacity_bytes: int
     """Stored bytes plus free bytes: other programs' files on the file system do not count."""
+
+
+class FileSystemSpace(NamedTuple):
+    """What a file system has left for image files."""
+
+    available_bytes: int
+    free_inode_fraction: float
+    """A relay counts at most this fraction of its disk as free, so every limit applies to inodes too."""
+
+
+def measure_file_system(directory: Path) -> FileSystemSpace:
+    status = os.statvfs(directory)
+    metadata_bytes = min(status.f_blocks * status.f_frsize // 50, _MAX_METADATA_BYTES)
+    free_inode_count = max(status.f_favail - min(status.f_files // 50, _MAX_METADATA_INODES), 0)
+    return FileSystemSpace(
+        max(status.f_bavail * status.f_frsize - metadata_bytes, 0),
+        free_inode_count / status.f_files if status.f_files else 1.0,  # Btrfs has no inode table.
+    )
 
 
 class DiskSpace:
@@ -35,20 +54,19 @@ class DiskSpace:
         return self._get_used_bytes() + self._admitted_bytes
 
     def measure_usage(self) -> SpaceUsage:
-        return self._compute_usage(self.measure_available_bytes())
+        return self._compute_usage(self.measure_file_system())
 
     @contextmanager
     def admit_file(
-        self, file: FileKey, urgency: Urgency, available_bytes: int | None = None
+        self, file: FileKey, urgency: Urgency, file_system: FileSystemSpace | None = None
     ) -> Iterator[None]:
         """Count `file` against the limit while the context is active, or raise StorageFullError.
 
-        The files of a batch may share one `available_bytes` from `measure_available_bytes`.
+        The files of a batch may share one `file_system` from `measure_file_system`.
         """
-        if available_bytes is None:
-            available_bytes = self.measure_available_bytes()
+        file_system = file_system or self.measure_file_system()
         with self._mutex:
-            free_bytes, capacity_bytes = self._compute_usage(available_bytes)
+            free_bytes, capacity_bytes = self._compute_usage(file_system)
             reserved_bytes = 0 if is_needed_for_alerts(urgency) else get_reserved_bytes(capacity_bytes)
             if file.size > free_bytes - reserved_bytes:
                 raise StorageFullError(
@@ -62,18 +80,15 @@ class DiskSpace:
             with self._mutex:
                 self._admitted_bytes -= file.size
 
-    def measure_available_bytes(self) -> int:
-        """Return the file system's space for image files, whatever `limit_bytes` is."""
+    def measure_file_system(self) -> FileSystemSpace:
         try:
-            status = os.statvfs(self._directory)
+            return measure_file_system(self._directory)
         except OSError:
-            return 0
-        metadata_bytes = min(status.f_blocks * status.f_frsize // 50, _MAX_METADATA_BYTES)
-        return max(status.f_bavail * status.f_frsize - metadata_bytes, 0)
+            return FileSystemSpace(0, 0.0)
 
-    def _compute_usage(self, available_bytes: int) -> SpaceUsage:
+    def _compute_usage(self, file_system: FileSystemSpace) -> SpaceUsage:
         used_bytes = self.used_bytes
-        capacity_bytes = used_bytes + available_bytes
-        if self._limit_bytes is not None:
-            capacity_bytes = min(capacity_bytes, self._limit_bytes)
-        return SpaceUsage(max(capacity_bytes - used_bytes, 0), capacity_bytes)
+        disk_bytes = used_bytes + file_system.available_bytes
+        capacity_bytes = disk_bytes if self._limit_bytes is None else min(disk_bytes, self._limit_bytes)
+        free_bytes = min(capacity_bytes - used_bytes, int(file_system.free_inode_fraction * disk_bytes))
+        return SpaceUsage(max(free_bytes, 0), capacity_bytes)

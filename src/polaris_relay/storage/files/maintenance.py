@@ -42,7 +42,7 @@ class Maintenance:
     def run_cycle(self) -> None:
         try:
             self._reserve.maintain()
-            if self._store.space.measure_available_bytes():
+            if all(self._store.space.measure_file_system()):
                 self._store.faults.clear_disk_full_faults()
             self._store.index.commit()
             self._store.unindexed.measure_shards(_MEASUREMENT_S_PER_CYCLE)

@@ -19,6 +19,7 @@ from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.complete_files import VerifiedFile
 from polaris_relay.storage.files.digests import FileHasher
 from polaris_relay.storage.files.direct_io import write_payload
+from polaris_relay.storage.files.disk_space import FileSystemSpace
 from polaris_relay.storage.files.layout import create_file
 from polaris_relay.storage.files.partial_file import ChunkWrite
 
@@ -53,12 +54,12 @@ class StagedFile:
         self._is_installed = False
         self._resources = contextlib.ExitStack()
 
-    def append_part(self, part: Buffer, available_bytes: int | None = None) -> None:
-        """The files of a batch may share one `available_bytes` from `DiskSpace.measure_available_bytes`."""
+    def append_part(self, part: Buffer, file_system: FileSystemSpace | None = None) -> None:
+        """The files of a batch may share one `file_system` from `DiskSpace.measure_file_system`."""
         store, offset = self._store, self._hasher.size
         if offset == 0 and self._descriptor is None and not store.is_indexed_and_held(self.file):
             self._resources.enter_context(
-                store.space.admit_file(self.file, self._policy.urgency, available_bytes)
+                store.space.admit_file(self.file, self._policy.urgency, file_system)
             )
             self._resources.callback(self._discard_content)
             self._descriptor = self._resources.enter_context(create_file(self._path))
@@ -134,13 +135,13 @@ class WholeFileWriter:
         store = self._store
         errors: list[PolarisError | None] = [None] * len(whole_files)
         staged_files: dict[int, StagedFile] = {}
-        available_bytes = store.space.measure_available_bytes()
+        file_system = store.space.measure_file_system()
         with contextlib.ExitStack() as resources:
             for index, (file, content, policy) in enumerate(whole_files):
                 staged = StagedFile(store, file, policy)
                 resources.callback(staged.close)
                 try:
-                    staged.append_part(content, available_bytes)
+                    staged.append_part(content, file_system)
                     staged.check_digest()
                     staged_files[index] = staged
                 except (OSError, RetryableError, CorruptDataError) as error:
