@@ -20,7 +20,8 @@ FITS_NAMES = ["a.fits", "a.fits.fz", "a.fits.gz"]
 def test_detector_field_and_band_come_from_the_header(tmp_path, name):
     path = write_fits(tmp_path / name, DETECTOR="R22/S11", OBJECT="Barnard's star", FILTER="r")
     declaration = create_declaration(KEY, [path], readout_time=5.0)
-    assert declaration.files == [DeclaredFile(name, True, "R22/S11", ("R22/S11",), ANY)]
+    expected = DeclaredFile(name, True, "R22/S11", ("R22/S11",), ANY, header_keywords=("DETECTOR",))
+    assert declaration.files == [expected]
     assert declaration.exposure == Exposure(5.0, "Barnard's star", "r")
 
 

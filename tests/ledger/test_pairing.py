@@ -140,18 +140,16 @@ def list_slot_pairs(entries):
 
 
 @pytest.mark.parametrize("late_slots", [(0, 1, 2), (3, 4, 5)])
-def test_late_file_with_another_detector_keyword_waits_for_a_reference_with_it(tmp_path, late_slots):
+def test_late_file_with_another_detector_keyword_pairs_with_its_own_reference_file(tmp_path, late_slots):
     old_reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE))
     new_reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE, SLOT_KEYWORDS))
     early = declare_slots(tmp_path, ObjectKind.IMAGE, slots=sorted(set(range(6)) - set(late_slots)))
     published = seal_files(early, old_reference).entries
-    late = seal_files(
-        declare_slots(tmp_path, ObjectKind.IMAGE, SLOT_KEYWORDS, slots=late_slots), old_reference
-    )
-    entries = pair_entries(late.entries, old_reference, is_lone_image=False, published=published)
-    assert list_slot_pairs(entries) == []
-    entries = pair_entries(entries, new_reference, is_lone_image=False, published=published)
-    assert list_slot_pairs(entries) == [(str(slot), str(slot)) for slot in late_slots]
+    late = seal_files(declare_slots(tmp_path, ObjectKind.IMAGE, SLOT_KEYWORDS, slots=late_slots))
+    for reference in (old_reference, new_reference):
+        entries = pair_entries(late.entries, reference, is_lone_image=False, published=published)
+        assert list_slot_pairs(entries) == [(str(slot), str(slot)) for slot in late_slots]
+        assert len({entry.detector for entry in (*entries, *published)}) == 6
 
 
 def test_late_file_pairs_like_its_siblings_with_a_reference_that_has_another_keyword(tmp_path):
@@ -161,7 +159,6 @@ def test_late_file_pairs_like_its_siblings_with_a_reference_that_has_another_key
     assert list_slot_pairs([*entries[:3], *late]) == [(str(slot), str(slot)) for slot in range(6)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K351: a name does not record its keyword")
 @pytest.mark.parametrize(
     ("old_keyword", "reference_keywords", "image_keywords", "published_count"),
     [
@@ -179,4 +176,66 @@ def test_change_of_the_detector_keyword_pairs_no_file_with_another_detector(
     image = declare_slots(tmp_path, ObjectKind.IMAGE, image_keywords, old_keyword, range(published_count, 6))
     published = early.entries[:published_count]
     entries = pair_entries(seal_files(image).entries, reference, is_lone_image=False, published=published)
-    assert all(slot == reference_slot for slot, reference_slot in list_slot_pairs(entries))
+    assert list_slot_pairs(entries) == [(str(slot), str(slot)) for slot in range(published_count, 6)]
+
+
+def test_equal_values_of_two_configured_keywords_pair_no_files(tmp_path):
+    reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE, KeywordMap(detector="BAY"), "BAY"))
+    image = declare_slots(tmp_path, ObjectKind.IMAGE, SLOT_KEYWORDS, "BAY")
+    assert list_slot_pairs(seal_files(image, reference).entries) == []
+
+
+@pytest.mark.parametrize(
+    ("header_names", "keywords"),
+    [
+        (lambda slot: (None, None, None, str(slot + 1)), COMMON_KEYWORDS),
+        (lambda slot: (None, None, None, str(slot + 1)), SLOT_KEYWORDS),
+        (lambda slot: (str(slot),), SLOT_KEYWORDS),
+    ],
+    ids=["common keyword", "keyword that was set later", "configured keyword"],
+)
+def test_reference_that_was_stored_without_keywords_still_pairs(tmp_path, header_names, keywords):
+    reference = seal_files(declare_slots(tmp_path, ObjectKind.REFERENCE))
+    entries = [
+        replace(entry, detector=header_names(slot)[-1], header_names=header_names(slot), header_keywords=())
+        for slot, entry in enumerate(reference.entries)
+    ]
+    image = seal_files(
+        declare_slots(tmp_path, ObjectKind.IMAGE, keywords), replace(reference, entries=entries)
+    )
+    assert list_slot_pairs(image.entries) == [(str(slot), str(slot)) for slot in range(6)]
+
+
+def test_compressed_file_pairs_by_its_stem_unless_the_image_has_both_forms():
+    reference = seal_files(declare_files(ObjectKind.REFERENCE, dict.fromkeys(["a.fits", "b.fits"])))
+    image = declare_files(ObjectKind.IMAGE, dict.fromkeys(["a.fits.fz", "b.fits", "b.fits.gz"]))
+    pairs = {
+        name: item.reference and item.reference.name for name, item in assign_files(image, reference).items()
+    }
+    assert pairs == {"a.fits.fz": "a.fits", "b.fits": "b.fits", "b.fits.gz": None}
+
+
+@pytest.mark.parametrize("is_sensor_first", [False, True])
+def test_ignored_detector_is_only_archived(tmp_path, is_sensor_first):
+    def declare_names(kind, *names):
+        paths = [
+            write_fits(tmp_path / f"{kind}-{name}.fits", DETECTOR="Camera", CCDNAME=name) for name in names
+        ]
+        return create_declaration(ObjectKey(kind, "id"), paths)
+
+    reference = seal_files(declare_names(ObjectKind.REFERENCE, "S0", "S1"))
+    earlier = (
+        assign_files(declare_names(ObjectKind.IMAGE, "W0"), reference, None, ["W0"])
+        if is_sensor_first
+        else {}
+    )
+    assignments = assign_files(declare_names(ObjectKind.IMAGE, "S0", "S1", "W0"), reference, earlier, ["W0"])
+    assert [assignments[f"image-{name}.fits"].detector for name in ("S0", "S1", "W0")] == ["S0", "S1", None]
+
+
+def test_lone_file_pairs_with_a_lone_reference_beside_an_ignored_file():
+    reference = seal_files(declare_files(ObjectKind.REFERENCE, {"template.fits": None}))
+    image = declare_files(ObjectKind.IMAGE, dict.fromkeys(["science.fits", "guider.fits"]))
+    assignments = assign_files(image, reference, None, ["guider"])
+    assert assignments["science.fits"].reference.name == "template.fits"
+    assert assignments["guider.fits"].detector is None

@@ -269,7 +269,6 @@ async def test_reprocessing_names_unpaired_files_by_a_detector_keyword_that_was_
         assert (await reprocess_image(operator, "image", timeout_s=TIMEOUT_S)).image_id is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K353: the wrong keyword's names stay")
 async def test_reprocessing_names_unpaired_files_again_after_a_wrong_detector_keyword(start_survey):
     survey = await start_survey(relays_per_site=1)
     paths = [survey.directory / f"image-{index}.fits.fz" for index in range(len(survey.paths))]

@@ -9,6 +9,7 @@ from polaris_relay.client.migration import read_late_detectors, read_unpaired_de
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import SiteRole
+from polaris_relay.fits.keywords import get_detector_keyword
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
@@ -145,9 +146,11 @@ class _Reprocessor:
         )
         self._request = ReprocessRequest(
             self._request.reference_id,
-            statuses[summit].active_pipeline_id if summit in statuses else None,
+            None,
             self._request.detectors
-            or await read_late_detectors(client, self._key, images[site])
-            | await read_unpaired_detectors(client, self._key, images[site]),
+            or await read_late_detectors(client, images[site])
+            | await read_unpaired_detectors(client, images[site]),
+            get_detector_keyword(client.config.get_keywords(images[site].summary.exposure.instrument)),
+            statuses[summit].active_pipeline_id if summit in statuses else None,
         )
         return await client.select_ledger(site)

@@ -18,7 +18,7 @@ MAX_LABEL_LENGTH = 200
 _KEYWORD_PATTERN = re.compile(r"[A-Z0-9_-]+([ .][A-Z0-9_-]+)*")
 DETECTOR_RANGE_SEPARATOR = ".."
 """Between the first and the last CCD in the detector name of a file with several."""
-_DETECTOR_KEYWORDS = ("DETECTOR", "DETNAME", "CCDNAME", "CCDNUM", "CCDID", "CHIPID")
+DETECTOR_KEYWORDS = ("DETECTOR", "DETNAME", "CCDNAME", "CCDNUM", "CCDID", "CHIPID")
 _FIELD_KEYWORDS = ("FIELD", "FIELDID", "OBJECT")
 _BAND_KEYWORDS = ("BAND", "FILTBAND")
 _WHEEL_KEYWORD_PATTERN = re.compile(
@@ -149,7 +149,20 @@ def list_detector_names(header: Header, keywords: KeywordMap) -> list[str | None
     """Return the candidates for the detector's name, best first. Their count depends only on `keywords`."""
     if mapped := list_keywords(keywords.detector):
         return [_join_values(header, mapped)]
-    return [shorten_label(header.get_text(keyword)) for keyword in _DETECTOR_KEYWORDS]
+    return [shorten_label(header.get_text(keyword)) for keyword in DETECTOR_KEYWORDS]
+
+
+def get_detector_keyword(keywords: KeywordMap) -> str | None:
+    """Return `keywords.detector` in the form of one keyword, or None if it is not set."""
+    return shorten_label("+".join(list_keywords(keywords.detector))) or None
+
+
+def find_detector_cards(header: Header, keywords: KeywordMap) -> dict[str, str]:
+    """Return the values that can name the detector, by keyword: the configured one, then the common ones."""
+    cards = {keyword: shorten_label(header.get_text(keyword)) for keyword in DETECTOR_KEYWORDS}
+    if configured := get_detector_keyword(keywords):
+        cards = {configured: _join_values(header, list_keywords(keywords.detector))} | cards
+    return {keyword: value for keyword, value in cards.items() if value}
 
 
 def find_instrument(header: Header) -> HeaderLabel:

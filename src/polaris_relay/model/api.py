@@ -22,6 +22,7 @@ from polaris_relay.model.manifest import (
     DecodedManifest,
     Exposure,
     Fingerprint,
+    HeaderKeywords,
     HeaderNames,
     Label,
     convert_record,
@@ -61,6 +62,7 @@ class DeclaredFile(msgspec.Struct, frozen=True):
     digest: Digest | None = None
     """Required in a keyed image, where `name` and `digest` together identify a file."""
     origin: FileOrigin | None = None
+    header_keywords: HeaderKeywords = ()
 
     def __post_init__(self) -> None:
         validate_file_name(self.name)

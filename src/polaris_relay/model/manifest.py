@@ -18,7 +18,9 @@ _RETRY_S_PER_FILE = 0.003
 
 Label = Annotated[str, msgspec.Meta(max_length=200)]
 HeaderNames = Annotated[tuple[Label | None, ...], msgspec.Meta(max_length=16)]
-"""The value of each FITS keyword that can name a detector, in the order of `list_detector_names`."""
+"""The values of the FITS cards that can name a detector, best first."""
+HeaderKeywords = Annotated[tuple[Label, ...], msgspec.Meta(max_length=16)]
+"""The keyword of each of those cards. Release 0.6.0 stored none."""
 Fingerprint = Annotated[bytes, msgspec.Meta(max_length=32)]
 """A digest of a file's size and of samples of its bytes. It is known before the file is hashed."""
 
@@ -102,6 +104,7 @@ class FileEntry(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True
     origin: FileOrigin | None = None
     archived_detector: Label | None = None
     """Replaces `detector` in a science file that is only archived: a withheld file, or else a version."""
+    header_keywords: HeaderKeywords = ()
 
 
 class DetectorTask(msgspec.Struct, frozen=True, array_like=True, cache_hash=True, omit_defaults=True):

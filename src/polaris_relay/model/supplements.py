@@ -8,7 +8,7 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, FileEntry, ImageManifest, Label
+from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, ImageManifest, Label
 
 RETRIED_STATUSES = (DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE)
 """A stored detector or extension with such a status has no alerts, and can be processed again."""
@@ -44,9 +44,13 @@ class ReprocessRequest(msgspec.Struct, frozen=True):
     reference_id: str | None = None
     """By default the reference that the camera named, or else the newest one of the field and band."""
     pipeline_id: str | None = None
-    """By default the active version, as far as the ledger knows it."""
+    """By default the instrument's version, or else the active one."""
     detectors: Annotated[dict[str, Label], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] = {}
-    """Detector names by file name, for late files of release 0.3.0 and for `needs_detector_name`."""
+    """Detector names by file name, for late files of release 0.3.0 and for unpaired files."""
+    detector_keyword: Label | None = None
+    """The keyword that `detectors` were read from. Without it, no unpaired file is renamed."""
+    active_pipeline_id: str | None = None
+    """The summit's active version, which the ledger may not know yet."""
 
 
 class ReprocessState(enum.StrEnum):
@@ -64,11 +68,6 @@ class ReprocessReply(msgspec.Struct, frozen=True):
     """The image that was created, that is pending, or that is complete."""
     detectors: list[str] = []
     """The detectors that the created image processes."""
-
-
-def needs_detector_name(entry: FileEntry) -> bool:
-    """Return whether `entry` is unpaired and named by its file, which `keywords.detector` may correct."""
-    return entry.reference is None and entry.detector == entry.file.name
 
 
 def may_lack_detector_name(first: ImageManifest, file_name: str) -> bool:

@@ -553,7 +553,8 @@ class IngestCore:
     def _assign_new_files(self, submission: Submission, declaration: Declaration) -> Submission:
         reference_id = submission.reference_id
         reference = self._references.find_named_reference(reference_id) if reference_id else None
-        submission.assignments = assign_files(declaration, reference, submission.assignments)
+        ignored = self._context.config.get_instrument(submission.exposure.instrument).ignored_detectors
+        submission.assignments = assign_files(declaration, reference, submission.assignments, ignored)
         return submission
 
     def _open_submission(self, submission: Submission, declaration: Declaration, now: float) -> None:
@@ -604,7 +605,12 @@ class IngestCore:
         return Submission(
             object_key=key,
             exposure=declaration.exposure,
-            assignments=assign_files(declaration, pin.reference),
+            assignments=assign_files(
+                declaration,
+                pin.reference,
+                None,
+                self._context.config.get_instrument(declaration.exposure.instrument).ignored_detectors,
+            ),
             reference_id=pin.reference_id,
             pipeline_id=pin.pipeline_id,
             reference_selection=pin.selection,

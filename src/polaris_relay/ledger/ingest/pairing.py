@@ -1,24 +1,33 @@
 """Assigns each declared file its detector name, reference file and placement index.
 
+A file is described by its detector cards, which are keywords with their values. Names and pairs derive from
+those alone, so they do not depend on any node's `keywords.detector`. A file pairs with the reference file
+
+1. that has the same value in its first distinguishing card whose keyword both files have,
+2. or, if they have no such keyword, that has the same detector name,
+3. or that has the same file name, apart from FITS and compression suffixes,
+4. or that is the only one, if the image has one file too.
+
 Invariant: a file that is submitted alone gets the name that it would have had among all files of its image.
-The reference shows which header keyword names the detectors, and so do the image's other files.
 """
 
 import zlib
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 from pathlib import PurePath
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 
-from polaris_relay.fits.keywords import DETECTOR_RANGE_SEPARATOR
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
+from polaris_relay.fits.keywords import DETECTOR_KEYWORDS, DETECTOR_RANGE_SEPARATOR
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import FileEntry, HeaderNames, ReferenceManifest
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import FileEntry, HeaderKeywords, HeaderNames, ReferenceManifest
 
 _PLACEMENT_OFFSET_COUNT = 1024
 _SMALL_OBJECT_FILES = 16
+_UNKNOWN_KEYWORD = ""
 
 
 class Assignment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
@@ -28,13 +37,41 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     detector: str | None
     reference: FileKey | None
     header_names: HeaderNames = ()
+    header_keywords: HeaderKeywords = ()
 
     @classmethod
     def from_entry(cls, entry: FileEntry) -> "Assignment":
-        return cls(entry.placement_index, entry.detector, entry.reference, entry.header_names)
+        return cls(**{name: getattr(entry, name) for name in cls.__struct_fields__})
 
     def create_entry(self, file: FileKey) -> FileEntry:
-        return FileEntry(file, self.placement_index, self.detector, self.reference, self.header_names)
+        return FileEntry(file, **msgspec.structs.asdict(self))
+
+
+class _File(NamedTuple):
+    name: str
+    detector: str | None
+    cards: dict[str, str]
+    """Values by keyword, best first."""
+
+
+class _Pair(NamedTuple):
+    detector: str
+    reference: FileEntry | None
+
+
+def _list_cards(described: DeclaredFile | Assignment | FileEntry) -> dict[str, str]:
+    """Release 0.6.0 stored a value for each of DETECTOR_KEYWORDS, or one value of any keyword."""
+    values = described.header_names
+    keywords = described.header_keywords or (DETECTOR_KEYWORDS if len(values) > 1 else [_UNKNOWN_KEYWORD])
+    return {keyword: value for keyword, value in zip(keywords, values, strict=False) if value}
+
+
+def _describe_file(name: str, described: DeclaredFile | Assignment | FileEntry) -> _File:
+    """A `detector` that no card gives has been stated by the client, and replaces the cards."""
+    cards, detector = _list_cards(described), described.detector
+    if detector is not None and detector not in (name, *cards.values()):
+        cards = {_UNKNOWN_KEYWORD: detector}
+    return _File(name, detector, cards)
 
 
 def _get_first_ccd(detector: str) -> str:
@@ -42,112 +79,155 @@ def _get_first_ccd(detector: str) -> str:
     return detector.partition(DETECTOR_RANGE_SEPARATOR)[0]
 
 
-def _has_same_keyword_values(file: DeclaredFile, entry: FileEntry) -> bool:
-    """Return whether `file` agrees with `entry` in the keywords that give `entry` its detector name."""
-    pairs = zip(file.header_names, entry.header_names, strict=False)
-    values = {value for value, other in pairs if value and other == entry.detector}
-    return set(map(_get_first_ccd, values)) == {_get_first_ccd(entry.detector or "")}
+def _get_stem(file_name: str) -> str:
+    return FITS_SUFFIX_PATTERN.sub("", file_name)
+
+
+def _select_distinguishing_cards(
+    files: Sequence[_File], others: Iterable[_File] = ()
+) -> list[dict[str, str]]:
+    """Return the cards of each of `files` that no other file has, in `others` either."""
+    counts = Counter(card for file in (*files, *others) for card in file.cards.items())
+    return [dict(card for card in file.cards.items() if counts[card] == 1) for file in files]
 
 
 class _ReferenceIndex:
-    """Pairs by detector header, else by file name; a lone image pairs with a lone reference image."""
-
     def __init__(self, reference: ReferenceManifest | None, is_lone_image: bool) -> None:
         entries = [entry for entry in reference.entries if entry.detector is not None] if reference else []
-        self.files = {entry.file: entry for entry in entries}
-        self._by_detector = {entry.detector: entry for entry in entries}
-        self._by_first_ccd = {_get_first_ccd(entry.detector or ""): entry for entry in entries}
+        files = [_describe_file(entry.file.name, entry) for entry in entries]
+        self.file_count = len(entries)
+        self._cards = dict(
+            zip((file.name for file in files), _select_distinguishing_cards(files), strict=True)
+        )
+        self._by_card = {
+            (keyword, _get_first_ccd(value)): entry
+            for entry in entries
+            for keyword, value in self._cards[entry.file.name].items()
+        }
+        self._by_detector = {_get_first_ccd(entry.detector): entry for entry in entries if entry.detector}
         self._by_name = {entry.file.name: entry for entry in entries}
-        self._lone_entry = entries[0] if is_lone_image and len(entries) == 1 else None
+        stem_counts = Counter(map(_get_stem, self._by_name))
+        stems = ((_get_stem(name), entry) for name, entry in self._by_name.items())
+        self._by_stem = {stem: entry for stem, entry in stems if stem_counts[stem] == 1}
+        self.lone_entry = entries[0] if is_lone_image and len(entries) == 1 else None
 
-    def pair_file(
-        self, file: DeclaredFile, label: str, is_label_unique: bool, candidates: Iterable[str]
-    ) -> tuple[str, FileEntry | None]:
-        """Return the detector name and the reference file of `file`.
+    def match_cards(self, file: _File, cards: Mapping[str, str]) -> _Pair | None:
+        """Apply rule 1 to the distinguishing `cards` of `file`."""
+        for keyword, value in cards.items():
+            entry = self._by_card.get((keyword, _get_first_ccd(value))) if keyword else None
+            if entry and self._find_common_keyword(file, entry) == keyword:
+                return _Pair(value, entry)
+        return None
 
-        `is_label_unique` means that `label` is known to distinguish `file` from the image's other files.
-        `candidates` are the header values that may name its detector.
+    def match_names(self, file: _File, names: Iterable[str]) -> _Pair | None:
+        """Apply rule 2 to the possible detector `names` of `file`.
+
+        `file` may have an unread card with the keyword that names the reference file, unless every client
+        reads that keyword. That card could name another detector.
         """
-        for name in () if _has_explicit_name(file) else candidates:
-            entry = self._by_detector.get(name) or self._by_first_ccd.get(_get_first_ccd(name))
-            # A reference from before release 0.5 does not record which keyword its names come from.
-            if entry and (
-                _has_same_keyword_values(file, entry) if entry.header_names else not is_label_unique
-            ):
-                return name, entry
-        if entry := self._by_detector.get(label):
-            return label, entry
-        if entry := self._by_name.get(file.name):
-            is_shared_value = entry.detector == file.name and label in entry.header_names
-            return file.name if is_shared_value else label, entry
-        return label, self._by_first_ccd.get(_get_first_ccd(label)) or self._lone_entry
+        for name in names:
+            entry = self._by_detector.get(_get_first_ccd(name))
+            if entry and not self._find_common_keyword(file, entry):
+                keyword = next(iter(self._cards[entry.file.name]), _UNKNOWN_KEYWORD)
+                if keyword in (_UNKNOWN_KEYWORD, *DETECTOR_KEYWORDS) or _UNKNOWN_KEYWORD in file.cards:
+                    return _Pair(name, entry)
+        return None
+
+    def match_file_name(self, name: str, *, is_stem_unique: bool) -> FileEntry | None:
+        return self._by_name.get(name) or (self._by_stem.get(_get_stem(name)) if is_stem_unique else None)
+
+    def _find_common_keyword(self, file: _File, entry: FileEntry) -> str | None:
+        return next((key for key in self._cards[entry.file.name] if key and key in file.cards), None)
 
 
-def _has_explicit_name(file: DeclaredFile) -> bool:
-    return file.detector not in (None, file.name, *file.header_names)
+def _has_card_name(entry: FileEntry) -> bool:
+    return entry.detector != entry.file.name
 
 
-def _describe_assignment(name: str, assignment: Assignment | FileEntry) -> DeclaredFile:
-    return DeclaredFile(name, assignment.detector is not None, assignment.detector, assignment.header_names)
-
-
-def _pair_files(
-    files: Sequence[DeclaredFile], others: Sequence[DeclaredFile], index: _ReferenceIndex
-) -> dict[str, tuple[str, FileEntry | None]]:
+def _pair_files(files: Sequence[_File], others: Sequence[_File], index: _ReferenceIndex) -> dict[str, _Pair]:
     """Return the detector name and the reference file of each science file. `others` keep their names."""
-    described = [file for file in (*files, *others) if file.header_names]
-    value_counts = Counter(item for file in described for item in enumerate(file.header_names))
-    has_siblings = len(described) > 1
-
-    def choose_label(file: DeclaredFile) -> str:
-        if not (has_siblings and file.header_names) or _has_explicit_name(file):
-            return file.detector or file.name
-        values = (item[1] for item in enumerate(file.header_names) if value_counts[item] == 1)
-        return next(filter(None, values), file.name)
-
-    # One earlier file with the same headers is the same detector under another file name, if those headers
-    # distinguish the reference's files. A reference of one file cannot show that, and an earlier file that is
-    # named by its file name shows the opposite.
-    earlier_headers = {
-        file.header_names for file in others if len(index.files) > 1 and file.detector != file.name
-    }
-    repeated = {file.header_names for file in files} & earlier_headers
-    detector_counts = value_counts - Counter(item for names in repeated for item in enumerate(names))
-    labels = {file.name: choose_label(file) for file in files}
-    label_counts = Counter([*labels.values(), *(file.detector for file in others)])
+    files = sorted(files, key=lambda file: file.name)
+    has_siblings = sum(bool(file.cards) for file in (*files, *others)) > 1
+    own_cards = _select_distinguishing_cards(files, others)
+    labels = [
+        next(iter(cards.values()), file.name) if has_siblings else file.detector or file.name
+        for file, cards in zip(files, own_cards, strict=True)
+    ]
+    # A card that distinguishes a reference's files names a detector, even if an earlier file has it too.
+    matched_cards = _select_distinguishing_cards(files) if index.file_count > 1 else own_cards
     used_names = {file.detector for file in others}
+    label_counts = Counter([*labels, *used_names])
+    stem_counts = Counter(_get_stem(file.name) for file in files)
     pairs = {}
-    for file in sorted(files, key=lambda file: file.name):
-        # Some cameras write the same value into every file.
-        label = labels[file.name] if label_counts[labels[file.name]] == 1 else file.name
-        values = (item[1] for item in enumerate(file.header_names) if detector_counts[item] == 1)
-        name, entry = index.pair_file(file, label, has_siblings, filter(None, values))
+    for file, label, cards in zip(files, labels, matched_cards, strict=True):
+        names = [label] if has_siblings and label != file.name else cards.values()
+        label = label if label_counts[label] == 1 else file.name
+        if pair := index.match_cards(file, cards) or index.match_names(file, names):
+            name, entry = pair
+            name = name if entry and _has_card_name(entry) else label
+        elif entry := index.match_file_name(file.name, is_stem_unique=stem_counts[_get_stem(file.name)] == 1):
+            # The reference shows that all files have the value, which a file that comes alone cannot.
+            name = file.name if not _has_card_name(entry) and label in entry.header_names else label
+        else:
+            name, entry = label, index.lone_entry
         name = next((item for item in (name, label) if item not in used_names), file.name)
         used_names.add(name)
-        pairs[file.name] = name, entry
+        pairs[file.name] = _Pair(name, entry)
     return pairs
+
+
+def is_ignored(file_name: str, detector: str | None, ignored_detectors: Container[str]) -> bool:
+    """A file that is named by its file name is also ignored under its stem."""
+    return detector in ignored_detectors or (
+        detector == file_name and _get_stem(file_name) in ignored_detectors
+    )
+
+
+def _find_ignored_files(
+    files: Sequence[_File], others: Sequence[_File], index: _ReferenceIndex, ignored: Container[str]
+) -> set[str]:
+    """An unpaired file without siblings does not show which of its cards is the name, so each counts."""
+    pairs, is_alone = _pair_files(files, others, index), len(files) + len(others) == 1
+    return {
+        file.name
+        for file in files
+        if is_ignored(file.name, pairs[file.name].detector, ignored)
+        or (is_alone and not pairs[file.name].reference and any(v in ignored for v in file.cards.values()))
+    }
 
 
 def assign_files(
     declaration: Declaration,
     reference: ReferenceManifest | None,
     earlier: Mapping[str, Assignment] | None = None,
+    ignored_detectors: Sequence[str] = (),
 ) -> dict[str, Assignment]:
-    """Return the `earlier` assignments of the object, and one for each further file of `declaration`."""
+    """Return the `earlier` assignments of the object, and one for each further file of `declaration`.
+
+    An image's file whose name is in `ignored_detectors` gets no detector, so it is only archived.
+    """
     assignments = dict(earlier or {})
-    others = [_describe_assignment(name, assignment) for name, assignment in assignments.items()]
-    new_files = [file for file in declaration.files if file.name not in assignments]
-    files = sorted([*others, *new_files], key=lambda file: (not file.is_image, file.name))
-    index = _ReferenceIndex(reference, sum(file.is_image for file in files) == 1)
-    pairs = _pair_files([file for file in new_files if file.is_image], others, index)
-    for placement_index, file in enumerate(
-        files, _choose_placement_offset(declaration.object_key, len(files))
+    others = [_describe_file(name, item) for name, item in assignments.items() if item.detector is not None]
+    new_files = {file.name: file for file in declaration.files if file.name not in assignments}
+    science = [_describe_file(name, file) for name, file in new_files.items() if file.is_image]
+    if ignored_detectors and declaration.object_key.kind is ObjectKind.IMAGE:
+        ignored = _find_ignored_files(science, others, _ReferenceIndex(reference, False), ignored_detectors)
+        science = [file for file in science if file.name not in ignored]
+    pairs = _pair_files(science, others, _ReferenceIndex(reference, len(science) + len(others) == 1))
+    science_names = {file.name for file in (*science, *others)}
+    names = sorted([*assignments, *new_files], key=lambda name: (name not in science_names, name))
+    for placement_index, name in enumerate(
+        names, _choose_placement_offset(declaration.object_key, len(names))
     ):
-        label, paired = pairs.get(file.name, (None, None))
-        if paired is not None:
-            assignments[file.name] = Assignment(paired.placement_index, label, paired.file, file.header_names)
-        elif file.name not in assignments:
-            assignments[file.name] = Assignment(placement_index, label, None, file.header_names)
+        if (file := new_files.get(name)) is not None:
+            detector, paired = pairs.get(name, (None, None))
+            assignments[name] = Assignment(
+                paired.placement_index if paired else placement_index,
+                detector,
+                paired.file if paired else None,
+                file.header_names,
+                file.header_keywords,
+            )
     return assignments
 
 
@@ -162,21 +242,22 @@ def pair_entries(
 
     `published` are the image's files that have alerts. Such a file keeps its detector name.
     """
-    index = _ReferenceIndex(reference, is_lone_image)
-    fixed = {
-        entry.file.name: entry for entry in entries if entry.reference in index.files or not entry.detector
-    }
-    if len(fixed) == len(entries) and not published:
-        return tuple(entries)
+    files = {entry.file for entry in reference.entries} if reference else set()
     published_entries = {entry.file.name: entry for entry in published}
-    published_names = {entry.detector for entry in published_entries.values()}
-    fixed = {name: entry for name, entry in fixed.items() if entry.detector not in published_names}
+    published_names = {entry.detector for entry in published}
+    fixed = {
+        entry.file.name: entry
+        for entry in entries
+        if not entry.detector or (entry.reference in files and entry.detector not in published_names)
+    }
     unpaired = {entry.file.name: entry for entry in entries if entry.file.name not in fixed}
-    others = {name: entry for name, entry in (published_entries | fixed).items() if name not in unpaired}
+    if not unpaired:
+        return tuple(entries)
+    others = (item for item in (published_entries | fixed).items() if item[0] not in unpaired)
     pairs = _pair_files(
-        [_describe_assignment(name, entry) for name, entry in unpaired.items()],
-        [_describe_assignment(name, entry) for name, entry in others.items()],
-        index,
+        [_describe_file(name, entry) for name, entry in unpaired.items()],
+        [_describe_file(name, entry) for name, entry in others if entry.detector],
+        _ReferenceIndex(reference, is_lone_image),
     )
 
     def pair_entry(entry: FileEntry) -> FileEntry:
@@ -184,34 +265,16 @@ def pair_entries(
         detector = entry.detector if entry.file.name in published_entries else label
         return msgspec.structs.replace(entry, detector=detector, reference=paired.file if paired else None)
 
-    results = [pair_entry(entry) if entry.file.name in pairs else entry for entry in entries]
-    return _unpair_other_keywords(results, published, index)
+    return tuple(pair_entry(entry) if entry.file.name in pairs else entry for entry in entries)
 
 
-def _find_keyword_indexes(entry: FileEntry) -> set[int]:
-    """Return the indexes of `header_names` that give `entry` its detector name."""
-    return {index for index, name in enumerate(entry.header_names) if name and name == entry.detector}
-
-
-def _unpair_other_keywords(
-    entries: Sequence[FileEntry], published: Sequence[FileEntry], index: _ReferenceIndex
-) -> tuple[FileEntry, ...]:
-    """Unpair each entry whose detector keyword is neither its reference file's nor a `published` file's.
-
-    Its client had another `keywords.detector` than they had, so equal names can denote different detectors.
-    """
-    published_indexes = {item for entry in published for item in _find_keyword_indexes(entry)}
-
-    def has_other_keyword(entry: FileEntry) -> bool:
-        paired = index.files.get(entry.reference) if entry.reference else None
-        if not published_indexes or paired is None or paired.file.name == entry.file.name:
-            return False
-        indexes, paired_indexes = _find_keyword_indexes(entry), _find_keyword_indexes(paired)
-        return bool(indexes and paired_indexes) and indexes.isdisjoint(paired_indexes | published_indexes)
-
-    return tuple(
-        msgspec.structs.replace(entry, reference=None) if has_other_keyword(entry) else entry
-        for entry in entries
+def add_detector_card(entry: FileEntry, keyword: str, value: str) -> FileEntry:
+    """Return `entry` with a card that was read after its declaration, in place of any configured one."""
+    cards = {
+        key: item for key, item in _list_cards(entry).items() if key in DETECTOR_KEYWORDS and key != keyword
+    }
+    return msgspec.structs.replace(
+        entry, detector=value, header_keywords=(keyword, *cards), header_names=(value, *cards.values())
     )
 
 

@@ -47,11 +47,14 @@ class PipelineSelector:
         inventories = map(self._inventories.get_inventory, self._context.config.processing_sites)
         return all(inventory.pipeline_activation == self.activation for inventory in inventories)
 
-    def get_active_pipeline(self, instrument: str | None = None) -> str:
-        """An instrument's own `pipeline_id` overrides every activation."""
+    def get_active_pipeline(self, instrument: str | None = None, activated_id: str | None = None) -> str:
+        """The instrument's `pipeline_id` overrides `activated_id`, which overrides the known activation."""
         config = self._context.config
         return (
-            config.get_instrument(instrument).pipeline_id or self.activation[1] or config.settings.pipeline_id
+            config.get_instrument(instrument).pipeline_id
+            or activated_id
+            or self.activation[1]
+            or config.settings.pipeline_id
         )
 
     def select_pipeline(self, manifest: BatchManifest) -> str:

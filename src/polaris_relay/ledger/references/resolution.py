@@ -9,11 +9,11 @@ import contextlib
 
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import SiteRole
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
-from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
+from polaris_relay.ledger.ingest.pairing import has_lone_image, is_ignored, pair_entries
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -57,12 +57,18 @@ def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) ->
     return _add_warning(manifest, problem)
 
 
-def _name_absent_detectors(manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
+def _name_absent_detectors(
+    manifest: BatchManifest, reference: ReferenceManifest | None, config: ClusterConfig
+) -> BatchManifest:
     """The camera's declaration of a resubmitted image is lost, so only `reference` shows what it lacks."""
     if not isinstance(manifest, ImageManifest) or reference is None or manifest.missing_files:
         return manifest
     paired_files = {entry.reference for entry in manifest.entries}
-    absent = {entry.detector for entry in reference.entries if entry.file not in paired_files}
+    ignored = config.get_instrument(manifest.exposure.instrument).ignored_detectors
+    unpaired = (entry for entry in reference.entries if entry.file not in paired_files)
+    absent = {
+        entry.detector for entry in unpaired if not is_ignored(entry.file.name, entry.detector, ignored)
+    }
     detectors = sorted(filter(None, absent - {entry.detector for entry in manifest.entries}))
     is_resubmission = manifest.provenance is not None and manifest.provenance.is_resubmission
     return replace(manifest, absent_detectors=tuple(detectors)) if detectors and is_resubmission else manifest
@@ -118,7 +124,7 @@ class PinResolver:
             for reference in (item for item in candidates if isinstance(item, ReferenceManifest)):
                 restored = _check_band(self._apply_reference(manifest, reference), reference)
                 if get_batch_inputs(restored) == inputs:
-                    return _name_absent_detectors(restored, reference)
+                    return _name_absent_detectors(restored, reference, self._context.config)
         return None
 
     def list_outdated_images(self, now: float) -> list[OpenImage]:
@@ -218,7 +224,7 @@ class PinResolver:
             problem = f"{site} had lost its disks, so only the summit's disks show which reference is newest"
             manifest = _add_warning(manifest, problem)
         manifest = _check_band(self._apply_reference(manifest, reference), reference)
-        return _name_absent_detectors(manifest, reference)
+        return _name_absent_detectors(manifest, reference, self._context.config)
 
     def _find_inputs(self, manifest: BatchManifest) -> SequenceSet:
         keys = {entry.reference.object_key for entry in manifest.batch_entries if entry.reference}

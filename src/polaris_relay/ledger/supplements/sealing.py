@@ -21,7 +21,7 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
-from polaris_relay.ledger.ingest.pairing import has_lone_image, pair_entries
+from polaris_relay.ledger.ingest.pairing import add_detector_card, has_lone_image, is_ignored, pair_entries
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -55,7 +55,6 @@ from polaris_relay.model.supplements import (
     ReprocessRequest,
     ReprocessState,
     format_supplement_id,
-    needs_detector_name,
 )
 from polaris_relay.storage.batch_store import BatchStore
 
@@ -95,10 +94,11 @@ def _pair_with_parent(
     return pair_entries(entries, reference, is_lone_image=is_lone_image, published=published)
 
 
-def _name_unpaired_entry(entry: FileEntry, detector: str | None) -> FileEntry:
-    """A name in `header_names` was rejected before, for example because the image's files share it."""
-    is_new_name = detector is not None and detector not in entry.header_names
-    return replace(entry, detector=detector) if is_new_name and needs_detector_name(entry) else entry
+def _name_unpaired_entry(entry: FileEntry, request: ReprocessRequest) -> FileEntry:
+    """A client names a file without the card by its file name."""
+    keyword, value = request.detector_keyword, request.detectors.get(entry.file.name, entry.file.name)
+    is_renamed = entry.reference is None and value != entry.file.name
+    return add_detector_card(entry, keyword, value) if keyword and is_renamed else entry
 
 
 def _may_have_batch(rival: ObjectContents, winner: ImageManifest) -> bool:
@@ -179,14 +179,16 @@ class SupplementSealer:
         ]
         dropped_files = self._contents.merge_manifests(parent.object_key, parent.sequence).dropped_files
         entries = [
-            _name_unpaired_entry(entry, request.detectors.get(entry.file.name))
+            _name_unpaired_entry(entry, request)
             for entry in entries
             if coverage.lacks_alerts(entry) and entry.file not in dropped_files
         ]
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
         self._check_preconditions()
-        pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline(parent.exposure.instrument)
+        pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline(
+            parent.exposure.instrument, request.active_pipeline_id
+        )
         if pipeline_id not in self._inventories.get_inventory(self._context.site).pipeline_ids:
             raise ConflictError(f"not every relay of site {self._context.site} has pipeline {pipeline_id!r}")
         if (reference := self._select_reference(parent, request.reference_id)) is None:
@@ -352,6 +354,8 @@ class SupplementSealer:
     ) -> list[FileEntry]:
         if parent.reference_id and (reference := self._references.find_named_reference(parent.reference_id)):
             detectors = infer_detectors(parent, reference) | detectors
+        ignored = self._context.config.get_instrument(parent.exposure.instrument).ignored_detectors
+        detectors = {name: item for name, item in detectors.items() if not is_ignored(name, item, ignored)}
         contents = self._contents.merge_manifests(parent.object_key, parent.sequence)
         attempted_files = {entry.file for entry in coverage.attempted.values()}
         # A manifest that arrives later can join a rival to the image.
