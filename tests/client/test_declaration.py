@@ -82,3 +82,38 @@ def test_unusable_inputs_are_refused_by_name(tmp_path):
     os.mkfifo(tmp_path / "fifo")
     with pytest.raises(InvalidInputError, match="fifo is neither"):
         list_input_files(tmp_path / "fifo")
+
+
+@pytest.mark.parametrize(("option", "expected"), [(None, "LSSTCam"), (" other ", "other"), ("", None)])
+def test_instrument_defaults_to_the_header(tmp_path, option, expected):
+    path = write_fits(tmp_path / "a.fits", INSTRUME="LSSTCam")
+    assert create_declaration(KEY, [path], instrument=option).exposure.instrument == expected
+
+
+@pytest.mark.parametrize(
+    ("frame_type", "expected"),
+    [
+        *((name, True) for name in ("FOCUS", "ENGTEST", "Focus Frame", "cwfs", "SPECTRUM", "engineering")),
+        *((name, False) for name in ("OBJECT", "defocused", "Light Frame", "BIAS")),
+    ],
+)
+def test_engineering_frames_and_spectra_are_only_archived(tmp_path, frame_type, expected):
+    path = write_fits(tmp_path / "a.fits", IMGTYPE=frame_type)
+    assert create_declaration(KEY, [path]).exposure.is_archive_only is expected
+    assert create_declaration(KEY, [path], is_calibration=False).exposure.is_science
+    assert not create_declaration(KEY, [path], archive_only=True).exposure.is_science
+
+
+@pytest.mark.parametrize(
+    ("keyword", "label"), [("FIELD", "field"), ("FILTER", "band"), ("INSTRUME", "instrument")]
+)
+def test_reference_with_two_values_of_a_label_is_refused_unless_the_caller_states_one(
+    tmp_path, keyword, label
+):
+    paths = [write_fits(tmp_path / f"{index}.fits", **{keyword: value}) for index, value in enumerate("ggr")]
+    key = ObjectKey(ObjectKind.REFERENCE, "reference")
+    with pytest.raises(
+        InvalidInputError, match=f"2 {label}s, such as 'g' in .*0.fits, 'r' in .*2.fits.*--{label}"
+    ):
+        create_declaration(key, paths)
+    assert getattr(create_declaration(key, paths, **{label: "g"}).exposure, label) == "g"

@@ -32,6 +32,7 @@ class RecordingCluster(ScriptedCluster):
         relay_count=1,
         has_bypass=False,
         ledger_counts=None,
+        instruments=None,
         **settings,
     ):
         ledger_counts = ledger_counts or dict.fromkeys(STANDARD_SITES, ledger_count)
@@ -42,6 +43,7 @@ class RecordingCluster(ScriptedCluster):
                 ledger_counts=ledger_counts,
                 has_bypass=has_bypass,
                 settings=Settings(**settings),
+                instruments=instruments or {},
             )
         )
         self.cut_links("public-internet")

@@ -202,11 +202,8 @@ class PinResolver:
             return manifest
         if reference_id is None or not is_fixed:
             reference = self._references.find_newest_reference(manifest.exposure, manifest)
-            is_unstated = reference is None and manifest.exposure.instrument is None
-            if is_unstated and (names := " and ".join(self._references.list_instruments(manifest.exposure))):
-                manifest = _add_warning(
-                    manifest, f"the image states no instrument, and {names} each have one"
-                )
+            if doubt := self._references.explain_unstated_instrument(manifest.exposure, reference):
+                manifest = _add_warning(manifest, doubt)
         elif (reference := self._references.find_named_reference(reference_id)) is None:
             cause = "is retired" if self._references.list_manifests(reference_id) else "was never registered"
             problem = f"reference {reference_id} {cause}"

@@ -83,6 +83,21 @@ class ReferenceIndex:
                 fallback = fallback or reference
         return fallback
 
+    def explain_unstated_instrument(
+        self, exposure: Exposure, reference: ReferenceManifest | None
+    ) -> str | None:
+        """Return why an image without an instrument may be meant to have another `reference`, or None."""
+        if exposure.instrument is not None or not (names := self._list_instruments(exposure)):
+            return None
+        if reference is None:
+            return f"the image states no instrument, and {' and '.join(names)} each have one"
+        newest = self.order.list_versions(replace(exposure, instrument=names[0]))[0]
+        if len(names) > 1 or reference.exposure.instrument or min(newest.sequences) < reference.sequence:
+            return None
+        return (
+            f"the image states no instrument, and the newer reference {newest.reference_id} is for {names[0]}"
+        )
+
     def uses_retired_reference(self, manifest: BatchManifest) -> bool:
         reference_id = get_batch_inputs(manifest).reference_id
         return reference_id is not None and self.is_retired(reference_id)
@@ -111,10 +126,10 @@ class ReferenceIndex:
         yield exposure.instrument
         if exposure.instrument is not None:
             yield None
-        elif len(instruments := self.list_instruments(exposure)) == 1:
+        elif len(instruments := self._list_instruments(exposure)) == 1:
             yield instruments[0]
 
-    def list_instruments(self, exposure: Exposure) -> list[str]:
+    def _list_instruments(self, exposure: Exposure) -> list[str]:
         """Return at most two instruments with a reference of the field and band that is not retired."""
 
         def has_reference(instrument: str) -> bool:

@@ -44,6 +44,7 @@ class Submission:
     """The only files that the running client process declares and uploads. None means all."""
     adds_files: bool = False
     """Whether the first declaration lacked `subset_names`."""
+    instrument: str | None = None
 
 
 class SimulatedCamera:
@@ -66,7 +67,10 @@ class SimulatedCamera:
         self._checker = checker
 
     def create_submission(
-        self, kind: ObjectKind = ObjectKind.IMAGE, file_sizes: dict[str, int] = _FILE_SIZES
+        self,
+        kind: ObjectKind = ObjectKind.IMAGE,
+        file_sizes: dict[str, int] = _FILE_SIZES,
+        instrument: str | None = None,
     ) -> Submission:
         key = ObjectKey(kind, f"{kind}-{len(self.submissions)}")
         files = {}
@@ -76,13 +80,14 @@ class SimulatedCamera:
             files[name] = FileKey(key, name, size, digest)
             if self.renames_files:
                 self._checker.header_detectors[files[name]] = detector.partition(".")[0]
-        self._checker.replaced_references[key.object_id] = self._list_replaced_references()
-        self.submissions.append(Submission(key, files))
+        self._checker.replaced_references[key.object_id] = self._list_replaced_references(instrument)
+        self.submissions.append(Submission(key, files, instrument=instrument))
         return self.submissions[-1]
 
-    def _list_replaced_references(self) -> set[str]:
+    def _list_replaced_references(self, instrument: str | None) -> set[str]:
         """A reference that is submitted again may become the newest once more."""
         references = [item for item in self.submissions if item.key.kind is ObjectKind.REFERENCE]
+        references = [item for item in references if item.instrument == instrument]
         while references and not references.pop().is_finished:
             pass
         return {
@@ -151,7 +156,7 @@ class SimulatedCamera:
         if submission.declaration is None:
             submission.declaration = Declaration(
                 submission.key,
-                Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now),
+                Exposure(WALL_CLOCK_ORIGIN + self._scheduler.now, instrument=submission.instrument),
                 [
                     DeclaredFile(
                         name,

@@ -7,7 +7,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import ClusterConfig, LinkConfig, NodeConfig, Settings
+from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig, LinkConfig, NodeConfig, Settings
 from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_nodes
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.model.identifiers import NodeRole, ObjectKind
@@ -43,6 +43,7 @@ class SimulationOptions:
     has_bypass: bool = False
     """Adds a summit-main link."""
     settings: Settings = dataclasses.field(default_factory=Settings)
+    instruments: dict[str, InstrumentConfig] = dataclasses.field(default_factory=dict)
     tick_interval_s: float = 0.05
     max_sync_s: float = 0.002
 
@@ -54,7 +55,9 @@ def create_config(options: SimulationOptions) -> ClusterConfig:
         for node in plan_nodes(STANDARD_SITES, relay_count, options.gateways_per_site, options.ledger_counts)
     }
     bypass = {"summit-main": LinkConfig(("summit", "main"), cost=150)} if options.has_bypass else {}
-    return ClusterConfig(STANDARD_SITES, nodes, STANDARD_LINKS | bypass, options.settings)
+    return ClusterConfig(
+        STANDARD_SITES, nodes, STANDARD_LINKS | bypass, options.settings, instruments=options.instruments
+    )
 
 
 class SimulatedCluster:
