@@ -53,6 +53,12 @@ tests:
       - {series: 'polaris_problems{site="good", kind="detectors_lost"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="watcher_down"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="watcher_down"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="watcher_failing"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="watcher_failing"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="watcher_waiting"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="watcher_waiting"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="bad", kind="files_withheld"}', values: "1x40"}
+      - {series: 'polaris_problems{site="good", kind="files_withheld"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="disk_not_mounted"}', values: "1x40"}
       - {series: 'polaris_problems{site="good", kind="disk_not_mounted"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="bad", kind="relays_down"}', values: "1x40"}
@@ -96,6 +102,9 @@ tests:
           - {labels: '{alertname="PolarisDetectorsLost"}', value: 1}
           - {labels: '{alertname="PolarisSiteDown"}', value: 1}
           - {labels: '{alertname="PolarisWatcherDown"}', value: 1}
+          - {labels: '{alertname="PolarisWatcherFailing"}', value: 1}
+          - {labels: '{alertname="PolarisWatcherWaiting"}', value: 1}
+          - {labels: '{alertname="PolarisFilesWithheld"}', value: 1}
           - {labels: '{alertname="PolarisDiskNotMounted"}', value: 1}
           - {labels: '{alertname="PolarisRelaysDown"}', value: 1}
           - {labels: '{alertname="PolarisFilesUnavailable"}', value: 1}
@@ -109,6 +118,7 @@ tests:
       - {series: 'polaris_problems{site="good", kind="subtraction_failed"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="good", kind="publication_stalled"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="good", kind="images_partial"}', values: "0+0x40"}
+      - {series: 'polaris_problems{site="good", kind="files_withheld"}', values: "0+0x40"}
       - {series: 'polaris_problems{site="good", kind="detectors_lost"}', values: "0+0x40"}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 30m, exp_samples: []}

@@ -1,6 +1,7 @@
 """`polaris reprocess`."""
 
 import contextlib
+from collections.abc import AsyncIterator
 from typing import Annotated
 
 import typer
@@ -17,6 +18,7 @@ from polaris_relay.gateway_api.stream import FrameType
 from polaris_relay.health.problems import format_count
 from polaris_relay.model.batch_outcome import format_problem_counts
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
+from polaris_relay.model.supplements import WithheldAction
 
 app = create_app()
 
@@ -44,6 +46,13 @@ def reprocess_images(
             help="Default: the reference that the camera named, else the newest for the field and band."
         ),
     ] = None,
+    withheld_action: Annotated[
+        WithheldAction | None,
+        typer.Option(
+            "--withheld",
+            help="Publish the withheld files too, or only stop reporting them. Default selection: all.",
+        ),
+    ] = None,
     timeout_s: Annotated[
         float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait for each batch.")
     ] = reprocessing.DEFAULT_TIMEOUT_S,
@@ -55,32 +64,52 @@ def reprocess_images(
     Name one image, or select images as for `polaris images`. No detector's alerts are published twice.
     The exit status is 1 if a detector still has no alerts.
     """
-    has_selection = image_options.has_condition
+    selects_withheld = withheld_action is not None and image_id is None and not image_options.has_condition
+    has_selection = image_options.has_condition or selects_withheld
     if has_selection == (image_id is not None):
         raise typer.BadParameter("expected either IMAGE_ID or a selection, such as --problems any")
     config = load_config(config_path)
     results: list[reprocessing.Reprocessing] = []
     failed_ids: list[str] = []
 
+    async def iterate_ids(client: AsyncOperatorClient) -> AsyncIterator[str]:
+        """A site lists only the newest withheld images, so it is asked until it names no other."""
+        seen_ids, new_ids = set[str](), image_ids
+        while True:
+            for selected_id in new_ids:
+                yield selected_id
+            seen_ids.update(new_ids)
+            listed_ids = await reprocessing.list_withheld_images(client) if selects_withheld else []
+            if not (new_ids := [item for item in listed_ids if item not in seen_ids]):
+                return
+
     async def reprocess_in_order(client: AsyncOperatorClient) -> None:
-        for selected_id in image_ids:
+        async for selected_id in iterate_ids(client):
             try:
                 result = await reprocessing.reprocess_image(
-                    client, selected_id, reference_id=reference_id, timeout_s=timeout_s
+                    client,
+                    selected_id,
+                    reference_id=reference_id,
+                    withheld_action=withheld_action,
+                    timeout_s=timeout_s,
                 )
             except (InvalidInputError, NotFoundError, ConflictError) as error:
                 typer.echo(f"Error: {f'image {selected_id}: ' * has_selection}{error}", err=True)
                 failed_ids.append(selected_id)
                 continue
             results.append(result)
-            if not as_json:
+            if withheld_action is WithheldAction.DISMISS and not as_json:
+                typer.echo(f"image {selected_id}: its withheld files stay archived without alerts")
+            elif not as_json:
                 _print_result(result)
             if failures := result.list_failures():
                 typer.echo(f"Still without alerts: {format_problem_counts(failures)}", err=True)
                 failed_ids.append(selected_id)
 
     with contextlib.ExitStack() as stack:
-        if image_id is None:
+        if selects_withheld:
+            image_ids = []
+        elif image_id is None:
             images = stack.enter_context(image_options.list_images(get_gateway_access(config)))
             image_ids = list_exposure_ids(
                 [image for image in images if image.frame_type is FrameType.SCIENCE]

@@ -27,7 +27,7 @@ async def read_late_detectors(client: AsyncOperatorClient, status: ObjectStatus)
         for entry in manifest.entries
         if first is None or may_lack_detector_name(first, entry.file.name)
     }
-    return await _read_detectors(client, status, names)
+    return await _read_detectors(client, status, set() if status.summary.exposure.key else names)
 
 
 async def read_unpaired_detectors(client: AsyncOperatorClient, status: ObjectStatus) -> dict[str, str]:

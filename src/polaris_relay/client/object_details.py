@@ -162,6 +162,10 @@ def _collect_properties(
         "abandoned_files": newest.abandoned_files,
         "rival_ids": max((status.rival_ids for status in statuses.values()), key=len),
         "rival_files": max((status.rival_files for status in statuses.values()), key=len),
+        "withheld_files": [
+            f"{file.name} ({file.reason})"
+            for file in max(statuses.values(), key=lambda status: len(status.manifests)).withheld_files
+        ],
         "pinned_reference_id": first_manifest and first_manifest.reference_id,
         "pipeline_id": first_manifest and first_manifest.pipeline_id,
         "saved": summary.saved,

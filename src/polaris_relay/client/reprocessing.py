@@ -16,7 +16,13 @@ from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableErr
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import SupplementaryManifest
 from polaris_relay.model.rival_ids import get_supplemented_id
-from polaris_relay.model.supplements import RETRIED_STATUSES, ReprocessReply, ReprocessRequest, ReprocessState
+from polaris_relay.model.supplements import (
+    RETRIED_STATUSES,
+    ReprocessReply,
+    ReprocessRequest,
+    ReprocessState,
+    WithheldAction,
+)
 
 DEFAULT_TIMEOUT_S = 300.0
 _POLL_INTERVAL_S = 0.2
@@ -46,19 +52,35 @@ async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> li
     return (await request_retirement(client, reference_id)).sites
 
 
+async def list_withheld_images(client: AsyncOperatorClient) -> list[str]:
+    """Return the IDs of the newest few images of which a processing site withholds files."""
+    statuses = select_replies(
+        await client.query_sites(client.get_site_status, client.config.processing_sites)
+    )
+    return list(
+        dict.fromkeys(image_id for status in statuses.values() for image_id in status.withheld_reasons)
+    )
+
+
 async def reprocess_image(
     client: AsyncOperatorClient,
     image_id: str,
     *,
     reference_id: str | None = None,
+    withheld_action: WithheldAction | None = None,
     timeout_s: float = DEFAULT_TIMEOUT_S,
 ) -> Reprocessing:
     """Subtract the detectors of the image that have no alerts, and return when their batch is committed.
 
     The batch belongs to a new supplementary image. No detector's alerts are published twice, so the call
     is safe to repeat, also after the RetryableError that it raises when `timeout_s` has passed.
+    `withheld_action` first releases the image's withheld files, or only dismisses them.
     """
-    reprocessor = _Reprocessor(client, ObjectKey(ObjectKind.IMAGE, image_id), reference_id)
+    reprocessor = _Reprocessor(
+        client,
+        ObjectKey(ObjectKind.IMAGE, image_id),
+        ReprocessRequest(reference_id, withheld_action=withheld_action),
+    )
     try:
         async with asyncio.timeout(timeout_s):
             while (outcome := await reprocessor.advance_request()) is None:
@@ -71,10 +93,10 @@ async def reprocess_image(
 
 
 class _Reprocessor:
-    def __init__(self, client: AsyncOperatorClient, key: ObjectKey, reference_id: str | None) -> None:
+    def __init__(self, client: AsyncOperatorClient, key: ObjectKey, request: ReprocessRequest) -> None:
         self._client = client
         self._key = key
-        self._request = ReprocessRequest(reference_id)
+        self._request = request
         self._ledger: str | None = None
         self._created: ReprocessReply | None = None
         self.waiting_reason = "no site has answered"
@@ -152,5 +174,6 @@ class _Reprocessor:
             | await read_unpaired_detectors(client, images[site]),
             get_detector_keyword(client.config.get_keywords(images[site].summary.exposure.instrument)),
             statuses[summit].active_pipeline_id if summit in statuses else None,
+            self._request.withheld_action,
         )
         return await client.select_ledger(site)

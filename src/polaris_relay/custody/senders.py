@@ -48,6 +48,8 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     custody.ImageResolved: Sender.LOCAL_LEDGER,
     custody.ProcessRequest: Sender.LOCAL_LEDGER,
     custody.ProcessResults: Sender.LOCAL_RELAY,
+    custody.ComparisonRequest: Sender.LOCAL_LEDGER,
+    custody.ComparisonReply: Sender.LOCAL_RELAY,
     custody.ManifestList: Sender.REMOTE_RELAY,
     custody.ManifestDelivery: Sender.LEDGER | Sender.RELAY,
     custody.VerificationRequest: Sender.REMOTE_LEDGER,

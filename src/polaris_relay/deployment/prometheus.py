@@ -39,6 +39,7 @@ _IMAGE_KINDS = (
     ProblemKind.FILES_LOST,
     ProblemKind.SUBTRACTION_FAILED,
     ProblemKind.PUBLICATION_STALLED,
+    ProblemKind.FILES_WITHHELD,
     ProblemKind.IMAGES_PARTIAL,
     ProblemKind.DETECTORS_LOST,
 )

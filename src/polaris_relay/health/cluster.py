@@ -31,6 +31,8 @@ _REPLICA_PROBLEM_KINDS = (
     ProblemKind.OBJECT_STORE_FAILING,
     ProblemKind.STORAGE_FAILING,
     ProblemKind.WATCHER_DOWN,
+    ProblemKind.WATCHER_FAILING,
+    ProblemKind.WATCHER_WAITING,
 )
 """The problems that a ledger replica can have without its siblings knowing."""
 _OUTAGE_KINDS = (ProblemKind.NODE_DOWN, ProblemKind.RELAYS_DOWN, ProblemKind.LEDGER_MAJORITY_LOST)

@@ -20,6 +20,7 @@ class ProblemKind(enum.StrEnum):
     BATCHES_DIFFER = "batches_differ"
     ALERTS_NOT_DELIVERED = "alerts_not_delivered"
     WATCHER_DOWN = "watcher_down"
+    WATCHER_FAILING = "watcher_failing"
     PIPELINE_BROKEN = "pipeline_broken"
     STORAGE_FAILING = "storage_failing"
     DISK_NOT_MOUNTED = "disk_not_mounted"
@@ -39,6 +40,8 @@ class ProblemKind(enum.StrEnum):
     OBJECT_STORE_FAILING = "object_store_failing"
     DISK_FULL = "disk_full"
     SECOND_COPIES_MISSING = "second_copies_missing"
+    WATCHER_WAITING = "watcher_waiting"
+    FILES_WITHHELD = "files_withheld"
     IMAGES_PARTIAL = "images_partial"
     DETECTORS_LOST = "detectors_lost"
 
@@ -67,6 +70,17 @@ PROBLEM_DEFINITIONS = {
         "Start the watcher, or repair the camera's network or bundle. If the watcher is retired, run "
         "`polaris ingest --forget-watcher HOST:DIRECTORY`.",
         30,
+    ),
+    ProblemKind.WATCHER_FAILING: ProblemDefinition(
+        Severity.CRITICAL, "Remove the cause on the camera's host. The watcher retries by itself.", 0
+    ),
+    ProblemKind.WATCHER_WAITING: ProblemDefinition(
+        Severity.WARNING, "Make the camera finish and close the file, or write it under a temporary name."
+    ),
+    ProblemKind.FILES_WITHHELD: ProblemDefinition(
+        Severity.WARNING,
+        "Correct the camera's keys or the watcher's rule. `polaris reprocess --withheld release` publishes "
+        "the files, and `--withheld dismiss` leaves them archived.",
     ),
     ProblemKind.DISK_NOT_MOUNTED: ProblemDefinition(
         Severity.CRITICAL, "Stop the relay, empty its data directory, mount the disk and start the relay.", 0

@@ -31,6 +31,15 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
     for name in (name for name, is_up in status.watchers.items() if not is_up):
         message = f"The watcher {name} has stopped or cannot reach {site}: new images there are not submitted"
         yield create_problem(ProblemKind.WATCHER_DOWN, name, message)
+    for name, problems in status.watcher_problems.items():
+        if problems.error:
+            yield create_problem(
+                ProblemKind.WATCHER_FAILING, name, f"The watcher {name} fails: {problems.error}"
+            )
+        if problems.delay:
+            yield create_problem(
+                ProblemKind.WATCHER_WAITING, name, f"The watcher {name} waits: {problems.delay}"
+            )
     if status.unavailable_count:
         yield create_problem(ProblemKind.FILES_UNAVAILABLE, site, _describe_unavailable_files(config, status))
     for link in status.links:
@@ -175,6 +184,15 @@ def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[
         message = f"No batch for {count} past the {deadline_s:g} s deadline"
         yield create_problem(ProblemKind.PUBLICATION_STALLED, "images", message)
     yield from find_commit_waits(status)
+    if status.withheld_count:
+        examples = "; ".join(
+            f"{image_id} ({', '.join(f'{count} {reason}' for reason, count in counts.items())})"
+            for image_id, counts in status.withheld_reasons.items()
+        )
+        message = (
+            f"Files of {format_count(status.withheld_count, 'image')} are archived without alerts: {examples}"
+        )
+        yield create_problem(ProblemKind.FILES_WITHHELD, "images", message)
     if status.partial_count:
         message = f"Declared files are missing from {format_count(status.partial_count, 'partial image')}"
         yield create_problem(ProblemKind.IMAGES_PARTIAL, "images", message)

@@ -41,6 +41,7 @@ from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
+from polaris_relay.ledger.supplements.withholding import WithheldImages
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.api import VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
@@ -50,6 +51,7 @@ from polaris_relay.model.retirement import RetirementReply
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
 from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
 from polaris_relay.protocol.custody_messages import (
+    ComparisonReply,
     FilesLost,
     FilesStored,
     ImageResolved,
@@ -111,6 +113,7 @@ class LedgerCore:
         )
         self.offers = offers = ManifestOffers(context, manifests, holdings, inventories)
         self.contents = contents = ContentsIndex(context, manifests, batches.find_sequence)
+        self.withheld = WithheldImages(manifests, context.sets)
         self.references = references = ReferenceIndex(context, manifests, inventories)
         self.pipelines = pipelines = PipelineSelector(context, inventories)
         self.sequences = SequenceAllocator(context, manifests)
@@ -220,6 +223,8 @@ class LedgerCore:
                     self._migration.handle_report(source, message, now)
             case FilesStored(files):
                 self.publisher.handle_files_stored({file.object_key for file in files})
+            case ComparisonReply() as reply if self.supplements is not None:
+                self.supplements.comparer.handle_reply(reply)
             case ManifestRequest() as request:
                 self._manifest_sync.handle_request(source, request, now)
             case ManifestDelivery() as delivery:
@@ -398,6 +403,7 @@ class LedgerCore:
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
         self.context.timeline.record_manifest(manifest, now)
         self.contents.examine_object(manifest.object_key)
+        self.withheld.admit_manifest(manifest)
         self.losses.admit_manifest(manifest, now)
         if self.ingest is not None:
             self.ingest.handle_manifest(manifest)

@@ -55,6 +55,8 @@ class DurableSets:
     """The manifests of the other rivals, whose files get their alerts in rival images."""
     lookup_indexed = _DurableSet("lookup-indexed")
     """The manifests whose lookup keys are in the catalog."""
+    withheld = _DurableSet("withheld")
+    """The first manifest of each image that has withheld files."""
     searched = _DurableSet("searched")
     """Partial images for which no relay has a file that release 0.3.0 left out."""
     examined_for_owed_alerts = _DurableSet("examined-for-owed-alerts")

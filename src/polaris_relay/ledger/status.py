@@ -24,6 +24,7 @@ from polaris_relay.model.api import (
     SiteStatus,
     VerifyProblem,
     VerifyRequest,
+    WithheldFile,
 )
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import list_detector_problems
@@ -156,6 +157,10 @@ def get_object_status(
         else None,
         supplement_ids=core.manifests.list_supplement_ids(key),
         unsealed_files=unsealed_files,
+        withheld_files=[
+            WithheldFile(file.name, file.digest.hex(), reason)
+            for file, reason in core.withheld.list_files(key).items()
+        ],
         has_other_exposures=core.ingest is not None and core.ingest.has_other_exposures(key, contents),
         rival_ids=[item.object_id for item in core.manifests.list_rival_keys(key)],
         rival_files=sorted(
@@ -275,6 +280,8 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         ),
         is_full=inventory.is_full,
         lost_files=_list_lost_files(core),
+        withheld_count=len(core.withheld),
+        withheld_reasons=core.withheld.count_newest_reasons(),
         second_copy_count=_count_second_copies(core, inventory.duplicated),
         object_store_count=len((core.bucket.stored & core.manifests.images) - core.images.superseded)
         if core.context.config.sites[core.context.site].object_store

@@ -8,7 +8,7 @@ import msgspec
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.camera_clock import UnixTime
-from polaris_relay.model.file_origin import FileOrigin
+from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import (
     MAX_FILE_BYTES,
     Digest,
@@ -28,6 +28,7 @@ from polaris_relay.model.manifest import (
     convert_record,
 )
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.watchers import WatcherProblems
 
 TICKET_HEADER = "Polaris-Ticket"
 DIGEST_HEADER = "Polaris-Digest"
@@ -213,6 +214,12 @@ class StageEvent(msgspec.Struct, frozen=True):
     """Seconds after readout."""
 
 
+class WithheldFile(msgspec.Struct, frozen=True):
+    name: str
+    blake3: str
+    reason: WithheldReason
+
+
 class ObjectStatus(msgspec.Struct):
     """One ledger's view of an image or reference."""
 
@@ -233,6 +240,8 @@ class ObjectStatus(msgspec.Struct):
     """Which of `manifests` the committed batch belongs to."""
     supplement_ids: list[str] = []
     """The supplementary images, which hold alerts that the batch of this image lacks."""
+    withheld_files: list[WithheldFile] = []
+    """Science files that get no alerts until an operator releases them."""
     rival_files: list[str] = []
     """Science files of another exposure with this ID. They are archived, and get no alerts under this ID."""
     unheld_files: list[str] | None = None
@@ -356,6 +365,12 @@ class SiteStatus(msgspec.Struct):
     """The earliest readout time of the objects that this site is fetching."""
     watchers: dict[str, bool] = {}
     """Whether each camera's watcher is up, by HOST:DIRECTORY. Reported by the summit only."""
+    watcher_problems: dict[str, WatcherProblems] = {}
+    """Of the watchers that are up and have any."""
+    withheld_count: int = 0
+    """Images with withheld files."""
+    withheld_reasons: dict[str, dict[WithheldReason, int]] = {}
+    """For the newest of those by ID, the number of files by reason."""
 
 
 class VerifyRequest(msgspec.Struct):

@@ -157,6 +157,15 @@ class Contention(enum.IntEnum):
     """A coordinator or a readout host, which may be waiting for a milestone of the ID."""
 
 
+class Rulings(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What a processing site has decided about stored files of a keyed image, by their digests."""
+
+    reused: tuple[bytes, ...] = ()
+    """Withheld, because their pixels differ from those of the file that holds their slot."""
+    released: tuple[bytes, ...] = ()
+    dismissed: tuple[bytes, ...] = ()
+
+
 Readout = tuple[str, float]
 """The `camera_id` and the readout time of a declaration."""
 Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
@@ -232,6 +241,7 @@ class LateFilesManifest(_BaseManifest, frozen=True, kw_only=True, tag="late_file
     equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
     replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
     """Manifests with a file that was lost and then abandoned. `entries` has all their other files."""
+    rulings: Rulings | msgspec.UnsetType = msgspec.UNSET
     is_supplement: bool = True
     """Identifies this kind in the stored form."""
 
@@ -321,6 +331,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     contention: Contention | msgspec.UnsetType = msgspec.UNSET
     equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
     replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
+    rulings: Rulings | msgspec.UnsetType = msgspec.UNSET
 
 
 def convert_record(record: ManifestRecord | Manifest) -> Manifest:

@@ -40,6 +40,24 @@ def is_supplement_id(image_id: str) -> bool:
     return _SUFFIX_PATTERN.search(image_id) is not None
 
 
+class Comparison(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How a version differs from the file that holds its slot. A file that cannot be decoded does not."""
+
+    has_other_pixels: bool = False
+    """Beyond quantization."""
+    has_other_shape: bool = False
+    further_extensions: tuple[str, ...] = ()
+    """The names of the version's images after those that both files have."""
+
+
+class WithheldAction(enum.StrEnum):
+    """What an operator decides about the withheld files of an image."""
+
+    RELEASE = "release"
+    DISMISS = "dismiss"
+    """They stay archived without alerts, and health stops naming them. They can still be released."""
+
+
 class ReprocessRequest(msgspec.Struct, frozen=True):
     reference_id: str | None = None
     """By default the reference that the camera named, or else the newest one of the field and band."""
@@ -51,6 +69,7 @@ class ReprocessRequest(msgspec.Struct, frozen=True):
     """The keyword that `detectors` were read from. Without it, no unpaired file is renamed."""
     active_pipeline_id: str | None = None
     """The summit's active version, which the ledger may not know yet."""
+    withheld_action: WithheldAction | None = None
 
 
 class ReprocessState(enum.StrEnum):

@@ -14,12 +14,26 @@ COMPLETE_LOOKUP_KEY = "f" * 16
 _LOOKUP_KEYS_SEPARATOR = ";lookup="
 
 
+_Message = Annotated[str, msgspec.Meta(max_length=2000)]
+
+
+class WatcherProblems(msgspec.Struct, frozen=True, omit_defaults=True):
+    error: _Message | None = None
+    """A lasting failure to scan, journal, upload or write notices."""
+    delay: _Message | None = None
+    """Names a file that has stopped changing, and is still not complete or readable."""
+
+
 class WatcherIdentity(msgspec.Struct, frozen=True):
     host: Annotated[str, msgspec.Meta(min_length=1, max_length=255)]
     directory: Annotated[str, msgspec.Meta(min_length=1, max_length=4096)]
 
     def __str__(self) -> str:
         return f"{self.host}:{self.directory}"
+
+
+class WatcherHeartbeat(WatcherIdentity, frozen=True):
+    problems: WatcherProblems = WatcherProblems()
 
 
 class ImageLookup(msgspec.Struct, frozen=True):

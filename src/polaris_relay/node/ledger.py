@@ -79,6 +79,7 @@ class Ledger:
         self.require_admission()
         status = await self.driver.call_core(get_site_status)
         status.watchers = await self.watchers.update_states()
+        status.watcher_problems = self.watchers.list_problems()
         links: dict[str, list[LinkStatus]] = {}
         for node in status.nodes:
             if node.name == self._node_name:

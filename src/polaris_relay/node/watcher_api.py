@@ -15,7 +15,13 @@ from aiohttp import web
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, NotFoundError, RetryableError
-from polaris_relay.model.watchers import WATCHER_TIMEOUT_MULTIPLE, WATCHERS_PATH, WatcherIdentity
+from polaris_relay.model.watchers import (
+    WATCHER_TIMEOUT_MULTIPLE,
+    WATCHERS_PATH,
+    WatcherHeartbeat,
+    WatcherIdentity,
+    WatcherProblems,
+)
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.runtime.durable import convert_os_error, write_atomically
 from polaris_relay.security.credentials import CredentialRole
@@ -23,7 +29,7 @@ from polaris_relay.security.credentials import CredentialRole
 logger = logging.getLogger(__name__)
 
 _FILE_NAME = "watchers.json"
-_MAX_WATCHER_COUNT = 256
+_MAX_WATCHER_COUNT = 4096
 
 
 class _WatcherRecord(msgspec.Struct):
@@ -39,6 +45,8 @@ class WatcherApi:
         self._timeout_s = WATCHER_TIMEOUT_MULTIPLE * config.settings.link_timeout_s
         self._write_lock = asyncio.Lock()
         self._records = {str(record.identity): record for record in self._read_records()}
+        self._problems: dict[str, WatcherProblems] = {}
+        self._update_time = -math.inf
         self._stored_content = self._encode_records()
         self._heartbeat_times = {
             name: time.monotonic() if record.is_up else -math.inf for name, record in self._records.items()
@@ -52,6 +60,7 @@ class WatcherApi:
 
     async def update_states(self) -> dict[str, bool]:
         """Return whether each watcher is up, by name. A watcher that is down stays so after a restart."""
+        self._update_time = time.monotonic()
         for name, record in list(self._records.items()):
             record.is_up = time.monotonic() < self._heartbeat_times[name] + self._timeout_s
             if record.is_superseded and not record.is_up:
@@ -60,15 +69,29 @@ class WatcherApi:
             await self._store_records()
         return {name: record.is_up for name, record in self._records.items()}
 
+    def list_problems(self) -> dict[str, WatcherProblems]:
+        """Return the problems in the last heartbeat of each watcher that is up and has any, by name."""
+        return {
+            name: item
+            for name, item in self._problems.items()
+            if name in self._records and self._records[name].is_up
+        }
+
     async def _record_heartbeat(self, request: web.Request) -> web.Response:
-        identity = await read_json_body(request, WatcherIdentity)
+        heartbeat = await read_json_body(request, WatcherHeartbeat)
+        record = _WatcherRecord(identity := WatcherIdentity(heartbeat.host, heartbeat.directory))
         if (name := str(identity)) not in self._records:
             if len(self._records) >= _MAX_WATCHER_COUNT:
                 raise InvalidInputError(f"a ledger records at most {_MAX_WATCHER_COUNT} watchers")
-            for record in self._records.values():
-                record.is_superseded |= record.identity.host == identity.host
-        self._records[name], self._heartbeat_times[name] = _WatcherRecord(identity), time.monotonic()
-        await self.update_states()
+            for other in self._records.values():
+                other.is_superseded |= other.identity.host == identity.host
+        has_changed, now = self._records.get(name) != record, time.monotonic()
+        self._records[name], self._heartbeat_times[name] = record, now
+        self._problems.pop(name, None)
+        if heartbeat.problems != WatcherProblems():
+            self._problems[name] = heartbeat.problems
+        if has_changed or now > self._update_time + self._timeout_s:
+            await self.update_states()
         return web.Response(status=204)
 
     async def _forget_watcher(self, request: web.Request) -> web.Response:

@@ -15,6 +15,7 @@ from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.supplements import Comparison
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 
 FRAME_LENGTH = struct.Struct("<I")
@@ -42,6 +43,8 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     """By index, the reason for each extension that crashed an earlier attempt and is not run again."""
     science_copy_path: str | None = None
     """The relay's verified copy of the science file in memory, which the worker uses without hashing it."""
+    is_comparison: bool = False
+    """Compares the pixels of the two files, and runs no pipeline."""
 
 
 class FailureKind(enum.Enum):
@@ -63,6 +66,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     reason: str = ""
     extension_index: int | None = None
     """With a failure, the extension of a mosaic that the worker had started last."""
+    comparison: Comparison | None = None
 
 
 def encode_frame(message: Job | Reply | int | ImportRequest) -> bytearray:

@@ -22,6 +22,7 @@ from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.batch import DetectorResult, DetectorStatus, describe_failed_attempt
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.supplements import Comparison
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
 from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
 from polaris_relay.pipeline.processes import WorkerProcess, create_fork_server
@@ -187,6 +188,15 @@ class WorkerPool:
             raise RetryableError(reply.reason)
         return reply.cutouts
 
+    async def compare_files(
+        self, task: DetectorTask, version_path: Path, original_path: Path, order: Order
+    ) -> Comparison:
+        """Raises like `run_task`. Files that crash the worker count as different, so that one is named."""
+        reply = await self._submit_job(
+            Job(task, str(version_path), str(original_path), is_comparison=True), order
+        )
+        return reply.comparison or Comparison(has_other_pixels=reply.failure is FailureKind.CRASH)
+
     async def _submit_job(self, job: Job, order: Order, get_order: OrderGetter | None = None) -> Reply:
         if self._is_closed:
             raise RetryableError("the worker pool is closed")
@@ -195,7 +205,7 @@ class WorkerPool:
         if self._idle_workers:
             self._tasks.start_task(self._drain_queue(self._idle_workers.pop()))
         reply = await future
-        if job.cutout_positions is None:
+        if job.cutout_positions is None and not job.is_comparison:
             is_unavailable = reply.failure is FailureKind.UNAVAILABLE
             self._record_error(job.task.pipeline_id, reply.reason if is_unavailable else None)
         if reply.corrupt_file is not None:

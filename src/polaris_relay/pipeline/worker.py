@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
+from polaris_relay.pipeline.comparison import compare_files
 from polaris_relay.pipeline.cutouts import compute_cutouts
 from polaris_relay.pipeline.detection import MAX_REASON_LENGTH, run_pipeline
 from polaris_relay.pipeline.inputs import open_file_pair
@@ -49,6 +50,8 @@ def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> 
             open_file_pair(job.task, *paths, job.keywords, job.science_copy_path) as files,
             np.errstate(all="ignore"),
         ):
+            if job.is_comparison:
+                return Reply(comparison=compare_files(files))
             if job.cutout_positions is not None:
                 return Reply(cutouts=compute_cutouts(files, job.cutout_positions))
             pipeline = _get_pipeline(job.task.pipeline_id)

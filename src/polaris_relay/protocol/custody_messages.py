@@ -14,6 +14,7 @@ from polaris_relay.model.manifest import DecodedManifest, DetectorTask, convert_
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault
+from polaris_relay.model.supplements import Comparison
 from polaris_relay.protocol.network import Message, Priority
 
 MAX_MANIFESTS_PER_REQUEST = 128
@@ -391,3 +392,16 @@ class VerificationReply(Message, frozen=True):
     verified: SequenceSet
     unlisted_files: tuple[FileKey, ...] = ()
     """`Share.unlisted_files` of these objects."""
+
+
+class ComparisonRequest(Message, frozen=True):
+    """Asks the relay that holds `version` to compare its pixels with those of `original`."""
+
+    original: FileKey
+    version: FileKey
+
+
+class ComparisonReply(Message, frozen=True):
+    original: FileKey
+    version: FileKey
+    comparison: Comparison

@@ -1,4 +1,4 @@
-"""What the committed batches of an image and of its supplementary images still lack."""
+"""What the committed batches of an image without a key, and of its supplementary images, still lack."""
 
 from collections.abc import Iterable
 
@@ -7,18 +7,27 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry
 from polaris_relay.model.supplements import LOST_FILE_REASONS, LOST_REFERENCE_REASON, RETRIED_STATUSES
 
-_PUBLISHED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
+PUBLISHED_STATUSES = (DetectorStatus.OK, DetectorStatus.TRUNCATED)
 
 
-def _find_failed_extensions(result: DetectorResult) -> set[str]:
+def find_failed_extensions(result: DetectorResult) -> set[str]:
     """An extension that has an alert never counts as failed, whatever problem the pipeline reports for it."""
     failed = {p.extension for p in result.problems if p.extension and p.status in RETRIED_STATUSES}
     counts = zip(result.extension_names, result.extension_counts, strict=False)
     return failed - {name for name, count in counts if count}
 
 
+def find_lost_input(entry: FileEntry, result: DetectorResult) -> FileKey | None:
+    """Return the science or reference file whose absence has made `result` fail."""
+    if result.status is not DetectorStatus.FAILED:
+        return None
+    if result.reason in LOST_FILE_REASONS:
+        return entry.file
+    return entry.reference if result.reason == LOST_REFERENCE_REASON else None
+
+
 class Coverage:
-    """By file name, because a detector without a reference file may get another name when it is paired."""
+    """By file name: such an image has one file for each detector, whose name may change when it is paired."""
 
     def __init__(self, batches: Iterable[CommittedBatch]) -> None:
         self.attempted: dict[str, FileEntry] = {}
@@ -35,12 +44,10 @@ class Coverage:
             for result in batch.decode_batch().results:
                 if result.status is DetectorStatus.FAILED:
                     entry = self.attempted[file_names[result.detector]]
-                    if result.reason in LOST_FILE_REASONS:
-                        self.lost_files[entry.file.name] = entry.file
-                    elif result.reason == LOST_REFERENCE_REASON and entry.reference:
-                        self.lost_files[entry.file.name] = entry.reference
-                if result.status in _PUBLISHED_STATUSES:
-                    name, failed = file_names[result.detector], _find_failed_extensions(result)
+                    if lost_input := find_lost_input(entry, result):
+                        self.lost_files[entry.file.name] = lost_input
+                if result.status in PUBLISHED_STATUSES:
+                    name, failed = file_names[result.detector], find_failed_extensions(result)
                     self._failed_extensions[name] = self._failed_extensions.get(name, failed) & failed
 
     def list_published_entries(self) -> list[FileEntry]:

@@ -31,20 +31,26 @@ from polaris_relay.ledger.references.selection import (
     ReferenceIndex,
 )
 from polaris_relay.ledger.sequences import SequenceAllocator
+from polaris_relay.ledger.supplements.comparisons import FilePair, VersionComparer
 from polaris_relay.ledger.supplements.coverage import Coverage
 from polaris_relay.ledger.supplements.rivals import (
     convert_to_image,
     create_rival_manifest,
     find_resubmitted_digests,
 )
+from polaris_relay.ledger.supplements.slots import SlotCoverage, SupplementPlan, pair_named_files
+from polaris_relay.ledger.supplements.withholding import MergedRulings, list_withheld_files
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import (
     FileEntry,
     ImageManifest,
+    LateFilesManifest,
+    Manifest,
     ReferenceManifest,
     ReferenceSelection,
+    Rulings,
     SupplementaryManifest,
     get_parent_id,
 )
@@ -54,6 +60,7 @@ from polaris_relay.model.supplements import (
     ReprocessReply,
     ReprocessRequest,
     ReprocessState,
+    WithheldAction,
     format_supplement_id,
 )
 from polaris_relay.storage.batch_store import BatchStore
@@ -101,6 +108,22 @@ def _name_unpaired_entry(entry: FileEntry, request: ReprocessRequest) -> FileEnt
     return add_detector_card(entry, keyword, value) if keyword and is_renamed else entry
 
 
+def _describe_exposure(chain: SupplementChain, plan: SupplementPlan) -> ImageManifest:
+    """Return the chain's parent, with the labels of the exposure of `plan` if that reuses the key."""
+    parent, origin = chain.parent, plan.reused_origin
+    if origin is None:
+        return parent
+    readout_time = origin.readout_time or parent.exposure.readout_time
+    exposure = replace(parent.exposure, field=origin.field, band=origin.band, readout_time=readout_time)
+    is_named = parent.reference_selection is ReferenceSelection.NAMED
+    return replace(parent, exposure=exposure, reference_id=parent.reference_id if is_named else None)
+
+
+def _describe_creation(manifest: SupplementaryManifest) -> ReprocessReply:
+    detectors = sorted(entry.detector for entry in manifest.parent_entries if entry.detector)
+    return ReprocessReply(ReprocessState.CREATED, manifest.object_id, detectors)
+
+
 def _may_have_batch(rival: ObjectContents, winner: ImageManifest) -> bool:
     """Whether an earlier release may have committed `rival` with another partner than that of `winner`."""
     partners = {manifest.partner for manifest in rival.manifests if isinstance(manifest, ImageManifest)}
@@ -140,6 +163,9 @@ class SupplementSealer:
         """Unexamined manifests whose batch has a failed detector."""
         self._lost_files: dict[SequenceNumber, list[FileKey]] = {}
         """Manifests that are examined again when one of these files is stored, in the order of polling."""
+        self.comparer = VersionComparer(context.outbox)
+        self._awaited_pairs: dict[SequenceNumber, set[FilePair]] = {}
+        """Manifests that are examined again when one of these comparisons has its result."""
 
     def handle_tick(self, now: float) -> None:
         """Examine the image manifests whose batch has a failure, or that have no batch of their own."""
@@ -147,11 +173,18 @@ class SupplementSealer:
             return
         self._scan_time = now + _SCAN_INTERVAL_S
         self._poll_lost_files()
+        self.comparer.send_requests(self._holdings.reports, now)
+        if self.comparer.take_progress():
+            self._awaited_pairs = {
+                sequence: pairs
+                for sequence, pairs in self._awaited_pairs.items()
+                if not self.comparer.has_any_result(pairs)
+            }
         candidates = self._manifests.sequences - self._manifests.references - self._images.without_local_batch
         candidates -= self._context.sets.examined_for_owed_alerts
         self._find_failures(candidates & self._batches.decided)
         candidates -= self._batches.decided - self._with_failures
-        candidates -= SequenceSet.from_numbers(self._lost_files)
+        candidates -= SequenceSet.from_numbers([*self._lost_files, *self._awaited_pairs])
         queue = self._unscanned & candidates or candidates
         sequences = list(itertools.islice(reversed(queue), _MANIFESTS_PER_SCAN))
         self._unscanned = queue - SequenceSet.from_numbers(sequences)
@@ -166,13 +199,20 @@ class SupplementSealer:
         if not (manifests := self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
             raise NotFoundError(f"site {self._context.site} knows no image {image_id!r}")
         parent_id = get_supplemented_id(manifests[0]) or image_id
+        if request.withheld_action:
+            self._rule_on_withheld_files(parent_id, request)
+        if request.withheld_action is WithheldAction.DISMISS:
+            return ReprocessReply(ReprocessState.COMPLETE, parent_id)
         chain = self._load_chain(parent_id)
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
-        parent, coverage = chain.parent, Coverage(chain.batches)
+        parent = chain.parent
         if not parent.exposure.is_science:
             frame_type = "a calibration frame" if parent.exposure.is_calibration else "archive-only"
             raise ConflictError(f"image {parent_id} is {frame_type}, which yields no alerts")
+        if parent.exposure.key:
+            return self._reprocess_slots(chain, request)
+        coverage = Coverage(chain.batches)
         entries = [
             *coverage.attempted.values(),
             *self._list_late_entries(parent, coverage, request.detectors),
@@ -186,6 +226,13 @@ class SupplementSealer:
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent_id)
         self._check_preconditions()
+        reference, pipeline_id = self._select_requested_inputs(parent, request)
+        manifest = self._seal_files(chain, coverage, entries, reference, pipeline_id, request.reference_id)
+        return _describe_creation(manifest)
+
+    def _select_requested_inputs(
+        self, parent: ImageManifest, request: ReprocessRequest
+    ) -> tuple[ReferenceManifest, str]:
         pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline(
             parent.exposure.instrument, request.active_pipeline_id
         )
@@ -194,19 +241,18 @@ class SupplementSealer:
         if (reference := self._select_reference(parent, request.reference_id)) is None:
             raise NotFoundError(
                 f"no reference matches field={parent.exposure.field!r} band={parent.exposure.band!r} "
-                f"instrument={parent.exposure.instrument!r} of image {parent_id}: add one, or name one "
-                "with `polaris reprocess --reference-id`"
+                f"instrument={parent.exposure.instrument!r} of image {parent.object_id}: add one, or name "
+                "one with `polaris reprocess --reference-id`"
             )
-        manifest = self._seal_supplement(
-            chain, coverage, entries, reference, pipeline_id, request.reference_id
-        )
-        detectors = sorted(entry.detector for entry in manifest.parent_entries if entry.detector)
-        return ReprocessReply(ReprocessState.CREATED, chain.next_key.object_id, detectors)
+        return reference, pipeline_id
 
     def pair_supplement(
         self, manifest: SupplementaryManifest, reference: ReferenceManifest
     ) -> tuple[FileEntry, ...]:
         """Pair the files of `manifest` with `reference`. Raises RetryableError without earlier batches."""
+        if manifest.exposure.key:
+            is_lone_image = [bool(entry.reference) for entry in manifest.parent_entries] == [True]
+            return pair_named_files(manifest.parent_entries, reference, is_lone_image=is_lone_image)
         if (parent_id := get_supplemented_id(manifest)) is None:
             return _pair_with_parent(
                 convert_to_image(manifest), Coverage([]), manifest.parent_entries, reference
@@ -223,7 +269,12 @@ class SupplementSealer:
             manifest = self._manifests.get_manifest(sequence)
             summary = self._batches.get_summary(manifest.object_id) if manifest else None
             losses = summary.outcome.losses if summary and summary.outcome else ()
-            if summary is None or any(loss.status is DetectorStatus.FAILED for loss in losses):
+            has_versions = manifest is not None and any(entry.archived_detector for entry in manifest.entries)
+            if (
+                summary is None
+                or has_versions
+                or any(loss.status is DetectorStatus.FAILED for loss in losses)
+            ):
                 self._with_failures = self._with_failures.with_number(sequence)
             else:
                 self._mark_examined(sequence)
@@ -255,6 +306,9 @@ class SupplementSealer:
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return
         self._check_preconditions()
+        if chain.parent.exposure.key:
+            self._publish_owed_slots(sequence, chain)
+            return
         coverage = Coverage(chain.batches)
         if self._seal_owed_files(chain, coverage) or self._seal_rival_images(chain):
             return
@@ -262,6 +316,99 @@ class SupplementSealer:
             self._lost_files[sequence] = list(coverage.lost_files.values())
         else:
             self._mark_examined(sequence)
+
+    def _publish_owed_slots(self, sequence: SequenceNumber, chain: SupplementChain) -> None:
+        if not chain.parent.exposure.is_science:
+            self._mark_examined(sequence)
+            return
+        coverage = self._cover_slots(chain, self._select_default_inputs(chain.parent)[0], ReprocessRequest())
+        plan = coverage.plan_supplement(self._find_stored_files(coverage.lost_files.values()), is_retry=False)
+        primary = self._context.config.get_site(SiteRole.PRIMARY)
+        if plan.entries:
+            self._seal_plan(chain, plan, *self._select_default_inputs(_describe_exposure(chain, plan)))
+        # The standby site evicts files, so it compares only those that the primary site cannot be sent.
+        elif coverage.awaited_pairs and (
+            self._context.site == primary or primary not in self._inventories.reachable_sites
+        ):
+            self.comparer.request_comparisons(sorted(coverage.awaited_pairs))
+            self._awaited_pairs[sequence] = coverage.awaited_pairs
+        elif coverage.lost_files:
+            self._lost_files[sequence] = list(coverage.lost_files.values())
+        else:
+            self._mark_examined(sequence)
+
+    def _reprocess_slots(self, chain: SupplementChain, request: ReprocessRequest) -> ReprocessReply:
+        self._check_preconditions()
+        coverage = self._cover_slots(
+            chain, self._select_reference(chain.parent, request.reference_id), request
+        )
+        if (plan := coverage.plan_supplement((), is_retry=True)).entries:
+            inputs = self._select_requested_inputs(_describe_exposure(chain, plan), request)
+            return _describe_creation(self._seal_plan(chain, plan, *inputs, request.reference_id))
+        if coverage.awaited_pairs:
+            self.comparer.request_comparisons(sorted(coverage.awaited_pairs))
+            raise RetryableError(
+                f"{len(coverage.awaited_pairs)} versions are being compared with their originals"
+            )
+        return ReprocessReply(ReprocessState.COMPLETE, chain.parent.object_id)
+
+    def _cover_slots(
+        self, chain: SupplementChain, reference: ReferenceManifest | None, request: ReprocessRequest
+    ) -> SlotCoverage:
+        """Also withhold the files that turn out to be of another exposure."""
+        parent = chain.parent
+        contents = self._contents.merge_manifests(parent.object_key, parent.sequence)
+        rulings = MergedRulings(self._manifests.list_manifests(parent.object_key))
+        entries = [entry for manifest in contents.manifests for entry in manifest.entries]
+        coverage = SlotCoverage(
+            chain.batches,
+            entries,
+            rulings,
+            reference,
+            self.comparer,
+            contents.dropped_files,
+            lambda entry: _name_unpaired_entry(entry, request),
+        )
+        if coverage.reused_digests:
+            self._seal_rulings(parent, Rulings(reused=tuple(sorted(coverage.reused_digests))))
+        return coverage
+
+    def _rule_on_withheld_files(self, image_id: str, request: ReprocessRequest) -> None:
+        manifests = self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))
+        is_release = request.withheld_action is WithheldAction.RELEASE
+        files = list_withheld_files(manifests, includes_dismissed=is_release)
+        if digests := tuple(sorted({file.digest for file in files})):
+            self._find_requested_reference(request.reference_id)  # A mistyped ID must release nothing.
+            self._seal_rulings(
+                manifests[0], Rulings(released=digests) if is_release else Rulings(dismissed=digests)
+            )
+
+    def _seal_rulings(self, image: Manifest, rulings: Rulings) -> None:
+        sequence = self._sequences.create_sequence(needs_batch=False)
+        self._manifests.add_manifest(
+            LateFilesManifest(
+                sequence=sequence, object_key=image.object_key, exposure=image.exposure, rulings=rulings
+            )
+        )
+        logger.warning(
+            "sealed rulings on %s: reused_count=%d released_count=%d dismissed_count=%d",
+            *(image.object_key, len(rulings.reused), len(rulings.released), len(rulings.dismissed)),
+            extra={"image_id": image.object_id},
+        )
+
+    def _seal_plan(
+        self,
+        chain: SupplementChain,
+        plan: SupplementPlan,
+        reference: ReferenceManifest | None,
+        pipeline_id: str,
+        requested_id: str | None = None,
+    ) -> SupplementaryManifest:
+        paired = pair_named_files(plan.entries, reference, is_lone_image=plan.is_lone_image)
+        parent = _describe_exposure(chain, plan)
+        return self._seal_supplement(
+            chain, parent, paired, plan.extensions, reference, pipeline_id, requested_id
+        )
 
     def _seal_rival_images(self, chain: SupplementChain) -> bool:
         """Seal the next image that a rival of the chain's parent is owed. Return whether any is owed."""
@@ -309,6 +456,10 @@ class SupplementSealer:
                 replace(entry, detector=None, reference=None) if entry.file.digest in digests else entry
                 for entry in entries
             ]
+        self._seal_files(chain, coverage, entries, *self._select_default_inputs(parent))
+        return True
+
+    def _select_default_inputs(self, parent: ImageManifest) -> tuple[ReferenceManifest | None, str]:
         pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         # Without any reference, the batch names the files and the reason.
         reference = pinned or self._select_reference(parent, None)
@@ -316,8 +467,7 @@ class SupplementSealer:
         pipeline_id = parent.pipeline_id
         if pipeline_id is None or (installed_ids and pipeline_id not in installed_ids):
             pipeline_id = self._pipelines.get_active_pipeline(parent.exposure.instrument)
-        self._seal_supplement(chain, coverage, entries, reference, pipeline_id)
-        return True
+        return reference, pipeline_id
 
     def _find_resubmitted_digests(self, rival: ObjectContents, *, is_amended: bool) -> set[bytes]:
         """Raises RetryableError while this ledger may lack a manifest that the summit sealed before `rival`.
@@ -377,21 +527,25 @@ class SupplementSealer:
                 "cannot select a pipeline: no other voting site has answered since the start"
             )
 
+    def _find_requested_reference(self, reference_id: str | None) -> ReferenceManifest | None:
+        if reference_id is None:
+            return None
+        validate_identifier(reference_id, "reference ID")
+        if (reference := self._references.find_named_reference(reference_id)) is None:
+            raise NotFoundError(
+                f"reference {reference_id!r} is retired, or unknown at site {self._context.site}"
+            )
+        return reference
+
     def _select_reference(self, parent: ImageManifest, reference_id: str | None) -> ReferenceManifest | None:
-        exposure = parent.exposure
-        if reference_id is not None:
-            validate_identifier(reference_id, "reference ID")
-            if (reference := self._references.find_named_reference(reference_id)) is None:
-                raise NotFoundError(
-                    f"reference {reference_id!r} is retired, or unknown at site {self._context.site}"
-                )
+        if reference := self._find_requested_reference(reference_id):
             return reference
         pinned = self._references.find_named_reference(parent.reference_id) if parent.reference_id else None
         if pinned is not None and parent.reference_selection is ReferenceSelection.NAMED:
             return pinned
-        return self._references.find_newest_reference(exposure) or pinned
+        return self._references.find_newest_reference(parent.exposure) or pinned
 
-    def _seal_supplement(
+    def _seal_files(
         self,
         chain: SupplementChain,
         coverage: Coverage,
@@ -400,14 +554,27 @@ class SupplementSealer:
         pipeline_id: str,
         requested_id: str | None = None,
     ) -> SupplementaryManifest:
+        paired = _pair_with_parent(chain.parent, coverage, entries, reference)
+        extensions = {e.detector: coverage.list_retried_extensions(e) for e in paired if e.detector}
+        return self._seal_supplement(
+            chain, chain.parent, paired, extensions, reference, pipeline_id, requested_id
+        )
+
+    def _seal_supplement(
+        self,
+        chain: SupplementChain,
+        parent: ImageManifest,
+        paired: tuple[FileEntry, ...],
+        extensions: dict[str, tuple[str, ...]],
+        reference: ReferenceManifest | None,
+        pipeline_id: str,
+        requested_id: str | None,
+    ) -> SupplementaryManifest:
         """`requested_id` is the reference that the operator has named."""
-        parent = chain.parent
-        paired = _pair_with_parent(parent, coverage, entries, reference)
         named_id = requested_id or (
             parent.reference_id if parent.reference_selection is ReferenceSelection.NAMED else None
         )
         is_named = reference is not None and reference.object_id == named_id
-        extensions = {e.detector: coverage.list_retried_extensions(e) for e in paired if e.detector}
         manifest = SupplementaryManifest(
             sequence=self._sequences.create_sequence(needs_batch=True),
             object_key=chain.next_key,
@@ -423,5 +590,5 @@ class SupplementSealer:
         )
         self._manifests.add_manifest(manifest)
         extra = {"image_id": parent.object_id}
-        logger.warning("sealed %s: detector_count=%d", chain.next_key, len(entries), extra=extra)
+        logger.warning("sealed %s: detector_count=%d", chain.next_key, len(paired), extra=extra)
         return manifest
