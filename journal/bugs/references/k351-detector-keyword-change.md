@@ -1,6 +1,6 @@
 # K351: Files pair with another detector's reference after a change of `keywords.detector`
 
-**Found by.** An independent tester, at e4ab00d. **Partly fixed.**
+**Found by.** An independent tester, at e4ab00d. **Fixed in the last section.**
 
 **Symptom.** `CCDNUM` counts from 1 and `SLOT` from 0. After `detector = "SLOT"` was set, the late files of an image were subtracted from the neighboring detectors' files of its reference.
 `builtin-1` refused those pairs. A plug-in that does not register published their alerts.
@@ -18,3 +18,17 @@ A full fix records the keywords in declarations and manifests. That format chang
 **Test.** `tests/ledger/test_pairing.py`: `test_late_file_with_another_detector_keyword_waits_for_a_reference_with_it`, and the expected failure `test_change_of_the_detector_keyword_pairs_no_file_with_another_detector`.
 
 **Cost.** Such late files need a new reference and `reprocess`, even if the two keywords have equal values.
+
+## The fix: cards, not names
+
+Declarations and manifests now store the keyword of each value (`header_keywords`), and a client stores the common cards even if
+`keywords.detector` is set. Files pair by the first distinguishing keyword that both have. The late files above pair with their own reference
+files by `CCDNUM`, so `_unpair_other_keywords` and its cost are gone, and the expected failure passes.
+
+My first rule compared different keywords only if both were common ones. K353's test refutes it: its images have only `SLOT`, and its
+reference only `DETECTOR`. Values of different keywords are compared when the image is known to lack the reference's keyword, which holds for
+each keyword that every client reads.
+
+A reference of release 0.6.0 with a single value does not say whether that is `DETECTOR` or a configured keyword. It pairs by name, as before.
+Refusing it when both readings match would stop the alerts of a survey that has changed nothing, and choosing the reading with more matches
+is a guess that a permutation defeats. The manual says to register such a reference again when the table changes.

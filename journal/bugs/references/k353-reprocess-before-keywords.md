@@ -1,4 +1,4 @@
-# K353: `reprocess` could not pair an image from before `keywords.detector` was set (partly open)
+# K353: `reprocess` could not pair an image from before `keywords.detector` was set
 
 **Found by.** An independent tester, at e4ab00d.
 
@@ -15,3 +15,6 @@
 **Open.** An independent tester found that one `reprocess` with a wrong keyword stores that keyword's names. The files are then no longer named by their file names, so a corrected keyword is not read,
 and each later `reprocess` exits with status 1. No fix was attempted: renaming files that have a header's name risks K351. The expected failure is
 `test_reprocessing_names_unpaired_files_again_after_a_wrong_detector_keyword`.
+
+**Closed.** An entry now records the keyword of each name (K351). `reprocess` reads the configured card from each unpaired file that was stored
+without it, and replaces an earlier configured card. That cannot pair another detector, because files pair by equal keywords. The expected failure passes.
