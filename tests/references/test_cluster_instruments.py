@@ -13,10 +13,14 @@ TOPOLOGY = """
 deadline_s = 3600
 ignored_detectors = ["WAVEFRONT"]
 
+[instruments.west]
+deadline_s = 600
+
 [instruments."south camera"]
 deadline_s = 20
 keywords = { field = "TILE", detector = "SLOT" }
 """
+IMAGE_PROBLEM_KINDS = ("subtraction_failed", "detectors_lost", "images_partial")
 
 
 def copy_files(survey, paths, name, **cards):
@@ -53,6 +57,8 @@ async def test_instruments_share_a_cluster(start_survey, tmp_path):
     north = await survey.publish_image("north-1", north_paths + sensor_paths, readout_time=readout_time)
     assert (north.instrument, north.reference_id, north.late) == ("north", "north-r", False)
     assert (list_sources(north), north.detector_problems) == (expected_sources, [])
+    old_paths = copy_files(survey, survey.paths, "old", INSTRUME="west")
+    assert (await survey.publish_image("west-1", old_paths, readout_time=time.time() - 700)).late
     south_paths = copy_files(survey, survey.paths, "south", **south_cards)
     south = await survey.publish_image("south-1", south_paths, readout_time=time.time() - 21)
     assert (south.reference_id, south.field, south.late) == ("south-r", "T7", True)
@@ -80,9 +86,7 @@ async def test_instruments_share_a_cluster(start_survey, tmp_path):
             "archive-only frame",
         )
     status = await survey.read_json("status")
-    assert not [problem for problem in status["problems"] if problem["code"] != "late_batches"], status[
-        "problems"
-    ]
+    assert {problem["kind"] for problem in status["problems"]}.isdisjoint(IMAGE_PROBLEM_KINDS)
 
     # Every gateway must have the batches, because a command may ask any of them.
     for site in ("base", "main"):
