@@ -1,11 +1,14 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.cli.report import _print_instruments
 from polaris_relay.cli.time_range import parse_time_range
 from polaris_relay.client.listing import Listing, merge_summaries
 from polaris_relay.client.report import create_report
+from polaris_relay.config.cluster import InstrumentConfig
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
+from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
@@ -21,7 +24,10 @@ SITES = ["summit", "base", "main", "archive"]
 
 
 def create_summary(image_id: str, readout_time: float, latency_s: float | None) -> ObjectSummary:
-    batch = None if latency_s is None else BatchSummary("00", 10, "main", readout_time + latency_s)
+    batch = None
+    if latency_s is not None:
+        delivery = Delivery(latency_s, is_on_time=latency_s < 60)
+        batch = BatchSummary("00", 10, "main", readout_time + latency_s, delivery=delivery)
     copies = dict.fromkeys(SITES, CopyState.HELD)
     return ObjectSummary(
         ObjectKey(ObjectKind.IMAGE, image_id), Exposure(readout_time), 5, copies, True, batch
@@ -35,6 +41,30 @@ def test_overdue_image_lowers_the_on_time_share_and_a_fresh_one_does_not(config)
     assert report.on_time_share == pytest.approx(1 / 3)
     assert (report.late_image_ids, report.pending_image_ids) == (["late"], ["overdue", "fresh"])
     assert report.latency_s == {"p50": 2, "p99": 61, "max": 61}
+
+
+def test_each_instrument_has_its_own_deadline_and_the_worst_are_printed_first(config, capsys):
+    config = replace(config, instruments={"fast": InstrumentConfig(deadline_s=20)})
+    latencies_s = {f"camera-{index}": 30 for index in range(1248)} | {"mosaic": 50, "fast": 30}
+    images = [
+        replace(create_summary(name, 1, latency_s), exposure=Exposure(1, instrument=name))
+        for name, latency_s in latencies_s.items()
+    ]
+    report = create_report(config, Listing(images, {}), [], since=0, until=100, wall_time=100)
+    assert (report.late_image_ids, report.deadline_s, len(report.instruments)) == (["fast"], None, 1250)
+    _print_instruments(report)
+    _, first, second, *others = capsys.readouterr().out.splitlines()
+    assert first.split()[:4] + second.split()[:4] == [
+        "fast",
+        "20",
+        "s",
+        "30.00",
+        "mosaic",
+        "60",
+        "s",
+        "50.00",
+    ]
+    assert len(others) < 20 and "1,235 more" in others[-1]
 
 
 def test_batch_that_waited_for_a_quorum_is_late_whatever_the_clock_of_its_site():
@@ -67,7 +97,7 @@ def test_latency_metric_counts_a_batch_that_waited_across_a_restart():
     cluster.advance_past_failover()
     cluster.network.filters.remove(replies)
     cluster.wait_for_convergence()
-    (latency_s,) = cluster.ledgers[BASE].machine.commit_latencies
+    ((latency_s, _),) = cluster.ledgers[BASE].machine.commit_latencies
     assert latency_s > 70
 
 

@@ -1,4 +1,4 @@
-"""The intervals in which a processing ledger has contact with no gateway, on a virtual clock."""
+"""The records of gateway outages and of delivery times, on a virtual clock."""
 
 import pytest
 
@@ -36,16 +36,6 @@ def test_pause_of_a_ledger_replica_is_no_outage():
     assert list_delivery_outages(cluster) == []
 
 
-def test_other_sites_keep_a_copy_of_the_outage():
-    cluster = RecordingCluster(Scope.SYSTEM)
-    for action in ("pause_process", "resume_process"):
-        for gateway in cluster.gateways.values():
-            getattr(gateway, action)()
-        cluster.scheduler.advance_clock(10)
-    (outage,) = list_delivery_outages(cluster)
-    assert all(outage in ledger.machine.outages.list_outages() for ledger in cluster.ledgers.values())
-
-
 def list_reconciled_outages(cluster):
     records = [item for ledger in cluster.ledgers.values() for item in ledger.machine.outages.list_outages()]
     return [item for item in reconcile_outages(records) if item.link == get_delivery_outage_name("main")]
@@ -65,21 +55,6 @@ def test_outage_continues_after_a_restart_if_the_other_site_saw_a_gateway_before
     cluster.ledgers[MAIN].start_process()
     cluster.scheduler.advance_clock(5)
     assert [outage.end_time for outage in list_reconciled_outages(cluster)] == [None]
-
-
-@pytest.mark.parametrize("remaining_s", [0, 10])
-def test_outage_is_recorded_although_its_site_loses_its_disk_before_the_end(remaining_s):
-    cluster = RecordingCluster(Scope.SYSTEM)
-    for gateway in cluster.gateways.values():
-        gateway.pause_process()
-    cluster.scheduler.advance_clock(10)
-    cluster.lose_disk(MAIN)
-    cluster.scheduler.advance_clock(remaining_s)
-    for gateway in cluster.gateways.values():
-        gateway.resume_process()
-    cluster.scheduler.advance_clock(10)
-    (outage,) = list_reconciled_outages(cluster)
-    assert outage.end_time - outage.start_time == pytest.approx(10 + remaining_s, abs=1)
 
 
 def test_outage_ends_when_the_first_replica_sees_a_gateway():
@@ -126,26 +101,12 @@ def restart_gateways(cluster):
 def get_reported_delivery_time(cluster):
     cluster.scheduler.advance_clock(3)
     summit = cluster.ledgers[SUMMIT]
-    records = [item for ledger in cluster.ledgers.values() for item in ledger.machine.outages.list_outages()]
     summaries = list_objects(summit.machine, ObjectKind.IMAGE, None, None, 1)
-    (image,) = evaluate_images(
-        cluster.config, summaries, reconcile_outages(records), [], summit.get_wall_time()
-    )
+    (image,) = evaluate_images(cluster.config, summaries, summit.get_wall_time())
     return image.summary.exposure.readout_time + image.elapsed_s
 
 
-@pytest.mark.parametrize(
-    "outage_s",
-    [
-        6,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K81: no other site has the outage's start yet"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("outage_s", [6, 0])
 def test_latency_includes_an_outage_in_which_the_site_loses_its_disk(outage_s):
     cluster = commit_without_gateways()
     cluster.scheduler.advance_clock(outage_s)
@@ -274,3 +235,35 @@ def test_latency_ends_at_a_site_that_was_down_during_the_outage():
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
     cluster.ledgers[MAIN].start_process()
     assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=2)
+
+
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_every_ledger_keeps_the_first_delivery_through_disk_losses(ledger_count):
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_count=ledger_count)
+    cluster.gateways[BASE_GATEWAY].crash_process()
+    image_id = cluster.submit_object().key.object_id
+    cluster.wait_until(lambda: cluster.gateways[MAIN_GATEWAY].batches.durable, "the batch")
+    expected = cluster.gateways[MAIN_GATEWAY].batches.get_summary(image_id).delivery
+    assert expected.is_on_time
+    cluster.scheduler.advance_clock(100)
+    cluster.gateways[BASE_GATEWAY].start_process()
+    cluster.gateways[MAIN_GATEWAY].replace_disk(None)
+    cluster.gateways[MAIN_GATEWAY].start_process()
+    for name in (MAIN, SUMMIT):
+        cluster.lose_disk(name)
+        cluster.wait_for_convergence()
+    cluster.scheduler.advance_clock(3)
+    assert {item.batches.get_summary(image_id).delivery for item in cluster.ledgers.values()} == {expected}
+
+
+def test_record_that_no_ledger_has_received_survives_a_restart_of_the_gateway():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    gateway = cluster.gateways[MAIN_GATEWAY]
+    cluster.gateways[BASE_GATEWAY].crash_process()
+    cluster.submit_object()
+    cluster.wait_until(lambda: gateway.batches.durable, "the batch")
+    delivery_time = cluster.ledgers[SUMMIT].get_wall_time()
+    gateway.crash_process()
+    cluster.scheduler.advance_clock(100)
+    gateway.start_process()
+    assert get_reported_delivery_time(cluster) == pytest.approx(delivery_time, abs=0.5)

@@ -9,7 +9,8 @@ from polaris_relay.health.timeliness import compute_timeliness, evaluate_images,
 from polaris_relay.model.api import BatchInputs, BatchSummary, LinkStatus, NodeStatus, SiteStatus
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
-from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name
+from polaris_relay.model.deliveries import UNDELIVERED, Delivery
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from tests.client.test_report import create_summary
 
@@ -99,24 +100,42 @@ def test_backlog_has_the_mean_size_once_for_each_image_without_a_manifest(report
 
 
 @pytest.mark.parametrize(
-    ("site", "end_time", "silent_sites", "expected"),
+    ("commit_latency_s", "delivery", "expected_state", "expected_share"),
     [
-        ("main", None, [], "undelivered"),
-        ("main", 130, [], "on_time"),
-        ("main", 170, [], "late"),
-        ("base", 170, [], "on_time"),
-        ("base", 170, ["main"], "late"),
+        (2, UNDELIVERED, "undelivered", "0%"),
+        (2, Delivery(30, is_on_time=True), "on_time", "100%"),
+        (2, Delivery(70), "late", "0%"),
+        (2, Delivery(30), "unknown", "unknown"),
+        (2, None, "unknown", "unknown"),
+        (70, None, "late", "0%"),
     ],
 )
-def test_batch_counts_from_the_end_of_its_sites_gateway_outage(site, end_time, silent_sites, expected):
-    outages = [LinkOutage(get_delivery_outage_name(site), 90, end_time)]
-    (image,) = evaluate_images(CONFIG, [create_summary("a", 100, 2)], outages, silent_sites, wall_time=200)
-    assert image.state == expected
+def test_only_a_recorded_delivery_is_on_time(commit_latency_s, delivery, expected_state, expected_share):
+    summary = create_summary("a", 100, commit_latency_s)
+    summary.batch = replace(summary.batch, delivery=delivery)
+    images = evaluate_images(CONFIG, [summary], wall_time=200)
+    assert images[0].state == expected_state
+    assert format_share(compute_timeliness(CONFIG, images, [], since=0, until=200)) == expected_share
+
+
+def test_only_science_images_count_toward_the_share_and_the_latency():
+    sidecars = create_summary("sidecars", 4, 1)
+    sidecars.batch = replace(sidecars.batch, outcome=BatchOutcome(0, 0))
+    images = [
+        create_summary("science", 1, 70),
+        replace(create_summary("flat", 2, 1), exposure=Exposure(2, is_calibration=True)),
+        replace(create_summary("spectrum", 3, None), exposure=Exposure(3, is_archive_only=True)),
+        sidecars,
+        replace(create_summary("waiting-sidecars", 5, None), has_detectors=False),
+    ]
+    health = evaluate_health(CONFIG, replace(observe_cluster(), time=200, images=images))
+    assert (health.timeliness.on_time_share, health.timeliness.due_count) == (0, 1)
+    assert health.latency.summary.object_key.object_id == "science"
 
 
 def test_share_is_rounded_down_and_excludes_supplementary_images():
     summaries = [create_summary(f"i{index}", 1, 2 if index else 61) for index in range(3000)]
-    images = evaluate_images(CONFIG, [*summaries, create_summary("i1+supp1", 1, 900)], [], [], wall_time=1000)
+    images = evaluate_images(CONFIG, [*summaries, create_summary("i1+supp1", 1, 900)], wall_time=1000)
     timeliness = compute_timeliness(CONFIG, images, [], since=0, until=1000)
     assert (format_share(timeliness), timeliness.due_count, timeliness.alert_count) == ("99.9%", 3000, 30_010)
 
@@ -197,12 +216,6 @@ def test_host_of_a_node_that_answers_is_not_to_be_replaced():
             node.is_up = node.name != "main-relay-0"
     problems = evaluate_health(CONFIG, observation).problems
     assert problems and not any("hosts replace" in problem.action for problem in problems)
-
-
-def test_copied_outage_of_a_silent_site_counts():
-    outages = [LinkOutage(get_delivery_outage_name("main"), 90, 170)]
-    (image,) = evaluate_images(CONFIG, [create_summary("a", 100, 2)], outages, ["main"], wall_time=200)
-    assert image.state == "late"
 
 
 @pytest.mark.parametrize(

@@ -2,6 +2,7 @@
 
 import time
 from datetime import timedelta
+from typing import Annotated
 
 import typer
 
@@ -9,15 +10,22 @@ from polaris_relay.cli.operator_session import run_operator_query, warn_of_unrea
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, format_cell, print_json, print_table
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
-from polaris_relay.client.report import NightReport, fetch_report
+from polaris_relay.client.report import REPORTED_PERCENTILES, NightReport, fetch_report
 from polaris_relay.config.file import load_config
 from polaris_relay.health.problems import format_names
 from polaris_relay.health.publishing import describe_failover
-from polaris_relay.health.timeliness import describe_detectors, describe_timeliness
+from polaris_relay.health.timeliness import (
+    describe_counts,
+    describe_detectors,
+    describe_timeliness,
+    format_share,
+)
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.times import format_time
 
 app = create_app()
+
+_MAX_PRINTED_INSTRUMENTS = 15
 
 
 def _print_totals(report: NightReport) -> None:
@@ -36,12 +44,31 @@ def _print_totals(report: NightReport) -> None:
         "Late": format_names(report.late_image_ids),
         "No batch": format_names(report.pending_image_ids),
         "Undelivered": format_names(report.undelivered_image_ids),
+        "Unknown": format_names(report.unknown_image_ids),
         "Failed": format_names(report.failed_image_ids),
         "Repaired": format_names(report.repaired_image_ids),
         "Partial": format_names(report.partial_image_ids),
         "Detectors": describe_detectors(report.timeliness),
     }
     typer.echo("\n".join(f"{name:<13}{format_cell(text)}" for name, text in lines.items() if text))
+
+
+def _print_instruments(report: NightReport) -> None:
+    rows = (
+        (
+            item.instrument,
+            f"{item.deadline_s:g} s",
+            *(f"{item.latency_s[name]:.2f} s" if item.latency_s else None for name in REPORTED_PERCENTILES),
+            format_share(item.timeliness),
+            describe_counts(item.timeliness),
+        )
+        for item in report.instruments[:_MAX_PRINTED_INSTRUMENTS]
+    )
+    print_table(
+        ["INSTRUMENT", "DEADLINE", *map(str.upper, REPORTED_PERCENTILES), "ON TIME", "SCIENCE IMAGES"], rows
+    )
+    if (omitted_count := len(report.instruments) - _MAX_PRINTED_INSTRUMENTS) > 0:
+        typer.echo(f"and {omitted_count:,} more that did no worse: use --instrument NAME or --json")
 
 
 def _print_completeness(report: NightReport) -> None:
@@ -87,17 +114,23 @@ def show_report(
     night: NightOption = None,
     since: SinceOption = None,
     until: UntilOption = None,
+    instrument: Annotated[str | None, typer.Option(metavar="NAME", help="Only this instrument.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Summarize a night: images, the on-time share, link outages and the completeness of each site."""
     time_range = parse_time_range(night, since, until)
-    report = run_operator_query(load_config(config_path), lambda client: fetch_report(client, *time_range))
+    report = run_operator_query(
+        load_config(config_path), lambda client: fetch_report(client, *time_range, instrument)
+    )
     warn_of_unreachable_sites(report.unreachable_sites)
     if as_json:
         print_json(report)
         return
     _print_totals(report)
     typer.echo()
+    if report.instruments:
+        _print_instruments(report)
+        typer.echo()
     _print_completeness(report)
     typer.echo()
     _print_outages(report)

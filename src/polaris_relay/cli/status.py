@@ -17,7 +17,7 @@ from polaris_relay.config.file import load_config
 from polaris_relay.health.cluster import ClusterHealth, LinkHealth
 from polaris_relay.health.problems import format_names
 from polaris_relay.health.sites import Backlog, SiteHealth
-from polaris_relay.health.timeliness import describe_detectors, describe_timeliness
+from polaris_relay.health.timeliness import AlertState, describe_detectors, describe_timeliness
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
@@ -76,6 +76,8 @@ def _format_latency(health: ClusterHealth) -> str | None:
         return "unknown"
     if (image := health.latency) is None:
         return None
+    if image.state is AlertState.UNKNOWN:
+        return f"unknown ({image.summary.object_key.object_id})"
     duration = f"{image.elapsed_s:.1f} s{'' if image.is_available else ' so far'}"
     return f"{duration} ({image.summary.object_key.object_id}: {image.state.replace('_', ' ')})"
 

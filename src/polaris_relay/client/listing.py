@@ -12,6 +12,7 @@ from polaris_relay.client.operator import (
     select_replies,
 )
 from polaris_relay.model.api import CopyState, ObjectSummary
+from polaris_relay.model.deliveries import select_first_delivery
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
@@ -54,6 +55,8 @@ def merge_summaries(
 
     # Both proposers can declare a commit, and subscribers can have the batch from the earlier time.
     batches = [summary.batch for summary in summaries.values() if summary.batch]
+    batch = min(batches, key=lambda batch: batch.commit_time or math.inf, default=None)
+    delivery = select_first_delivery(batch.delivery for batch in batches)
     latest = max(summaries.values(), key=_rank_summary)
     published = (item for item in summaries.values() if item.batch)
     exposure = max(published, key=_rank_summary, default=latest).exposure
@@ -65,7 +68,7 @@ def merge_summaries(
         saved=saved,
         copies={site: get_copy_state(site) for site in sites},
         retired=any(summary.retired for summary in summaries.values()),
-        batch=min(batches, key=lambda batch: batch.commit_time or math.inf, default=None),
+        batch=batch and msgspec.structs.replace(batch, delivery=delivery),
     )
 
 

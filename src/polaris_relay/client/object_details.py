@@ -12,6 +12,7 @@ from polaris_relay.health.publishing import describe_failover
 from polaris_relay.health.timeliness import AlertState, ImageHealth, evaluate_images
 from polaris_relay.model.api import ObjectStatus, ObjectSummary, Stage, StageEvent
 from polaris_relay.model.batch_outcome import get_status_label
+from polaris_relay.model.deliveries import UNDELIVERED
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest
@@ -65,11 +66,8 @@ async def fetch_object_details(
     }
     image = None
     if key.kind is ObjectKind.IMAGE:
-        outages = await client.list_cluster_outages(
-            name for site in statuses for name in config.list_ledgers(site)
-        )
         supplements = await _fetch_supplements(client, statuses)
-        image, *_ = evaluate_images(config, [summary, *supplements], outages, unreachable_sites, wall_time)
+        image, *_ = evaluate_images(config, [summary, *supplements], wall_time)
         if summary.batch is None:
             pipeline_ids = {
                 manifest.pipeline_id
@@ -181,10 +179,12 @@ def _describe_batch(config: ClusterConfig, image: ImageHealth) -> str:
     ]
     if batch.failover_reason:
         parts[0] += f" because {describe_failover(batch.failover_reason, config.get_site(SiteRole.PRIMARY))}"
-    if not image.is_available:
-        parts.append("not delivered, because no gateway is up")
-    elif image.elapsed_s > commit_s:
-        parts.append(f"no gateway was up until {image.elapsed_s:.0f} s after readout")
+    if image.is_available:
+        parts.append(f"at a gateway after {image.elapsed_s:.2f} s")
+    else:
+        parts.append(
+            "not delivered by any gateway" if batch.delivery == UNDELIVERED else "delivery time unknown"
+        )
     if description := describe_outcome(batch.outcome, image.repaired_statuses):
         parts.append(description)
     return ", ".join([*parts, f"digest {batch.digest[:16]}"])

@@ -15,7 +15,6 @@ from polaris_relay.health.sites import Observation, select_ledgers
 from polaris_relay.model.api import ObjectSummary
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
-from polaris_relay.model.outages import LinkOutage
 
 NEWEST_IMAGE_COUNT = 48
 _FULL_LISTING_INTERVAL_S = 10.0
@@ -33,24 +32,21 @@ class HealthObserver:
     def __init__(self, client: AsyncOperatorClient) -> None:
         self._client = client
         self._records: dict[str, _SiteRecords] = {}
-        self._outages: list[LinkOutage] = []
 
     async def observe_health(self) -> ClusterHealth:
         observation = await self.observe_nodes()
         ledgers = select_ledgers(observation.ledger_statuses)
         await asyncio.gather(
-            self._update_outages(list(observation.ledger_statuses)),
             *(self._update_records(site, ledger) for site, ledger in ledgers.items()),
         )
         self._records = {site: records for site, records in self._records.items() if site in ledgers}
         images = {site: list(records.images.values()) for site, records in self._records.items()}
         observation.images = merge_listings(images, list(self._client.config.sites))
-        observation.outages = self._outages
         observation.time = time.time()
         return evaluate_health(self._client.config, observation)
 
     async def observe_nodes(self) -> Observation:
-        """Return an observation without images and outages, within about `link_timeout_s`."""
+        """Return an observation without images, within about `link_timeout_s`."""
         nodes = self._client.config.nodes
         observation = Observation(time=time.time(), ledger_statuses={}, node_errors={})
         await asyncio.gather(*(self._observe_node(name, observation) for name in nodes))
@@ -71,11 +67,6 @@ class HealthObserver:
             observation.node_errors[name] = str(error)
             if isinstance(error.__cause__, ConnectionRefusedError):
                 observation.stopped_nodes.add(name)
-
-    async def _update_outages(self, ledgers: list[str]) -> None:
-        if ledgers:
-            with contextlib.suppress(PolarisError):
-                self._outages = await self._client.list_cluster_outages(ledgers)
 
     async def _update_records(self, site: str, ledger: str) -> None:
         """A ledger that has just failed keeps its previous records until the next observation names it."""

@@ -2,22 +2,36 @@
 
 import math
 import time
-from collections import Counter
-from collections.abc import Collection
+from collections import Counter, defaultdict
+from collections.abc import Collection, Container
 
 import msgspec
 
 from polaris_relay.client.listing import Listing, list_cluster_objects
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.health.timeliness import AlertState, Timeliness, compute_timeliness, evaluate_images
+from polaris_relay.health.timeliness import (
+    AlertState,
+    ImageHealth,
+    Timeliness,
+    compute_timeliness,
+    evaluate_images,
+)
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch_outcome import ProblemCount
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.outages import LinkOutage, merge_outages
 from polaris_relay.model.repairs import is_repaired
 
-_REPORTED_PERCENTILES = {"p50": 50, "p99": 99, "max": 100}
+REPORTED_PERCENTILES = {"p50": 50, "p99": 99, "max": 100}
+
+
+class InstrumentReport(msgspec.Struct):
+    instrument: str | None
+    deadline_s: float
+    image_count: int
+    timeliness: Timeliness
+    latency_s: dict[str, float]
 
 
 class NightReport(msgspec.Struct, kw_only=True):
@@ -31,15 +45,19 @@ class NightReport(msgspec.Struct, kw_only=True):
     batch_counts_by_site: dict[str, int]
     failover_counts: dict[str, int]
     """Batches of the standby site, by the reason of the failover."""
-    deadline_s: float
+    deadline_s: float | None
     on_time_share: float | None
     timeliness: Timeliness
     latency_s: dict[str, float]
-    """p50, p99 and max of the time from readout until a gateway could serve the batch, if any could."""
+    """p50, p99 and max of the recorded times from readout until a gateway could serve a science batch."""
+    instruments: list[InstrumentReport]
+    """The lowest on-time share first, and then the highest latency in proportion to the deadline."""
     late_image_ids: list[str]
     pending_image_ids: list[str]
     """Images without a batch."""
     undelivered_image_ids: list[str]
+    unknown_image_ids: list[str]
+    """Images whose delivery time is unknown."""
     failed_image_ids: list[str]
     """Images of which no detector was subtracted."""
     repaired_image_ids: list[str]
@@ -51,8 +69,12 @@ class NightReport(msgspec.Struct, kw_only=True):
     unreachable_sites: dict[str, str]
 
 
-async def fetch_report(client: AsyncOperatorClient, since: float, until: float) -> NightReport:
+async def fetch_report(
+    client: AsyncOperatorClient, since: float, until: float, instrument: str | None = None
+) -> NightReport:
     listing = await list_cluster_objects(client, ObjectKind.IMAGE, since, until)
+    if instrument is not None:
+        listing.objects = [item for item in listing.objects if item.exposure.instrument == instrument]
     reachable_sites = [site for site in client.config.sites if site not in listing.unreachable_sites]
     outages = await client.list_cluster_outages(
         name for site in reachable_sites for name in client.config.list_ledgers(site)
@@ -69,12 +91,12 @@ def create_report(
     until: float,
     wall_time: float,
 ) -> NightReport:
-    images = evaluate_images(config, listing.objects, outages, listing.unreachable_sites, wall_time)
+    images = evaluate_images(config, listing.objects, wall_time)
     timeliness = compute_timeliness(config, images, listing.unreachable_sites, since, until)
+    instruments = _create_instrument_reports(config, images, listing.unreachable_sites, since, until)
     images = [image for image in images if not image.is_supplement]
     summaries = [image.summary for image in images]
     batches = {summary.object_key.object_id: summary.batch for summary in summaries if summary.batch}
-    latencies_s = [image.elapsed_s for image in images if image.is_available]
 
     def list_image_ids(*states: AlertState) -> list[str]:
         return [image.summary.object_key.object_id for image in images if image.state in states]
@@ -92,14 +114,12 @@ def create_report(
         deadline_s=timeliness.deadline_s,
         on_time_share=timeliness.on_time_share,
         timeliness=timeliness,
-        latency_s={
-            name: compute_percentile(latencies_s, percent)
-            for name, percent in _REPORTED_PERCENTILES.items()
-            if latencies_s
-        },
+        latency_s=_summarize_latencies(images),
+        instruments=instruments,
         late_image_ids=list_image_ids(AlertState.LATE),
-        pending_image_ids=list_image_ids(AlertState.PENDING, AlertState.OVERDUE),
+        pending_image_ids=[summary.object_key.object_id for summary in summaries if summary.batch is None],
         undelivered_image_ids=list_image_ids(AlertState.UNDELIVERED),
+        unknown_image_ids=list_image_ids(AlertState.UNKNOWN),
         failed_image_ids=list_image_ids(AlertState.FAILED),
         repaired_image_ids=[
             image.summary.object_key.object_id
@@ -125,6 +145,42 @@ def create_report(
         },
         unreachable_sites=listing.unreachable_sites,
     )
+
+
+def _create_instrument_reports(
+    config: ClusterConfig, images: list[ImageHealth], silent_sites: Container[str], since: float, until: float
+) -> list[InstrumentReport]:
+    images_by_instrument = defaultdict(list)
+    for image in images:
+        images_by_instrument[image.summary.exposure.instrument].append(image)
+    reports = [
+        InstrumentReport(
+            instrument,
+            config.get_deadline_s(instrument),
+            sum(not image.is_supplement for image in own_images),
+            compute_timeliness(config, own_images, silent_sites, since, until),
+            _summarize_latencies(own_images),
+        )
+        for instrument, own_images in images_by_instrument.items()
+    ]
+
+    def rank_report(report: InstrumentReport) -> tuple[float, float]:
+        due_count, counts = report.timeliness.due_count, report.timeliness.state_counts
+        share = counts[AlertState.ON_TIME] / due_count if due_count else math.inf
+        return share, -report.latency_s.get("max", 0) / report.deadline_s
+
+    return sorted(reports, key=rank_report)
+
+
+def _summarize_latencies(images: list[ImageHealth]) -> dict[str, float]:
+    latencies_s = [
+        item.elapsed_s for item in images if item.is_available and item.is_due and not item.is_supplement
+    ]
+    return {
+        name: compute_percentile(latencies_s, percent)
+        for name, percent in REPORTED_PERCENTILES.items()
+        if latencies_s
+    }
 
 
 def compute_percentile(values: Collection[float], percent: int) -> float:

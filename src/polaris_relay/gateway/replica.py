@@ -12,7 +12,6 @@ from typing import TypeVar
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.publication.replication import BatchReplicator
@@ -38,13 +37,13 @@ class BatchReplica:
         self._next_tick_time = 0.0
         self._needs_commit = False
         self.is_serving = True
+        self.is_ready = False
         self._deadlines: dict[SequenceNumber, float] = {}
         """Of the fresh batches, on the monotonic clock."""
 
     async def open(self) -> None:
         directory = Path(self._config.nodes[self._node_name].data_directory)
         self._store = await open_when_writable(partial(FileBatchStore, directory))
-        self._start_time, self._initial_sequences = time.monotonic(), self._store.sequences
         self._replicator = BatchReplicator(self._config, self._node_name, self._store, self._outbox)
 
     async def close(self) -> None:
@@ -95,20 +94,10 @@ class BatchReplica:
         return await self._run_on_thread(partial(self._attach_readout, batch))
 
     def _attach_readout(self, batch: CommittedBatch) -> ServedBatch:
-        readout = self._replicator.get_readout_monotonic(batch.manifest.sequence)
-        if readout is None:
-            readout = self._estimate_readout(batch.manifest)
+        if (readout := self._replicator.get_readout_monotonic(batch.manifest.sequence)) is None:
+            # A wall clock may have stepped, so a batch of unknown age counts as past its deadline.
+            readout = time.monotonic() - self._config.get_deadline_s(batch.manifest.exposure.instrument)
         return ServedBatch.from_batch(batch, readout)
-
-    def _estimate_readout(self, manifest: BatchManifest) -> float | None:
-        """Use the camera's clock, unless the commit's latency shows that this clock has stepped back."""
-        readout_time = manifest.exposure.readout_time
-        if (readout := self._replicator.camera_clock.convert_time(readout_time)) is None:
-            return None
-        latest_commit = self._start_time if manifest.sequence in self._initial_sequences else time.monotonic()
-        latest_commit = min(latest_commit, self._store.get_latest_arrival_time(manifest.sequence))
-        latency_s = (self._store.get_commit_time(manifest.object_id) or readout_time) - readout_time
-        return min(readout, latest_commit - latency_s)
 
     async def _run_on_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
@@ -121,6 +110,8 @@ class BatchReplica:
                 replicator.handle_message(event, now)
             else:
                 replicator.handle_view(event, now)
+        if self.is_serving and self.is_ready:
+            replicator.record_served_batches(time.time(), now)
         if not events or now >= self._next_tick_time:
             replicator.handle_tick(now)
             self._next_tick_time = now + _TICK_INTERVAL_S
@@ -141,7 +132,6 @@ class BatchReplica:
             fresh,
             evidence_expiry_time=expiry_time,
             partial_evidence_expiry_time=partial_expiry_time,
-            has_camera_clock=replicator.camera_clock.is_known,
         )
         return state, fresh_batches
 

@@ -28,13 +28,13 @@ class ServedBatch(msgspec.Struct, frozen=True):
     processing_site: str
     publication_time: float
     readout_time: float
-    readout_monotonic: float | None
-    """On this host's monotonic clock, which its processes share. None without the camera's clock."""
+    readout_monotonic: float
+    """On this host's monotonic clock, which its processes share."""
     load_monotonic: float
     """When the main process received the batch, or read it from the store."""
 
     @classmethod
-    def from_batch(cls, batch: CommittedBatch, readout_monotonic: float | None) -> Self:
+    def from_batch(cls, batch: CommittedBatch, readout_monotonic: float) -> Self:
         manifest = batch.manifest
         times = batch.publication_time, manifest.exposure.readout_time, readout_monotonic
         inputs = get_batch_inputs(manifest)
@@ -44,8 +44,6 @@ class ServedBatch(msgspec.Struct, frozen=True):
 
     @property
     def age_s(self) -> float:
-        if self.readout_monotonic is None:
-            return max(time.time(), self.publication_time) - self.readout_time
         return time.monotonic() - self.readout_monotonic
 
 
@@ -68,7 +66,6 @@ class GatewayState(msgspec.Struct, frozen=True):
     evidence_expiry_time: float = -math.inf
     """On this host's monotonic clock. The state of a paused or blocked process thus expires by itself."""
     partial_evidence_expiry_time: float = -math.inf
-    has_camera_clock: bool = False
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
 

@@ -238,9 +238,6 @@ class WorkerState:
             ) from error
 
     async def get_batch(self, sequence: SequenceNumber) -> EncodedBatch:
-        cached = self._batches.values.get(sequence)
-        if cached and cached.served.readout_monotonic is None and self.state.has_camera_clock:
-            del self._batches.values[sequence]  # Its age comes from this host's wall clock.
         return await self._batches.get_value(sequence, partial(self._load_batch, sequence))
 
     async def _load_batch(self, sequence: SequenceNumber) -> EncodedBatch:

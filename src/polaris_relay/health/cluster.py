@@ -77,7 +77,7 @@ def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterH
     mean_image_bytes = fmean([image.total_bytes for image in observation.images if image.total_bytes] or [0])
     sites = evaluate_sites(config, observation, mean_image_bytes)
     silent_sites = [name for name, site in sites.items() if site.status is None]
-    images = evaluate_images(config, observation.images, observation.outages, silent_sites, now)
+    images = evaluate_images(config, observation.images, now)
     problems = _merge_problems(config, observation, sites)
     if any(problem.severity is Severity.CRITICAL for problem in problems):
         state = HealthState.CRITICAL

@@ -8,7 +8,6 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.node_problems import has_ledger_majority, has_live_relay
 from polaris_relay.model.api import NodeStatus, ObjectSummary, SiteStatus
 from polaris_relay.model.identifiers import NodeRole
-from polaris_relay.model.outages import LinkOutage
 
 
 class Observation(msgspec.Struct, kw_only=True):
@@ -25,7 +24,6 @@ class Observation(msgspec.Struct, kw_only=True):
     """What each ledger that is not admitted yet waits for."""
     images: list[ObjectSummary] = []
     """Oldest readout first."""
-    outages: list[LinkOutage] = []
 
 
 class SiteState(enum.StrEnum):

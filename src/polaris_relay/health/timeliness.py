@@ -1,17 +1,16 @@
 """Whether the alerts of each image were available to subscribers in time, and the on-time share."""
 
 import enum
-import math
 from collections import Counter
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Sequence
 
 import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
-from polaris_relay.model.api import BatchSummary, ObjectSummary
+from polaris_relay.model.api import ObjectSummary
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import ProblemCount, add_problem_counts, format_problem_counts
-from polaris_relay.model.outages import LinkOutage, get_delivery_outage_name, merge_outages
+from polaris_relay.model.deliveries import UNDELIVERED
 from polaris_relay.model.repairs import find_repaired_statuses, is_repaired
 from polaris_relay.model.supplements import is_supplement_id
 
@@ -24,10 +23,14 @@ class AlertState(enum.StrEnum):
     REPAIRED = "repaired"
     """The image was FAILED, and supplementary images have the alerts of all of its detectors."""
     UNDELIVERED = "undelivered"
-    """The batch is committed, and no gateway has been up since."""
+    """The batch is committed, and no gateway has reported that it serves it."""
+    UNKNOWN = "unknown"
+    """The delivery was not recorded, or the gateway did not know the age of the image."""
     OVERDUE = "overdue"
     """The image is past its deadline without a batch."""
     PENDING = "pending"
+    NOT_SCIENCE = "not_science"
+    """A calibration frame, an archive-only image or one of sidecars only. It has no deadline."""
 
 
 class ImageHealth(msgspec.Struct):
@@ -36,6 +39,9 @@ class ImageHealth(msgspec.Struct):
     elapsed_s: float
     """From readout until a gateway could serve the batch, or until now if none could yet."""
     is_available: bool
+    """Whether `elapsed_s` is a recorded latency. Without a record it is that of the commit."""
+    is_due: bool
+    """Whether the image counts toward the on-time share."""
     repaired_statuses: tuple[DetectorStatus, ...] = ()
     """The losses of the batch that supplementary images have repaired."""
 
@@ -56,11 +62,12 @@ class Timeliness(msgspec.Struct, kw_only=True):
 
     since: float
     until: float
-    deadline_s: float
+    deadline_s: float | None
+    """None if the instruments of the images have different deadlines."""
     due_count: int
-    """Images whose batch is available, or whose deadline has passed."""
+    """Science images that have been delivered, have failed or are past their deadline."""
     on_time_share: float | None
-    """None if no image is due, or if there is a `silent_source`."""
+    """None if no due image has a known state, or if there is a `silent_source`."""
     silent_source: str | None
     """The summit, if none of its ledgers answers. The counts then lack the images that never left it."""
     state_counts: dict[AlertState, int]
@@ -73,59 +80,38 @@ class Timeliness(msgspec.Struct, kw_only=True):
 
 
 def evaluate_images(
-    config: ClusterConfig,
-    summaries: Sequence[ObjectSummary],
-    outages: Iterable[LinkOutage],
-    silent_sites: Container[str],
-    wall_time: float,
+    config: ClusterConfig, summaries: Sequence[ObjectSummary], wall_time: float
 ) -> list[ImageHealth]:
-    """`outages` may lack records of `silent_sites`, so the other processing site's count for them too."""
-    merged, sites = merge_outages(outages), config.processing_sites
-    outages_by_site = {}
-    relayed = [outage for outage in merged if outage.relayed_commit_time]
-    for site, other_site in (sites, sites[::-1]):
-        names = {
-            get_delivery_outage_name(name) for name in (site, other_site if site in silent_sites else site)
-        }
-        outages_by_site[site] = merge_outages(
-            msgspec.structs.replace(outage, link=site) for outage in merged if outage.link in names
-        )
-
     outcomes = {item.object_key.object_id: item.batch.outcome for item in summaries if item.batch}
 
-    relay_outages = [item for item in merged if item.link in config.links]
-
-    def list_delivery_outages(batch: BatchSummary) -> list[LinkOutage]:
-        """A site that is cut off from the summit commits nothing, so the other committed its candidate."""
-        down_links = {item.link for item in relay_outages if _contains_time(item, batch.availability_time)}
-        connected_sites = _find_connected_sites(config, down_links).intersection(sites)
-        site = connected_sites.pop() if len(connected_sites) == 1 else batch.processing_site
-        return outages_by_site.get(site, [])
-
-    def get_delivery_time(batch: BatchSummary) -> float | None:
-        if any(
-            _contains_time(item, batch.availability_time) for site in sites for item in outages_by_site[site]
-        ):
-            return _get_delivery_time(batch, list_delivery_outages(batch), relayed)
-        return batch.availability_time
-
     def evaluate_image(summary: ObjectSummary) -> ImageHealth:
-        batch, deadline_s = summary.batch, config.settings.deadline_s
-        time = get_delivery_time(batch) if batch else None
-        elapsed_s = (wall_time if time is None else time) - summary.exposure.readout_time
-        image_id = summary.object_key.object_id
+        batch, exposure, image_id = summary.batch, summary.exposure, summary.object_key.object_id
+        deadline_s, delivery = config.get_deadline_s(exposure.instrument), batch.delivery if batch else None
+        latency_s = delivery.latency_s if delivery else None
+        if batch and delivery is None:
+            elapsed_s = batch.availability_time - exposure.readout_time
+        else:
+            elapsed_s = wall_time - exposure.readout_time if latency_s is None else latency_s
         repaired_statuses = find_repaired_statuses(image_id, outcomes.get(image_id), outcomes.get)
-        if batch is None:
+        if not summary.is_science:
+            state = AlertState.NOT_SCIENCE
+        elif batch is None:
             state = AlertState.OVERDUE if elapsed_s > deadline_s else AlertState.PENDING
         elif batch.outcome and batch.outcome.is_failure:
             state = (
                 AlertState.REPAIRED if is_repaired(batch.outcome, repaired_statuses) else AlertState.FAILED
             )
-        elif time is None:
+        elif delivery == UNDELIVERED:
             state = AlertState.UNDELIVERED
+        elif elapsed_s > deadline_s:
+            state = AlertState.LATE
         else:
-            state = AlertState.LATE if elapsed_s > deadline_s else AlertState.ON_TIME
-        return ImageHealth(summary, state, elapsed_s, time is not None, repaired_statuses)
+            state = AlertState.ON_TIME if delivery and delivery.is_on_time else AlertState.UNKNOWN
+        is_due = state is not AlertState.NOT_SCIENCE and (
+            elapsed_s > deadline_s or state not in (AlertState.PENDING, AlertState.UNDELIVERED)
+        )
+        is_available = latency_s is not None and state is not AlertState.UNKNOWN
+        return ImageHealth(summary, state, elapsed_s, is_available, is_due, repaired_statuses)
 
     return list(map(evaluate_image, summaries))
 
@@ -134,22 +120,24 @@ def compute_timeliness(
     config: ClusterConfig, images: list[ImageHealth], silent_sites: Container[str], since: float, until: float
 ) -> Timeliness:
     """`images` is sorted by readout time."""
-    deadline_s, summit = config.settings.deadline_s, config.get_site(SiteRole.SOURCE)
+    summit = config.get_site(SiteRole.SOURCE)
     silent_source = summit if summit in silent_sites else None
     images = [image for image in images if since <= image.summary.exposure.readout_time < until]
     supplements = [image.summary.batch for image in images if image.is_supplement and image.summary.batch]
     images = [image for image in images if not image.is_supplement]
     state_counts = dict.fromkeys(AlertState, 0) | Counter(image.state for image in images)
-    due_count = sum(image.is_available or image.elapsed_s > deadline_s for image in images)
+    due_count = sum(image.is_due for image in images)
+    instruments = {image.summary.exposure.instrument for image in images if image.is_due}
+    deadlines_s = set(map(config.get_deadline_s, instruments or [None]))
     batches = [image.summary.batch for image in reversed(images) if image.summary.batch]
     outcomes = [batch.outcome for batch in batches if batch.outcome]
     return Timeliness(
         since=since,
         until=until,
-        deadline_s=deadline_s,
+        deadline_s=min(deadlines_s) if len(deadlines_s) == 1 else None,
         due_count=due_count,
         on_time_share=state_counts[AlertState.ON_TIME] / due_count
-        if due_count and not silent_source
+        if due_count > state_counts[AlertState.UNKNOWN] and not silent_source
         else None,
         silent_source=silent_source,
         state_counts=state_counts,
@@ -166,11 +154,11 @@ def compute_timeliness(
 
 def format_share(timeliness: Timeliness) -> str | None:
     """Return the share as every display shows it. It is rounded down, so that 100% means every image."""
-    if timeliness.silent_source:
-        return "unknown"
-    if not timeliness.due_count:
-        return None
-    return f"{1000 * timeliness.state_counts[AlertState.ON_TIME] // timeliness.due_count / 10:g}%"
+    if timeliness.on_time_share is None:
+        return "unknown" if timeliness.silent_source or timeliness.due_count else None
+    counts = timeliness.state_counts
+    prefix = "at least " if counts[AlertState.UNKNOWN] else ""
+    return f"{prefix}{1000 * counts[AlertState.ON_TIME] // timeliness.due_count / 10:g}%"
 
 
 def describe_counts(timeliness: Timeliness) -> str:
@@ -182,6 +170,7 @@ def describe_counts(timeliness: Timeliness) -> str:
         AlertState.REPAIRED,
         AlertState.UNDELIVERED,
         AlertState.OVERDUE,
+        AlertState.UNKNOWN,
     )
     details = "".join(f", {counts[state]:,} {state}" for state in misses if counts[state])
     text = f"{counts[AlertState.ON_TIME]:,} of {timeliness.due_count:,} images{details}"
@@ -193,7 +182,8 @@ def describe_counts(timeliness: Timeliness) -> str:
 
 def describe_timeliness(timeliness: Timeliness) -> str | None:
     share = format_share(timeliness)
-    return share and f"{share} within {timeliness.deadline_s:g} s ({describe_counts(timeliness)})"
+    deadline = f"{timeliness.deadline_s:g} s" if timeliness.deadline_s else "each instrument's deadline"
+    return share and f"{share} within {deadline} ({describe_counts(timeliness)})"
 
 
 def describe_detectors(timeliness: Timeliness) -> str:
@@ -204,45 +194,16 @@ def describe_detectors(timeliness: Timeliness) -> str:
 
 
 def find_current_latency(images: list[ImageHealth], wall_time: float) -> ImageHealth | None:
-    """Return the newest image with available alerts, or a later one that has already waited longer.
+    """Return the newest delivered science image, or a later one that has already waited longer.
 
     `images` is sorted by readout time. One with a readout time in the future has no latency.
     """
     waiting = None
     for image in reversed(images):
-        if image.summary.exposure.readout_time > wall_time or image.is_supplement:
+        summary, batch = image.summary, image.summary.batch
+        if summary.exposure.readout_time > wall_time or image.is_supplement or not summary.is_science:
             continue
-        if image.is_available:
+        if batch and batch.delivery != UNDELIVERED:
             return waiting if waiting and waiting.elapsed_s > image.elapsed_s else image
         waiting = image
     return waiting
-
-
-def _contains_time(outage: LinkOutage, time: float) -> bool:
-    return outage.start_time <= time < (outage.end_time or math.inf)
-
-
-def _find_connected_sites(config: ClusterConfig, down_links: Container[str]) -> set[str]:
-    """Return the sites that have a route to the summit."""
-    connected_sites = {config.get_site(SiteRole.SOURCE)}
-    for _ in config.sites:
-        for name, link in config.links.items():
-            if link.role == "relay" and name not in down_links and connected_sites.intersection(link.sites):
-                connected_sites.update(link.sites)
-    return connected_sites
-
-
-def _get_delivery_time(
-    batch: BatchSummary, outages: list[LinkOutage], relayed: list[LinkOutage]
-) -> float | None:
-    """A batch that is committed during one of `outages` waits until either site has it and a gateway."""
-    for outage in outages:
-        if _contains_time(outage, batch.availability_time):
-            end_times = (
-                item.end_time
-                for item in relayed
-                if item.link != get_delivery_outage_name(batch.processing_site)
-                and batch.availability_time <= item.relayed_commit_time
-            )
-            return min(filter(None, (outage.end_time, *end_times)), default=None)
-    return batch.availability_time

@@ -203,12 +203,12 @@ class LedgerCore:
         )
         self._backups = BackupScheduler(context, images, holdings, timeline, self.publisher)
         self.outages = OutageLog(config, site, catalog, get_wall_time())
-        self.deliveries = DeliveryMonitor(context, self.outages, self.batches)
+        self.deliveries = DeliveryMonitor(context, self.outages)
         self.recent_batches = RecentBatchSelector(batches)
         self._has_caught_up = False
         self._timeline_inventories: list[Inventory] = []
-        self.commit_latencies: list[float] = []
-        """Seconds from readout to commit. The driver drains this list into its metrics."""
+        self.commit_latencies: list[tuple[float, float]] = []
+        """Seconds from readout to commit, and the deadline. The driver drains this list into its metrics."""
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         if not self._senders.is_permitted(envelope):
@@ -259,8 +259,6 @@ class LedgerCore:
             self._backups.handle_tick(self.context.view, now)
         has_majority = self.context.replicas.has_majority(self.context.site)
         self.outages.record_view(self.context.view, self.context.get_wall_time(), has_majority=has_majority)
-        for site in self.inventories.reachable_sites:
-            self.outages.merge_inventory(site, self.inventories.get_inventory(site))
         self.deliveries.handle_tick(now)
         self.publisher.handle_tick(now)
 
@@ -355,7 +353,7 @@ class LedgerCore:
             may_seal = self.context.replicas.is_active and not self.offers.find_unmerged_references()
             self.references.order.order_new_references(self.sequences, may_seal=may_seal)
         self._inventory_publisher.publish_inventory(
-            self._knowledge, self.pipelines, self.outages, self.references.order.unordered, now
+            self._knowledge, self.pipelines, self.references.order.unordered, now
         )
         self.pipelines.merge_peer_activations()
         for image in self.pins.list_outdated_images(now):
@@ -397,8 +395,10 @@ class LedgerCore:
             age_s = latency_s if now - age_s + latency_s >= self.context.start_time else None
         if age_s is not None:
             self.deliveries.record_batch(header)
-            if not is_supplement_id(key.object_id):  # Its readout time is that of its parent.
-                self.commit_latencies.append(age_s)
+            exposure, outcome = header.summary.exposure, header.summary.outcome
+            # A supplementary image has the readout time of its parent.
+            if exposure and outcome and outcome.detector_count and not is_supplement_id(key.object_id):
+                self.commit_latencies.append((age_s, self.context.config.get_deadline_s(exposure.instrument)))
 
     def _admit_manifest(self, manifest: Manifest, now: float) -> None:
         self.context.timeline.record_manifest(manifest, now)

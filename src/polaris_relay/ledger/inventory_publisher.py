@@ -8,7 +8,6 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
-from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
@@ -41,7 +40,6 @@ class InventoryPublisher:
         self,
         knowledge: ReferenceKnowledge,
         pipelines: PipelineSelector,
-        outages: OutageLog,
         unordered_references: SequenceSet,
         now: float,
     ) -> None:
@@ -70,9 +68,6 @@ class InventoryPublisher:
             absent_relays=self._holdings.absent_relays,
             in_object_store=self._bucket.held,
             offloaded=self._holdings.offloaded,
-            delivery_outages=outages.shared_intervals,
-            delivery_outage_start_time=outages.get_delivery_outage_start_time(),
-            gateway_contact_time=outages.gateway_contact_time,
             bucket_id=format_bucket_id(self._context.config.sites[self._context.site].object_store),
         )
         self._inventories.publish_inventory(inventory, self._list_inventory_recipients(), now)

@@ -55,7 +55,9 @@ class CustodySnapshot:
         copies = get_copy_states(self.copies, [row.sequence])
         held_count = list(copies.values()).count(CopyState.HELD)
         is_saved = held_count >= SAVED_COPY_COUNT and row.sequence not in self.unconfirmed
-        return ObjectSummary(key, row.exposure, row.total_bytes, copies, is_saved, batch)
+        return ObjectSummary(
+            key, row.exposure, row.total_bytes, copies, is_saved, batch, has_detectors=row.has_detectors
+        )
 
 
 def list_object_rows(

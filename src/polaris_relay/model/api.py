@@ -8,6 +8,7 @@ import msgspec
 from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.camera_clock import UnixTime
+from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import (
     MAX_FILE_BYTES,
@@ -169,6 +170,8 @@ class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     midpoint_mjd_tai: float | None = None
     inputs: BatchInputs | None = None
     """In listings only. None for a batch that release 0.4.0 or an earlier one indexed."""
+    delivery: Delivery | None = None
+    """In listings only. None if it was not recorded, as by release 0.6.0."""
 
     @property
     def availability_time(self) -> float:
@@ -192,6 +195,14 @@ class ObjectSummary(msgspec.Struct):
     """Whether the object is a retired reference."""
     has_pending_additions: bool = False
     """Whether the summit knows of added files that it has not yet joined with the image's other files."""
+    has_detectors: bool = True
+    """False for an image of sidecars only."""
+
+    @property
+    def is_science(self) -> bool:
+        """Whether the image has a deadline for its alerts."""
+        outcome = self.batch.outcome if self.batch else None
+        return self.exposure.is_science and (outcome.detector_count > 0 if outcome else self.has_detectors)
 
 
 Stage = Literal[

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from polaris_relay.model.batch import Batch, DetectorStatus, Problem
-from polaris_relay.model.manifest import BatchManifest, SupplementaryManifest
+from polaris_relay.model.manifest import BatchManifest, Manifest, SupplementaryManifest
 from polaris_relay.model.supplements import RETRIED_STATUSES
 from polaris_relay.model.unnamed_files import fit_placeholders
 
@@ -74,6 +74,13 @@ def _list_missing_files(manifest: BatchManifest) -> tuple[str, ...]:
         return manifest.absent_detectors or ()
     return manifest.missing_files or tuple(
         sorted(fit_placeholders(set(), len(manifest.absent_detectors or ())))
+    )
+
+
+def has_detectors(manifest: Manifest) -> bool:
+    """Return False for a reference, and for an image of sidecars only."""
+    return isinstance(manifest, BatchManifest) and (
+        any(entry.detector for entry in manifest.batch_entries) or bool(_list_missing_files(manifest))
     )
 
 

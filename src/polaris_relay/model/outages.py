@@ -7,14 +7,12 @@ from collections.abc import Iterable
 import msgspec
 
 
-class LinkOutage(msgspec.Struct, frozen=True, omit_defaults=True):
+class LinkOutage(msgspec.Struct, frozen=True):
     link: str
     start_time: float
     """Unix time in seconds."""
     end_time: float | None
     """None while the link is down."""
-    relayed_commit_time: float = 0.0
-    """Of the other processing site's last batch that this site had when its delivery outage ended."""
 
 
 def get_delivery_outage_name(site: str) -> str:
@@ -32,8 +30,7 @@ def merge_outages(outages: Iterable[LinkOutage]) -> list[LinkOutage]:
             and outage.start_time <= (merged[-1].end_time or math.inf)
         ):
             end_time = max(merged[-1].end_time, outage.end_time, key=lambda time: time or math.inf)
-            relayed_commit_time = max(merged[-1].relayed_commit_time, outage.relayed_commit_time)
-            merged[-1] = LinkOutage(outage.link, merged[-1].start_time, end_time, relayed_commit_time)
+            merged[-1] = LinkOutage(outage.link, merged[-1].start_time, end_time)
         else:
             merged.append(outage)
     return sorted(merged, key=lambda outage: outage.start_time)

@@ -110,6 +110,7 @@ async def _replicate_batches(
     status_time = 0.0
     while True:
         backend.replica.is_serving = any(supervisor.is_responsive for supervisor in supervisors)
+        backend.replica.is_ready = published.is_ready
         state, fresh_batches = await backend.replica.process_events()
         report_progress()
         has_caught_up = (

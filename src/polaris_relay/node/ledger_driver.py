@@ -196,9 +196,7 @@ class LedgerDriver:
             self._replies.pop()(self._commit_error)
         self._evaluate_conditions()
         while self._core.commit_latencies:
-            record_commit_latency(
-                self._core.commit_latencies.pop(), self._core.context.config.settings.deadline_s
-            )
+            record_commit_latency(*self._core.commit_latencies.pop())
         batch_error = None if self._batches.is_writable else "cannot store batches"
         self.storage_error = batch_error if self._commit_error is None else str(self._commit_error)
         self.is_ready = self._commit_error is None and self._core.is_ready(time.monotonic())

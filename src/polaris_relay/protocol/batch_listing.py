@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from polaris_relay.model.api import BatchInputs, BatchSummary
 from polaris_relay.model.batch import CommittedBatch, TimeSource
 from polaris_relay.model.batch_outcome import summarize_outcome
+from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.protocol.publication_messages import BatchHeader
@@ -17,7 +18,9 @@ def get_batch_inputs(manifest: BatchManifest) -> BatchInputs:
     return BatchInputs(parent_image_id=get_supplemented_id(manifest))
 
 
-def create_listed_header(batch: CommittedBatch, commit_time: float | None) -> BatchHeader:
+def create_listed_header(
+    batch: CommittedBatch, commit_time: float | None, delivery: Delivery | None = None
+) -> BatchHeader:
     header = BatchHeader.from_batch(batch)
     manifest, content = batch.manifest, batch.decode_batch()
     dated = (result for result in content.results if result.time_source is not TimeSource.READOUT)
@@ -29,8 +32,13 @@ def create_listed_header(batch: CommittedBatch, commit_time: float | None) -> Ba
         exposure=manifest.exposure,
         midpoint_mjd_tai=next(filter(None, (result.midpoint_mjd_tai for result in dated)), None),
         inputs=get_batch_inputs(manifest),
+        delivery=delivery,
     )
     return replace(header, summary=summary)
+
+
+def replace_delivery(header: BatchHeader, delivery: Delivery) -> BatchHeader:
+    return replace(header, summary=replace(header.summary, delivery=delivery))
 
 
 def remove_listing_fields(header: BatchHeader) -> BatchHeader:

@@ -301,12 +301,6 @@ class Inventory(msgspec.Struct, frozen=True, omit_defaults=True):
     """Objects with a receipt, of which some file is only in the object store."""
     bucket_id: str | None = None
     """The bucket that `in_object_store` describes."""
-    delivery_outages: tuple[tuple[float, float, float], ...] = ()
-    """`OutageLog.shared_intervals`."""
-    delivery_outage_start_time: float | None = None
-    """Of the site's unfinished delivery outage."""
-    gateway_contact_time: float | None = None
-    """`OutageLog.gateway_contact_time`."""
 
 
 class ScrubProgress(msgspec.Struct, frozen=True, array_like=True):

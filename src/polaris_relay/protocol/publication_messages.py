@@ -8,6 +8,7 @@ from blake3 import blake3
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import ClockSample
+from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Message, Priority
@@ -288,6 +289,9 @@ class CommitNotice(Message, frozen=True):
     reference: BatchReference | None = None
 
 
+DeliveryRecords = list[tuple[SequenceNumber, Delivery]]
+
+
 class BatchAdvertisement(Message, frozen=True):
     """Periodic. Lists the committed batches that the sender can deliver."""
 
@@ -319,6 +323,10 @@ class BatchAdvertisement(Message, frozen=True):
     """To a sibling: by site, the accepted values whose commit that site may not know."""
     partial_evidence_age_s: float | None = None
     """From a voter, the age of its newest advertisement that is no evidence only because of losses."""
+    deliveries: DeliveryRecords = msgspec.field(default_factory=list)
+    """To a ledger, the records that it has not echoed."""
+    echoed_deliveries: DeliveryRecords | None = None
+    """The last `deliveries` of the receiver. None from release 0.6.0, which keeps no records."""
 
     @property
     def is_heartbeat(self) -> bool:
@@ -332,5 +340,6 @@ class BatchRequest(Message, frozen=True):
 class BatchTransfer(Message, frozen=True):
     batch: CommittedBatch
     age_s: float | None
-    """None when the sender has no monotonic age, as after a restart, and the camera's clock gives it."""
+    """None when the sender has no monotonic age. A gateway then flags the batch as late."""
     commit_time: float | None = None
+    delivery: Delivery | None = None

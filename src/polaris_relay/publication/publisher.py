@@ -258,7 +258,7 @@ class Publisher:
         """Store a committed `batch` that was recomputed, or that the site's object store has kept."""
         if summary := self._batches.get_summary(batch.manifest.object_id):
             batch = replace(batch, failover_reason=summary.failover_reason)
-        self._replicator.add_batch(batch, None, now, commit_time)
+        self._replicator.add_batch(batch, None, now, commit_time, delivery=None)
 
     def take_events(self) -> list[PublicationEvent]:
         events, self._events = self._events, []

@@ -34,6 +34,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import CameraClock
+from polaris_relay.model.deliveries import UNDELIVERED, Delivery
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
@@ -45,6 +46,7 @@ from polaris_relay.protocol.publication_messages import (
 )
 from polaris_relay.protocol.scheduling import ReadoutTracker
 from polaris_relay.publication.batch_record import BatchRecord
+from polaris_relay.publication.deliveries import DeliveryLog
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
     TYPICAL_BATCH_BYTES,
@@ -65,7 +67,6 @@ _FETCH_BATCH_COUNT = 8
 _MAX_TIMEOUT_DOUBLINGS = 3
 _GATEWAY_OVERDUE_MARGIN_S = 0.1
 """Subscribers wait for this, and a needless copy costs only one batch on a link."""
-_MIN_CLOCK_STEP_S = 1.0
 _FINGERPRINT_BYTES = 16
 _UNKNOWN_FINGERPRINT = b"?"
 """Matches no set, so a peer answers its acknowledgement with the whole set."""
@@ -173,6 +174,7 @@ class BatchReplicator:
         self._heartbeat_time = self._overdue_time = -math.inf
         self._readouts: ReadoutTracker[SequenceNumber] = ReadoutTracker()
         self._new_batches: list[NewBatch] = []
+        self._deliveries = DeliveryLog(config, batches, self._ledgers, self._is_gateway)
 
     @property
     def known_sequences(self) -> SequenceSet:
@@ -208,7 +210,7 @@ class BatchReplicator:
             self._handle_request(source, message, now)
         elif self._is_gateway or source in self._ledgers:
             readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
-            self.add_batch(message.batch, readout_monotonic, now, message.commit_time)
+            self.add_batch(message.batch, readout_monotonic, now, message.commit_time, message.delivery)
             self._fetch_missing(now)
 
     def handle_tick(self, now: float) -> None:
@@ -241,7 +243,13 @@ class BatchReplicator:
 
     def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
         """Return the readout on the monotonic clock, if known. For a late batch it is an upper bound."""
-        return self._readouts.get_readout(sequence)
+        readout = self._readouts.get_readout(sequence)
+        return self._batches.get_readout_monotonic(sequence) if readout is None else readout
+
+    def record_served_batches(self, wall_time: float, now: float) -> None:
+        """A gateway calls this after each step in which it accepts subscribers."""
+        camera_time = self.camera_clock.estimate_age(0.0, wall_time, now)
+        self._deliveries.record_served_batches(self.get_readout_monotonic, camera_time, now)
 
     def get_age_s(self, sequence: SequenceNumber, now: float) -> float | None:
         """Return the age, capped at the longest deadline, which lets the transport deduplicate transfers."""
@@ -254,6 +262,7 @@ class BatchReplicator:
         readout_monotonic: float | None,
         now: float,
         commit_time: float | None = None,
+        delivery: Delivery | None = UNDELIVERED,
     ) -> None:
         """Store the committed `batch`, and push it to the gateways that follow this node."""
         sequence = batch.manifest.sequence
@@ -262,7 +271,9 @@ class BatchReplicator:
             return
         if not self._check_consistency(batch):
             return
-        self._batches.put_batch(batch, self._batches.get_commit_time(batch.manifest.object_id) or commit_time)
+        commit_time = self._batches.get_commit_time(batch.manifest.object_id) or commit_time
+        delivery = self._deliveries.add_batch(sequence, delivery)
+        self._batches.put_batch(batch, commit_time, delivery, readout_monotonic)
         self._new_batches.append(NewBatch(batch, readout_monotonic))
         if readout_monotonic is not None:
             self._readouts.record_readout(sequence, readout_monotonic)
@@ -343,25 +354,15 @@ class BatchReplicator:
         return False
 
     def _send_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
-        commit_time = self._batches.get_commit_time(batch.manifest.object_id)
-        if (age_s := self.get_age_s(batch.manifest.sequence, now)) is None:
-            age_s = self._find_understated_age(batch, commit_time, now)
-        transfer = BatchTransfer(batch, age_s, commit_time)
-        self._outbox.send(peer_name, transfer, select_priority(self._config, age_s))
-
-    def _find_understated_age(
-        self, batch: CommittedBatch, commit_time: float | None, now: float
-    ) -> float | None:
-        """Return the minimum age by the batch's arrival, if the camera's clock may give a lower one."""
-        readout_time = batch.manifest.exposure.readout_time
-        deadline_s = self._config.get_deadline_s(batch.manifest.exposure.instrument)
-        latency_s = (commit_time or readout_time) - readout_time
-        age_s = min(
-            now - self._batches.get_latest_arrival_time(batch.manifest.sequence) + latency_s, deadline_s
+        sequence, summary = batch.manifest.sequence, self._batches.get_summary(batch.manifest.object_id)
+        age_s = self.get_age_s(sequence, now)
+        if age_s is None and (readout := self._batches.get_readout_monotonic(sequence)) is not None:
+            deadline_s = self._config.get_deadline_s(batch.manifest.exposure.instrument)
+            age_s = now - readout if now - readout < deadline_s else None
+        records = (summary.commit_time, summary.delivery) if summary else (None, None)
+        self._outbox.send(
+            peer_name, BatchTransfer(batch, age_s, *records), select_priority(self._config, age_s)
         )
-        if (readout := self.camera_clock.convert_time(readout_time)) is None:
-            return age_s if age_s == deadline_s else None
-        return age_s if age_s > max(now - readout, 0) + _MIN_CLOCK_STEP_S else None
 
     def _handle_request(self, source: str, request: BatchRequest, now: float) -> None:
         push_deadlines = self._peers[source].push_deadlines if source in self._peers else {}
@@ -375,6 +376,7 @@ class BatchReplicator:
         peer = self._peers.get(source) or self._peers.setdefault(source, _Peer(advertisement))
         peer.advertisement = advertisement
         self.monitor.record_message(source, now)
+        self._deliveries.handle_advertisement(source, advertisement)
         if advertisement.sequences is not None:
             _update_peer_sequences(peer, advertisement.sequences, advertisement.fingerprint)
             self._fetch_missing(now)
@@ -459,6 +461,9 @@ class BatchReplicator:
         acknowledged = peer.advertisement.acknowledged if peer else _UNKNOWN_FINGERPRINT
         base = self._advertised_sets.get(acknowledged, EMPTY_SEQUENCES)
         evidence_time = max((ledger.evidence_time for ledger in self._list_ledger_peers()), default=-math.inf)
+        keeps_records = (
+            peer and peer.advertisement.echoed_deliveries is not None and self.monitor.is_live(peer_name, now)
+        )
         advertisement = BatchAdvertisement(
             fingerprint=fingerprint,
             sequences=None if acknowledged == fingerprint else sequences - base,
@@ -477,6 +482,8 @@ class BatchReplicator:
             partial_evidence_age_s=now - self._partial_evidence_time
             if self._is_voter and now < self.partial_evidence_expiry_time
             else None,
+            deliveries=self._deliveries.list_unconfirmed_records(peer_name) if keeps_records else [],
+            echoed_deliveries=self._deliveries.take_echoes(peer_name),
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:

@@ -1,9 +1,11 @@
 """The processor cores and file descriptors that this process may use."""
 
+import functools
 import logging
 import math
 import os
 import resource
+from pathlib import Path
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import NodeRole
@@ -16,6 +18,12 @@ logger = logging.getLogger(__name__)
 def get_core_count() -> int:
     """Unlike os.cpu_count, this respects the affinity that a container or taskset has set."""
     return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+
+
+@functools.cache
+def get_boot_id() -> str:
+    """Two readings of the monotonic clock are comparable only if they have the same boot ID."""
+    return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
 
 
 def count_pipeline_workers(config: ClusterConfig, relay_name: str) -> int:

@@ -4,7 +4,7 @@ Invariants:
 - A file is durable before its index row is.
 - Quarantine removes the file and keeps the row, so the image stays decided and replication fetches it again.
 - A catch-up may copy decisions ahead of their batches. Each has a separate row until its batch is here.
-- Commit times are in the index only, because they differ between nodes and the files must not.
+- Commit and delivery times are in the index only, because they differ between nodes and the files must not.
 - A failed write is not an error. The batch is served from memory until a later `commit` stores it.
 """
 
@@ -13,23 +13,24 @@ import errno
 import functools
 import logging
 import math
-import time
 from collections import Counter
 from pathlib import Path
 from typing import Protocol
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.batch_outcome import BatchOutcome, summarize_outcome
+from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
-from polaris_relay.protocol.batch_listing import create_listed_header, remove_listing_fields
+from polaris_relay.protocol.batch_listing import create_listed_header, remove_listing_fields, replace_delivery
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.runtime.durable import drop_cached_pages, quarantine_file, write_atomically
+from polaris_relay.runtime.host import get_boot_id
 from polaris_relay.storage.database import Database
 
 logger = logging.getLogger(__name__)
@@ -37,7 +38,6 @@ logger = logging.getLogger(__name__)
 MAX_UNWRITTEN_BYTES = 256 * 1024**2
 _FILES_PER_DIRECTORY = 1000
 _MAX_CACHED_OUTCOMES = 1024
-_MAX_ARRIVAL_TIMES = 64
 INDEX_FILE_NAME = "batches.sqlite"
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 """Read errors that say nothing about the file."""
@@ -59,6 +59,16 @@ CREATE TABLE IF NOT EXISTS decisions (
 """The first `put_decisions` creates this table. Row 1 of `sequence_sets` lists its keys."""
 
 
+_Readout = tuple[str, float]
+"""A boot ID, and the time of a readout on that boot's monotonic clock."""
+
+
+class _IndexRecord(BatchHeader, frozen=True):
+    """The stored form of a header. It also decodes as a BatchHeader."""
+
+    readout: _Readout | None = None
+
+
 class BatchStore(Protocol):
     sequences: SequenceSet
     """Batches that `get_batch` can return."""
@@ -71,8 +81,17 @@ class BatchStore(Protocol):
     is_writable: bool
     """False while the last `commit` left batches in memory only."""
 
-    def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
+    def put_batch(
+        self,
+        batch: CommittedBatch,
+        commit_time: float | None = None,
+        delivery: Delivery | None = None,
+        readout_monotonic: float | None = None,
+    ) -> None:
         """Make `batch` readable at once. A successful `commit` makes it durable."""
+
+    def put_delivery(self, sequence: SequenceNumber, delivery: Delivery) -> None:
+        """Replace the record in a header that `get_listed_header` returns."""
 
     def put_decisions(self, headers: list[BatchHeader]) -> None:
         """Record that the batches are committed. A successful `commit` adds them to `copied_decisions`."""
@@ -92,7 +111,10 @@ class BatchStore(Protocol):
     def verify_batch(self, sequence: SequenceNumber) -> bool:
         """Read the batch from the device, and quarantine it if it is corrupt."""
 
-    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None: ...
+    def get_listed_header(self, sequence: SequenceNumber) -> BatchHeader | None: ...
+
+    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
+        return remove_listing_fields(header) if (header := self.get_listed_header(sequence)) else None
 
     def find_listed_header(self, image_id: str) -> BatchHeader | None:
         """Return the header of the image's batch with its commit time, even if the batch is quarantined."""
@@ -109,9 +131,9 @@ class BatchStore(Protocol):
     def get_commit_time(self, image_id: str) -> float | None:
         return summary.commit_time if (summary := self.get_summary(image_id)) else None
 
-    def get_latest_arrival_time(self, sequence: SequenceNumber) -> float:
-        """Return a monotonic time by which the store had the batch. A reboot only makes it too late."""
-        return math.inf
+    def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
+        """Return the value from `put_batch`, unless the host has rebooted since."""
+        return None
 
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
         """Return the batches read out in [`since`, `until`), newest first, with their commit times."""
@@ -148,8 +170,7 @@ class FileBatchStore(BatchStore):
         self._database = Database(directory / INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
         self._unwritten: dict[SequenceNumber, tuple[BatchHeader, CommittedBatch]] = {}
         self._written = self._indexed = self._copied = EMPTY_SEQUENCES
-        self._arrival_times: dict[SequenceNumber, float] = {}
-        """Monotonic, of the last batches, in the order of their arrival. Row 2 of `sequence_sets`."""
+        self._unwritten_readouts: dict[SequenceNumber, _Readout] = {}
         self._is_dirty = False
         self.counters: Counter[str] = Counter()
         self.is_writable = True
@@ -158,17 +179,31 @@ class FileBatchStore(BatchStore):
         self.decided, self.copied_decisions = self._indexed, self._copied
         self.commit()
 
-    def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
+    def put_batch(
+        self,
+        batch: CommittedBatch,
+        commit_time: float | None = None,
+        delivery: Delivery | None = None,
+        readout_monotonic: float | None = None,
+    ) -> None:
         sequence = batch.manifest.sequence
         if sequence not in self.sequences:
-            self._unwritten[sequence] = create_listed_header(batch, commit_time), batch
+            self._unwritten[sequence] = create_listed_header(batch, commit_time, delivery), batch
             self.sequences = self.sequences.with_number(sequence)
-            self._arrival_times.setdefault(sequence, time.monotonic())
-            if len(self._arrival_times) > _MAX_ARRIVAL_TIMES:
-                del self._arrival_times[next(iter(self._arrival_times))]
+            if readout_monotonic is not None:
+                self._unwritten_readouts[sequence] = get_boot_id(), readout_monotonic
 
-    def get_latest_arrival_time(self, sequence: SequenceNumber) -> float:
-        return self._arrival_times.get(sequence, next(iter(self._arrival_times.values()), math.inf))
+    def put_delivery(self, sequence: SequenceNumber, delivery: Delivery) -> None:
+        if sequence in self._unwritten:
+            header, batch = self._unwritten[sequence]
+            self._unwritten[sequence] = replace_delivery(header, delivery), batch
+        elif stored := self.get_listed_header(sequence):
+            self._insert_header(replace_delivery(stored, delivery), self._get_readout(sequence))
+            self._is_dirty = True
+
+    def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
+        readout = self._unwritten_readouts.get(sequence) or self._get_readout(sequence)
+        return readout[1] if readout and readout[0] == get_boot_id() else None
 
     def put_decisions(self, headers: list[BatchHeader]) -> None:
         headers = [header for header in headers if header.sequence not in self._indexed]
@@ -199,11 +234,11 @@ class FileBatchStore(BatchStore):
     def verify_batch(self, sequence: SequenceNumber) -> bool:
         return self._load_batch(sequence, from_device=True) is not None
 
-    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
+    def get_listed_header(self, sequence: SequenceNumber) -> BatchHeader | None:
         if sequence in self._unwritten:
-            return remove_listing_fields(self._unwritten[sequence][0])
+            return self._unwritten[sequence][0]
         headers = self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
-        return remove_listing_fields(headers[0]) if headers else None
+        return headers[0] if headers else None
 
     def find_listed_header(self, image_id: str) -> BatchHeader | None:
         unwritten = [header for header, _ in self._unwritten.values() if header.image_id == image_id]
@@ -246,6 +281,13 @@ class FileBatchStore(BatchStore):
         except CorruptDataError as error:
             raise self._database.discard(str(error)) from error
 
+    def _get_readout(self, sequence: SequenceNumber) -> _Readout | None:
+        statement = "SELECT CAST(header AS BLOB) FROM batches WHERE epoch = ? AND counter = ?"
+        for (record,) in self._database.query(statement, (sequence.epoch, sequence.counter)):
+            with contextlib.suppress(CorruptDataError):  # A read of the header reports it.
+                return decode_record(record, _IndexRecord).readout
+        return None
+
     def _set_copied(self, copied: SequenceSet) -> None:
         self._copied, record = copied, encode_record(copied)
         self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (1, ?)", (record,), key="copied")
@@ -271,8 +313,6 @@ class FileBatchStore(BatchStore):
 
     def _load_index(self) -> None:
         records = dict(self._database.query("SELECT id, record FROM sequence_sets"))
-        with contextlib.suppress(CorruptDataError):
-            self._arrival_times = dict(decode_record(records.get(2, b""), list[tuple[SequenceNumber, float]]))
         try:
             self._copied = decode_record(records[1], SequenceSet) if 1 in records else EMPTY_SEQUENCES
             self._written, self._indexed = decode_record(records.get(0, b""), tuple[SequenceSet, SequenceSet])
@@ -297,10 +337,10 @@ class FileBatchStore(BatchStore):
             self._written = self._indexed = self._written | SequenceSet.from_numbers(sequences)
             self._database.commit()
 
-    def _insert_header(self, header: BatchHeader) -> None:
+    def _insert_header(self, header: BatchHeader, readout: _Readout | None = None) -> None:
         key = header.sequence.epoch, header.sequence.counter
-        row = (*key, header.image_id, header.readout_time, encode_record(header))
-        self._database.write("INSERT OR REPLACE INTO batches VALUES (?, ?, ?, ?, ?)", row)
+        row = (*key, header.image_id, header.readout_time, encode_record((*astuple(header), readout)))
+        self._database.write("INSERT OR REPLACE INTO batches VALUES (?, ?, ?, ?, ?)", row, key=key)
         if header.sequence in self._copied:
             self._database.write("DELETE FROM decisions WHERE epoch = ? AND counter = ?", key)
             self._set_copied(self._copied.without_number(header.sequence))
@@ -308,7 +348,7 @@ class FileBatchStore(BatchStore):
     def _write_files(self) -> None:
         for sequence, (header, batch) in list(self._unwritten.items()):
             write_atomically(get_batch_path(self._directory, sequence), encode_record(batch))
-            self._insert_header(header)
+            self._insert_header(header, self._unwritten_readouts.pop(sequence, None))
             self._written = self._written.with_number(sequence)
             self._indexed = self._indexed.with_number(sequence)
             self._is_dirty = True
@@ -318,8 +358,6 @@ class FileBatchStore(BatchStore):
         if self._is_dirty:
             record = encode_record((self._written, self._indexed))
             self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,), key="sets")
-            record = encode_record(list(self._arrival_times.items()))
-            self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (2, ?)", (record,), key="times")
             self._is_dirty = False
         self._database.commit()
         self.durable, self.decided, self.copied_decisions = self._written, self._indexed, self._copied
@@ -329,6 +367,7 @@ class FileBatchStore(BatchStore):
         while sum(len(batch.data) for _, batch in self._unwritten.values()) > MAX_UNWRITTEN_BYTES:
             sequence = next(iter(self._unwritten))
             del self._unwritten[sequence]
+            self._unwritten_readouts.pop(sequence, None)
             self.sequences = self.sequences.without_number(sequence)
 
     def _load_batch(self, sequence: SequenceNumber, *, from_device: bool) -> CommittedBatch | None:

@@ -6,6 +6,7 @@ from typing import Any, Protocol
 
 import msgspec
 
+from polaris_relay.model.batch_outcome import has_detectors
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
@@ -39,6 +40,7 @@ _MIGRATIONS = (
     ALTER TABLE manifests ADD COLUMN instrument TEXT;
     ALTER TABLE manifests ADD COLUMN exposure_key TEXT;
     ALTER TABLE manifests ADD COLUMN is_archive_only INTEGER NOT NULL DEFAULT 0;
+    ALTER TABLE manifests ADD COLUMN has_detectors INTEGER NOT NULL DEFAULT 1;
     CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference'
     """,
 )
@@ -53,12 +55,20 @@ class CatalogRow(msgspec.Struct, frozen=True):
     object_key: ObjectKey
     exposure: Exposure
     total_bytes: int
+    has_detectors: bool = True
 
 
 def _convert_row(row: tuple[Any, ...]) -> CatalogRow:
-    epoch, counter, kind, object_id, size, time, field, band, calibration, instrument, key, archive_only = row
+    epoch, counter, kind, object_id, size, detectors = row[:6]
+    time, field, band, calibration, instrument, key, archive_only = row[6:]
     exposure = Exposure(time, field, band, bool(calibration), instrument, key, bool(archive_only))
-    return CatalogRow(SequenceNumber(epoch, counter), ObjectKey(ObjectKind(kind), object_id), exposure, size)
+    return CatalogRow(
+        SequenceNumber(epoch, counter),
+        ObjectKey(ObjectKind(kind), object_id),
+        exposure,
+        size,
+        bool(detectors),
+    )
 
 
 class Catalog(Protocol):
@@ -110,12 +120,12 @@ class SqliteCatalog:
         sequence, exposure = manifest.sequence, manifest.exposure
         is_amendment = isinstance(manifest, AmendingManifest)
         self._database.write(
-            "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 *(sequence.epoch, sequence.counter, manifest.object_key.kind.value, manifest.object_id),
                 *(exposure.readout_time, exposure.field, exposure.band, exposure.is_calibration),
                 *(manifest.total_bytes, is_amendment, encode_record(manifest)),
-                *(exposure.instrument, exposure.key, exposure.is_archive_only),
+                *(exposure.instrument, exposure.key, exposure.is_archive_only, has_detectors(manifest)),
             ),
         )
 
@@ -193,8 +203,8 @@ class SqliteCatalog:
 
     def _select_rows(self, source: str, *parameters: object) -> list[CatalogRow]:
         rows = self._database.query(
-            "SELECT epoch, counter, kind, object_id, total_bytes, readout_time, field, band, is_calibration,"
-            f" instrument, exposure_key, is_archive_only FROM {source}",
+            "SELECT epoch, counter, kind, object_id, total_bytes, has_detectors, readout_time, field, band,"
+            f" is_calibration, instrument, exposure_key, is_archive_only FROM {source}",
             parameters,
         )
         try:

@@ -14,11 +14,13 @@ const TIME_LABEL_WIDTH_PX = 96;
 const MIN_HISTORY_SECONDS = 120;
 
 function getBarClass({ state, summary }, sites) {
+  if (state === "unknown") return "not_science";
   return state === "on_time" ? sites[summary.batch.processing_site]?.role : state;
 }
 
 function describeImage({ state, summary, elapsed_s, is_available }, note) {
-  const time = `${formatDuration(elapsed_s)}${is_available ? "" : " so far"}`;
+  const suffix = is_available ? "" : state === "unknown" ? " or more" : " so far";
+  const time = `${formatDuration(elapsed_s)}${suffix}`;
   const origin = summary.batch ? ` from ${summary.batch.processing_site}` : "";
   return `${summary.object_key[1]}: ${state.replace("_", " ")}${origin}, ${time}${note ? `; ${note}` : ""}`;
 }
@@ -57,7 +59,7 @@ function renderAxis({ sites, timeliness: { deadline_s } }, getPercent) {
       createElement("span", {}, formatDuration(seconds)),
     );
   const isSeparate = (seconds) =>
-    Math.abs(getPercent(seconds) - getPercent(deadline_s)) > MIN_TICK_DISTANCE_PERCENT;
+    !deadline_s || Math.abs(getPercent(seconds) - getPercent(deadline_s)) > MIN_TICK_DISTANCE_PERCENT;
   const ticks = LATENCY_TICKS_SECONDS.filter((seconds) => getPercent(seconds) < 100 && isSeparate(seconds));
   return createElement(
     "div",
@@ -66,7 +68,7 @@ function renderAxis({ sites, timeliness: { deadline_s } }, getPercent) {
       "div",
       { class: "plot" },
       ticks.map((seconds) => renderTick(seconds)),
-      renderTick(deadline_s, "deadline"),
+      deadline_s && renderTick(deadline_s, "deadline"),
     ),
     Object.keys(sites).map((site) => createElement("div", { class: "site-label" }, site)),
   );
@@ -86,6 +88,7 @@ function renderLegends({ sites }) {
       ["repaired", "repaired"],
       ["overdue", "overdue or undelivered"],
       ["pending", "pending"],
+      ["not_science", "not science, or unknown"],
       ["mark", "detector problems"],
     ]),
     renderLegend(["held", "missing", "evicted", "unknown"].map((state) => [state, state])),

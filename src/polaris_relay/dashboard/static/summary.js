@@ -40,15 +40,19 @@ function renderLatency({ health: { latency: image, timeliness } }) {
   if (timeliness.silent_source) return render("unknown", `${timeliness.silent_source} does not answer`);
   if (!image) return render("–", "no batch yet");
   if (image.state === "failed") return render("no alerts", "no detector was subtracted", "critical");
+  if (image.state === "unknown") return render("unknown", "the delivery time was not recorded");
   const value = `${image.is_available ? "" : "> "}${formatDuration(image.elapsed_s)}`;
   const isOnTime = ["on_time", "pending", "repaired"].includes(image.state);
   return render(value, LATENCY_NOTES[image.state], isOnTime ? null : "critical");
 }
 
 function renderOnTimeShare({ health: { timeliness }, descriptions }) {
-  const label = `Within ${formatDuration(timeliness.deadline_s)}, last 24 h`;
-  if (timeliness.silent_source) return renderFigure("on-time", label, "unknown", descriptions.on_time_counts);
-  if (timeliness.on_time_share === null) return renderFigure("on-time", label, "–", "no image is due");
+  const deadline = timeliness.deadline_s ? formatDuration(timeliness.deadline_s) : "deadline";
+  const label = `Within ${deadline}, last 24 h`;
+  if (descriptions.on_time_share === null) return renderFigure("on-time", label, "–", "no image is due");
+  if (timeliness.on_time_share === null) {
+    return renderFigure("on-time", label, "unknown", descriptions.on_time_counts);
+  }
   const className = timeliness.on_time_share < ON_TIME_TARGET ? "critical" : "healthy";
   return renderFigure("on-time", label, descriptions.on_time_share, descriptions.on_time_counts, className);
 }

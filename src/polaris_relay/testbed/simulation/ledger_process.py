@@ -61,6 +61,7 @@ class GatewayProcess(BatchHolderProcess):
 
     def _finish_step(self) -> list[Outgoing]:
         self.machine.take_new_batches()
+        self.machine.record_served_batches(self.get_wall_time(), self._scheduler.now)
         self.batches.commit()
         return self._outbox.take_messages()
 

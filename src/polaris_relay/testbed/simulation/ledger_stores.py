@@ -5,11 +5,12 @@ import math
 from collections.abc import Callable, Iterable
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.errors import RetryableError, StorageFullError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.protocol.batch_listing import create_listed_header, remove_listing_fields
+from polaris_relay.protocol.batch_listing import create_listed_header, replace_delivery
 from polaris_relay.protocol.publication_messages import BatchHeader, Register
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
@@ -227,11 +228,22 @@ class MemoryBatchStore(BatchStore):
         headers = (self._disk.headers | self._disk.copied_decisions).values()
         return sorted(header.image_id for header in headers if header.image_id > after_id)[:limit]
 
-    def put_batch(self, batch: CommittedBatch, commit_time: float | None = None) -> None:
+    def put_delivery(self, sequence: SequenceNumber, delivery: Delivery) -> None:
+        self._headers[sequence] = replace_delivery(self._headers[sequence], delivery)
+        if sequence in self._disk.headers and self._disk.is_writable:
+            self._disk.headers = self._disk.headers | {sequence: self._headers[sequence]}
+
+    def put_batch(
+        self,
+        batch: CommittedBatch,
+        commit_time: float | None = None,
+        delivery: Delivery | None = None,
+        readout_monotonic: float | None = None,
+    ) -> None:
         self._on_put(batch)
         if batch.manifest.sequence in self.sequences:
             return
-        header = create_listed_header(batch, commit_time)
+        header = create_listed_header(batch, commit_time, delivery)
         self._headers[header.sequence], self._unwritten[header.sequence] = header, batch
         self.sequences = self.sequences.with_number(header.sequence)
 
@@ -246,8 +258,8 @@ class MemoryBatchStore(BatchStore):
     def verify_batch(self, sequence: SequenceNumber) -> bool:
         return self.get_batch(sequence) is not None
 
-    def get_header(self, sequence: SequenceNumber) -> BatchHeader | None:
-        return remove_listing_fields(self._headers[sequence]) if sequence in self._headers else None
+    def get_listed_header(self, sequence: SequenceNumber) -> BatchHeader | None:
+        return self._headers.get(sequence)
 
     def find_listed_header(self, image_id: str) -> BatchHeader | None:
         return next((header for header in self._headers.values() if header.image_id == image_id), None)
