@@ -110,7 +110,8 @@ class Displays:
             text, report = await asyncio.gather(self.read_output("status"), self.read_json("report"))
             messages = list_messages(status)
             assert all(message in text for message in messages), MESSAGE_MISMATCH
-            assert await self.page.locator("#problems p").all_text_contents() == messages, MESSAGE_MISMATCH
+            shown_messages = await self.page.locator("#problems p").all_text_contents()
+            assert shown_messages == [message.replace("`", "") for message in messages], MESSAGE_MISMATCH
             assert (await self.read_page("#health .badge")).lower() == status["health"]
             assert (status["health"] == "healthy") == (not expected_kinds)
             for name, site in status["site_health"].items():
@@ -133,14 +134,23 @@ class Displays:
 
         return await retry_assertions(check)
 
-    async def find_image(self, image_id, expected_text):
-        """Wait until both `status IMAGE_ID` and the dashboard's search show `expected_text`."""
+    async def find_image(self, image_id, expected_text, expected_status=0):
+        """Wait until `status IMAGE_ID` and the dashboard's search show the words of `expected_text`."""
         await self.page.fill("#search input", image_id)
         await self.page.keyboard.press("Enter")
 
         async def check():
-            assert expected_text in await self.read_output("status", image_id)
-            assert expected_text in await self.read_page("#details")
+            exit_status, output = await self.run_command("status", image_id)
+            assert exit_status == expected_status, output
+            for text in (output, await self.read_page("#details")):
+                assert expected_text in " ".join(text.split())
 
         await retry_assertions(check)
+        size = self.page.viewport_size
+        await self.page.set_viewport_size({"width": 390, "height": 800})
+        overflow_px = await self.page.locator("#details").evaluate(
+            "node => node.scrollWidth - node.clientWidth"
+        )
+        assert overflow_px == 0 and "`" not in await self.read_page("#details")
+        await self.page.set_viewport_size(size)
         await self.page.keyboard.press("Escape")

@@ -41,6 +41,14 @@ class Observatory(Displays):
         await self.camera.ingest_image(paths, f"image-{index}", **options)
         return f"image-{index}"
 
+    async def repeat_exposure(self, count, **options):
+        """Ingest the files of "image-0" as `count` science images, and return their IDs."""
+        paths = sorted((self.directory / "image-0").iterdir())
+        image_ids = [f"copy-{next(self._indexes)}" for _ in range(count)]
+        for image_id in image_ids:
+            await self.camera.ingest_image(paths, image_id, **options)
+        return image_ids
+
     async def ingest_data_files(self, count, **options):
         """Ingest `count` images of one small file that has no detector, and return their IDs."""
         (path := self.directory / "log.dat").write_bytes(os.urandom(2000))

@@ -15,6 +15,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.site_pipeline import register_pipelines
 from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
+from tests.dashboard.test_browser import check_layout
 from tests.end_to_end.cli_cluster import POLARIS
 from tests.health.displays import retry_assertions
 from tests.health.observatory import MARKS, run_observatory
@@ -81,7 +82,10 @@ async def test_failed_and_skipped_detectors_are_counted_with_their_reasons(obser
     await observatory.read_output("pipeline", "activate", "builtin-1")
     await observatory.compare_displays("detectors_lost")
     skipped_id = await observatory.ingest_exposure(field="no-such-field")
-    await observatory.compare_displays("subtraction_failed", "detectors_lost")
+    status = await observatory.compare_displays("subtraction_failed", "detectors_lost")
+    message = status["problems"][1]["message"]
+    assert f"most recently {skipped_id}: 6 skipped" in message and "bad flat field" not in message
+    assert message.endswith(f"Earlier: {failing_id}")
 
     for output in [await observatory.read_output(command) for command in ("status", "report", "images")]:
         assert "1 failed (D001: " in output and "bad flat field" in output
@@ -126,7 +130,8 @@ async def test_failed_and_skipped_detectors_are_counted_with_their_reasons(obser
 async def test_overdue_images_give_one_share_beyond_the_chart_and_after_a_restart(observatory):
     await observatory.set_link_state("summit-base", "down")
     try:
-        image_ids = await observatory.ingest_data_files(50)
+        await observatory.ingest_data_files(2)
+        image_ids = await observatory.repeat_exposure(50)
 
         async def check_overdue_count():
             assert (await observatory.read_json("status"))["timeliness"]["state_counts"]["overdue"] == 50
@@ -134,7 +139,14 @@ async def test_overdue_images_give_one_share_beyond_the_chart_and_after_a_restar
         await retry_assertions(check_overdue_count)
         kinds = ("publication_stalled", "site_partitioned", "link_down")
         await observatory.compare_displays(*kinds)
-        await observatory.wait_for_backlogs(summit=0, base=50, main=50)
+        await observatory.wait_for_backlogs(summit=0, base=52, main=52)
+        await expect(observatory.page.locator("#problems")).to_contain_text(
+            f"No batch for 50 images past the deadline: {', '.join(image_ids[:5])} and 45 more"
+        )
+        await check_layout(observatory.page)
+        await observatory.page.locator(f"[data-affected-id={image_ids[0]}]").click()
+        await expect(observatory.page.locator("#details")).to_contain_text("overdue")
+        await observatory.page.keyboard.press("Escape")
         await observatory.find_image(image_ids[0], "no link is up")
         async with serve_dashboard(observatory.cluster.config) as url:
             await open_dashboard(observatory.page, url)
@@ -159,6 +171,17 @@ async def test_dead_main_site_is_down_with_an_estimated_backlog(observatory):
     await expect(backlog).to_contain_text("3 images")
     await expect(backlog).to_contain_text("at main, estimated")
     await observatory.find_image(image_ids[-1], "because main was unreachable")
+    await observatory.find_image(
+        "x" * 121, "No ledger answers at main, which may have it", expected_status=75
+    )
+
+    await observatory.cluster.start_nodes("main-ledger")
+    await expect(observatory.page.locator("[data-node=main-ledger]")).to_contain_text("up")
+    await observatory.cluster.start_nodes("main")
+    await observatory.wait_for_backlogs(main=0)
+    assert "peak 3" in await observatory.read_page("[data-site=main]")
+    assert "lacks files" not in await observatory.read_page("#events")
+    await observatory.find_image("image-0", "main committed")
 
 
 async def test_batch_without_a_gateway_is_not_delivered_and_then_late(observatory):
@@ -170,7 +193,7 @@ async def test_batch_without_a_gateway_is_not_delivered_and_then_late(observator
     status = await observatory.compare_displays("alerts_not_delivered", "node_down")
     assert status["problems"][0]["message"].startswith("Alerts are not being delivered")
     assert (await observatory.read_json("report"))["undelivered_image_ids"] == [image_id]
-    await observatory.find_image(image_id, "not delivered, because no gateway is up")
+    await observatory.find_image(image_id, "not delivered by any gateway")
 
     await observatory.cluster.start_nodes("main")
     await expect(column).to_have_attribute("data-state", "late")
@@ -195,12 +218,16 @@ async def test_partial_image_is_named_until_its_files_arrive(observatory):
     try:
         await observatory.compare_displays("images_partial", "detectors_lost")
         await observatory.find_image("partial", f"{paths[4].name}, {paths[5].name}")
+        await observatory.find_image("partial", "archive partial partial: 2 declared files have not arrived")
+        await expect(observatory.page.locator("[data-image-id=partial] .copy.partial")).to_have_count(4)
+        await expect(observatory.page.locator("#problems")).to_contain_text("1 partial image: partial")
         assert "partial: 2 files missing" in await observatory.read_output("images")
         assert (await observatory.read_json("report"))["partial_image_ids"] == ["partial"]
         await expect(observatory.page.locator("[data-image-id=partial] .mark")).to_be_visible()
     finally:
         await camera.upload_files(declaration, paths[4:])
     await observatory.compare_displays()
+    await observatory.find_image("partial", f"repaired {paths[5].name} did not arrive before sealing; its")
 
 
 async def test_lost_file_is_named_with_what_to_do(observatory):
@@ -240,7 +267,7 @@ async def test_overdue_images_become_unknown_when_the_summit_dies(observatory):
     page, cluster = observatory.page, observatory.cluster
     await observatory.set_link_state("summit-base", "down")
     try:
-        await observatory.ingest_data_files(3)
+        await observatory.repeat_exposure(3)
         await expect(page.locator("#problems")).to_contain_text("No batch for 3 images")
         await cluster.kill_nodes("summit")
         await expect(page.locator("#events .unknown", has_text="No batch for 3 images")).to_have_count(1)

@@ -158,7 +158,7 @@ def _print_object(details: ObjectDetails) -> None:
     _print_properties(
         details.properties | {"alerts": details.alert_state, "batch": details.batch_description}
     )
-    copies = details.summary.copies
+    copies = details.summary.copies | dict.fromkeys(details.summary.partial_copies, "partial")
     print_table(
         ["SITE", "COPY", "WAITING"],
         ((site, copies[site], details.waiting_reasons.get(site)) for site in copies),
@@ -189,7 +189,7 @@ def _show_object(config: ClusterConfig, object_key: ObjectKey, as_json: bool) ->
         _print_object(details)
         return
     names = ("alert_state", "waiting_reasons", "detector_problems", "events", "unreachable_sites")
-    summary = {"copies": details.summary.copies, "batch": details.summary.batch}
+    summary = {name: getattr(details.summary, name) for name in ("copies", "partial_copies", "batch")}
     print_json(details.properties | summary | {name: getattr(details, name) for name in names})
 
 

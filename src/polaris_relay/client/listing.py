@@ -67,6 +67,13 @@ def merge_summaries(
         exposure=exposure,
         saved=saved,
         copies={site: get_copy_state(site) for site in sites},
+        partial_copies=[
+            site
+            for site, own in summaries.items()
+            if site in own.partial_copies
+            and latest.missing_file_count
+            and own.total_bytes == latest.total_bytes
+        ],
         retired=any(summary.retired for summary in summaries.values()),
         batch=batch and msgspec.structs.replace(batch, delivery=delivery),
     )

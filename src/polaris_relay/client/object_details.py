@@ -11,12 +11,14 @@ from polaris_relay.health.notes import describe_outcome
 from polaris_relay.health.publishing import describe_failover
 from polaris_relay.health.timeliness import AlertState, ImageHealth, evaluate_images
 from polaris_relay.model.api import ObjectStatus, ObjectSummary, Stage, StageEvent
+from polaris_relay.model.batch import DetectorStatus, Problem
 from polaris_relay.model.batch_outcome import get_status_label
 from polaris_relay.model.deliveries import UNDELIVERED
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.rival_ids import get_supplemented_id
+from polaris_relay.model.supplements import RETRIED_STATUSES
 from polaris_relay.model.times import format_time
 
 
@@ -64,10 +66,11 @@ async def fetch_object_details(
         for site in config.sites
         if site not in unreachable_sites
     }
-    image = None
+    image, repaired_names = None, {}
     if key.kind is ObjectKind.IMAGE:
         supplements = await _fetch_supplements(client, statuses)
         image, *_ = evaluate_images(config, [summary, *supplements], wall_time)
+        repaired_names = _find_repaired_detectors(statuses, supplements)
         if summary.batch is None:
             pipeline_ids = {
                 manifest.pipeline_id
@@ -84,7 +87,7 @@ async def fetch_object_details(
         batch_description=_describe_batch(config, image) if image else None,
         waiting_reasons=waiting_reasons,
         detector_problems=[
-            DetectorProblemRow(detector, problem.extension, get_status_label(problem.status), problem.reason)
+            _describe_problem(detector, problem, image, repaired_names.get(detector))
             for detector, detector_problems in problems.items()
             for problem in detector_problems
         ],
@@ -92,6 +95,36 @@ async def fetch_object_details(
         stages=_list_stages(statuses),
         unreachable_sites=unreachable_sites,
     )
+
+
+def _find_repaired_detectors(
+    statuses: dict[str, ObjectStatus], supplements: list[ObjectSummary]
+) -> dict[str, str]:
+    """Return the supplementary image with the alerts of each detector. A missing one has its file's name."""
+    supplement_ids = {
+        name: item.object_key.object_id
+        for item in supplements
+        if item.batch and item.batch.outcome
+        for name in item.batch.outcome.completed_files
+    }
+    entries = (entry for status in statuses.values() for item in status.manifests for entry in item.entries)
+    return supplement_ids | {
+        entry.detector: supplement_ids[entry.file.name]
+        for entry in entries
+        if entry.detector and entry.file.name in supplement_ids
+    }
+
+
+def _describe_problem(
+    detector: str, problem: Problem, image: ImageHealth | None, supplement_id: str | None
+) -> DetectorProblemRow:
+    is_whole_file = problem.status in RETRIED_STATUSES or (
+        problem.status is DetectorStatus.MISSING and not problem.extension
+    )
+    if (supplement_id and is_whole_file) or (image and problem.status in image.repaired_statuses):
+        reason = f"{problem.reason}; its alerts are in {supplement_id or 'a supplementary image'}"
+        return DetectorProblemRow(detector, problem.extension, "repaired", reason)
+    return DetectorProblemRow(detector, problem.extension, get_status_label(problem.status), problem.reason)
 
 
 async def _explain_broken_pipelines(
@@ -148,6 +181,7 @@ def _collect_properties(
         "parent_image_id": first_manifest and get_supplemented_id(first_manifest),
         "supplement_ids": max((status.supplement_ids for status in statuses.values()), key=len),
         "readout_time": format_time(summary.exposure.readout_time),
+        "instrument": summary.exposure.instrument,
         "field": summary.exposure.field,
         "band": summary.exposure.band,
         "file_count": len(

@@ -8,7 +8,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from polaris_relay.client.blocking import AsyncClient
-from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.connections import ConnectionPool, Request, UnreachableError
 from polaris_relay.client.ledgers import LedgerSelector
 from polaris_relay.client.racing import race_requests
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
@@ -49,6 +49,12 @@ def select_replies(results: dict[str, T | PolarisError]) -> dict[str, T]:
     retryable_errors = [error for error in errors if isinstance(error, RetryableError)]
     permanent_errors = [error for error in errors if not isinstance(error, RetryableError | NotFoundError)]
     denials = [error for error in errors if isinstance(error, NotFoundError)]
+    silent_sites = [site for site, result in results.items() if isinstance(result, UnreachableError)]
+    if denials and not permanent_errors and len(silent_sites) == len(retryable_errors) > 0:
+        raise RetryableError(
+            f"{str(denials[0]).partition(': ')[2]}, nor does any other site that answers. "
+            f"No ledger answers at {', '.join(silent_sites)}, which may have it"
+        )
     reported = [*permanent_errors[:1], *retryable_errors, *denials[:1]]
     raise type(reported[0])("; ".join(map(str, reported)))
 

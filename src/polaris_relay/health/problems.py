@@ -151,17 +151,25 @@ class HealthProblem(msgspec.Struct, frozen=True):
     action: str
     reporting_site: str | None = None
     """The site whose ledger has reported the problem. None if the operator's client has seen it itself."""
+    image_ids: Sequence[str] = ()
+    """The images that `message` names."""
 
 
-def create_problem(kind: ProblemKind, subject: str, message: str, action: str | None = None) -> HealthProblem:
+def create_problem(
+    kind: ProblemKind, subject: str, message: str, action: str | None = None, image_ids: Sequence[str] = ()
+) -> HealthProblem:
     definition = PROBLEM_DEFINITIONS[kind]
-    return HealthProblem(kind, subject, message, definition.severity, action or definition.action)
+    return HealthProblem(
+        kind, subject, message, definition.severity, action or definition.action, None, image_ids
+    )
 
 
 def format_count(count: int, noun: str) -> str:
     return f"{count:,} {noun}{'' if count == 1 else 's'}"
 
 
-def format_names(names: Sequence[str], max_count: int = 5) -> str:
-    remainder = f" and {len(names) - max_count:,} more" if len(names) > max_count else ""
+def format_names(names: Sequence[str], max_count: int = 5, total_count: int = 0) -> str:
+    """`names` may be only the first of `total_count`."""
+    omitted_count = max(len(names), total_count) - min(len(names), max_count)
+    remainder = f" and {omitted_count:,} more" if omitted_count else ""
     return ", ".join(names[:max_count]) + remainder

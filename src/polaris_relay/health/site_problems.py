@@ -13,7 +13,7 @@ from polaris_relay.health.problems import (
     format_names,
 )
 from polaris_relay.model.api import NodeStatus, SiteStatus
-from polaris_relay.model.batch_outcome import add_problem_counts, format_problem_counts
+from polaris_relay.model.batch_outcome import format_problem_counts
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.repairs import (
     count_unrepaired_losses,
@@ -47,7 +47,7 @@ def find_site_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[He
             yield create_problem(ProblemKind.LINK_DOWN, link.name, f"Link {link.name} is down")
     if has_live_relay(status.nodes):
         yield from _find_contact_problems(config, status)
-    yield from _find_image_problems(config, status)
+    yield from _find_image_problems(status)
     if not status.has_live_gateway:
         message = f"Alerts are not being delivered from {site}: it has contact with no gateway"
         yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, site, message)
@@ -101,15 +101,16 @@ def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
     ):
         description = format_problem_counts(outcomes[newest_id].losses)
         message = f"No detector of the newest image, {newest_id}, was subtracted: {description}"
-        yield create_problem(ProblemKind.SUBTRACTION_FAILED, "newest image", message)
+        yield create_problem(ProblemKind.SUBTRACTION_FAILED, "newest image", message, image_ids=[newest_id])
         if len(affected) == 1:
             return
-    totals = add_problem_counts(loss for losses in affected.values() for loss in losses)
+    latest_id, *earlier_ids = affected
     message = (
         f"Detectors lack alerts in {len(affected)} of the last {format_count(len(outcomes), 'image')}, "
-        f"most recently {next(iter(affected))}: {format_problem_counts(totals)}"
+        f"most recently {latest_id}: {format_problem_counts(affected[latest_id])}"
     )
-    yield create_problem(ProblemKind.DETECTORS_LOST, "recent images", message)
+    message += f". Earlier: {format_names(earlier_ids)}" if earlier_ids else ""
+    yield create_problem(ProblemKind.DETECTORS_LOST, "recent images", message, image_ids=list(affected)[:6])
 
 
 def _describe_unavailable_files(config: ClusterConfig, status: SiteStatus) -> str:
@@ -175,14 +176,15 @@ def find_commit_waits(status: SiteStatus) -> Iterator[HealthProblem]:
         yield create_problem(ProblemKind.PUBLICATION_STALLED, reason.partition(";")[0], message)
 
 
-def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[HealthProblem]:
+def _find_image_problems(status: SiteStatus) -> Iterator[HealthProblem]:
     for subject, names in status.lost_files.items():
         message = f"No site has an intact copy of {format_names(names)} of {subject}"
         yield create_problem(ProblemKind.FILES_LOST, subject, message)
     if status.overdue_count:
-        count, deadline_s = format_count(status.overdue_count, "image"), config.settings.deadline_s
-        message = f"No batch for {count} past the {deadline_s:g} s deadline"
-        yield create_problem(ProblemKind.PUBLICATION_STALLED, "images", message)
+        message = f"No batch for {format_count(status.overdue_count, 'image')} past the deadline"
+        yield _name_images(
+            ProblemKind.PUBLICATION_STALLED, message, status.overdue_image_ids, status.overdue_count
+        )
     yield from find_commit_waits(status)
     if status.withheld_count:
         examples = "; ".join(
@@ -195,4 +197,12 @@ def _find_image_problems(config: ClusterConfig, status: SiteStatus) -> Iterator[
         yield create_problem(ProblemKind.FILES_WITHHELD, "images", message)
     if status.partial_count:
         message = f"Declared files are missing from {format_count(status.partial_count, 'partial image')}"
-        yield create_problem(ProblemKind.IMAGES_PARTIAL, "images", message)
+        yield _name_images(
+            ProblemKind.IMAGES_PARTIAL, message, status.partial_image_ids, status.partial_count
+        )
+
+
+def _name_images(kind: ProblemKind, message: str, image_ids: list[str], total_count: int) -> HealthProblem:
+    """A ledger of release 0.6.0 reports no `image_ids`."""
+    message += f": {format_names(image_ids, total_count=total_count)}" if image_ids else ""
+    return create_problem(kind, "images", message, image_ids=image_ids)

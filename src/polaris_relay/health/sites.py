@@ -159,6 +159,8 @@ def _estimate_backlog(
     config: ClusterConfig, site: str, statuses: dict[str, SiteStatus], mean_image_bytes: float
 ) -> Backlog | None:
     own_status = statuses.get(site)
+    if own_status and own_status.is_awaiting_reports:
+        return None
     sources = [own_status] if own_status else list(statuses.values())
     held_counts = [
         status.image_count - status.lacking_image_counts[site]

@@ -30,6 +30,7 @@ from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.migration import Migration, delete_obsolete_state
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.outage_log import OutageLog
+from polaris_relay.ledger.overdue_images import OverdueImageFinder
 from polaris_relay.ledger.readout_records import ReadoutRecords
 from polaris_relay.ledger.recent_batches import RecentBatchSelector
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
@@ -40,6 +41,7 @@ from polaris_relay.ledger.restoration import BatchRestorer
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
+from polaris_relay.ledger.stage_records import StageRecords
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.ledger.supplements.withholding import WithheldImages
 from polaris_relay.ledger.timeline import Timeline
@@ -204,6 +206,8 @@ class LedgerCore:
         self._backups = BackupScheduler(context, images, holdings, timeline, self.publisher)
         self.outages = OutageLog(config, site, catalog, get_wall_time())
         self.deliveries = DeliveryMonitor(context, self.outages)
+        self.stages = StageRecords(context, manifests)
+        self.overdue_images = OverdueImageFinder(context, manifests, images, self.stages)
         self.recent_batches = RecentBatchSelector(batches)
         self._has_caught_up = False
         self._timeline_inventories: list[Inventory] = []
@@ -260,6 +264,7 @@ class LedgerCore:
         has_majority = self.context.replicas.has_majority(self.context.site)
         self.outages.record_view(self.context.view, self.context.get_wall_time(), has_majority=has_majority)
         self.deliveries.handle_tick(now)
+        self.stages.handle_tick(now)
         self.publisher.handle_tick(now)
 
     def finish_step(self, now: float) -> None:

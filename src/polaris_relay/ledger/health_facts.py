@@ -5,34 +5,27 @@ import itertools
 from polaris_relay.ledger.acquisition import Acquisition
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.holdings import BULK_SPACE_MULTIPLE
+from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
-from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
-from polaris_relay.model.supplements import is_supplement_id
-from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
-_MAX_EXAMINED_IMAGES = 64
-"""A waiting image that is not FRESH counts as overdue without a lookup if this many newer ones wait too."""
+_MAX_NAMED_IMAGES = 5
+_STARTUP_GRACE_S = 10.0
+"""The nodes of a site that starts need up to this much longer than its ledger."""
 
 
-def count_overdue_images(core: LedgerCore, now: float) -> int:
-    """A supplementary image has its parent's readout time, so its deadline runs from its manifest."""
-    timeline, images = core.context.timeline, core.images
+def list_image_ids(core: LedgerCore, sequences: SequenceSet, submissions: list[Submission]) -> list[str]:
+    """Return the IDs of the first images, which are the hardest to find among later ones."""
+    manifests = filter(None, map(core.manifests.get_manifest, itertools.islice(sequences, _MAX_NAMED_IMAGES)))
+    keys = [item.object_key for item in manifests] + [item.object_key for item in submissions]
+    return list(dict.fromkeys(key.object_id for key in keys))[:_MAX_NAMED_IMAGES]
 
-    def is_on_time(manifest: Manifest) -> bool:
-        age_s = timeline.estimate_manifest_age(manifest, now)
-        if is_supplement_id(manifest.object_id):
-            events = timeline.list_events(manifest.object_key, manifest.exposure, now)
-            age_s -= next((event.age_s for event in events if event.stage == "manifest"), 0.0)
-        return is_within_deadline(age_s, core.context.config.settings)
 
-    # `without_known_batch` is as old as the last tick, and may include images that have a batch by now.
-    waiting = images.without_known_batch & images.without_local_batch
-    waiting -= SequenceSet.from_numbers(images.fresh_manifests)
-    newest = map(core.manifests.get_manifest, itertools.islice(reversed(waiting), _MAX_EXAMINED_IMAGES))
-    return len(waiting) - sum(map(is_on_time, filter(None, newest)))
+def is_awaiting_reports(core: LedgerCore, now: float) -> bool:
+    """Whether the ledger has just started, and cannot know yet what its site holds."""
+    return not core.holdings.has_all_relays and now < core.context.start_time + _STARTUP_GRACE_S
 
 
 def count_relay_objects(core: LedgerCore, relay: str) -> int | None:

@@ -17,6 +17,7 @@ from polaris_relay.ledger.summaries import (
     select_newest,
 )
 from polaris_relay.model.api import (
+    CopyState,
     Milestone,
     NodeStatus,
     ObjectStatus,
@@ -27,7 +28,7 @@ from polaris_relay.model.api import (
     WithheldFile,
 )
 from polaris_relay.model.batch import Problem
-from polaris_relay.model.batch_outcome import list_detector_problems
+from polaris_relay.model.batch_outcome import has_detectors, list_detector_problems
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, Contention, Exposure, ImageManifest, Manifest
@@ -149,7 +150,7 @@ def get_object_status(
         manifests=manifests,
         missing_files=missing_names,
         abandoned_files=abandoned_names,
-        events=core.context.timeline.list_events(key, exposure, now),
+        events=core.stages.list_events(key, exposure, now),
         waiting_reason=reason,
         detector_problems=_list_detector_problems(core, key),
         committed_sequence=core.batches.find_sequence(key.object_id)
@@ -230,7 +231,12 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
     backlog -= core.losses.find_discarded()
     recent_batches = core.recent_batches.get_summaries()
     visible_sites = [core.context.site, *core.inventories.reachable_sites]
-    unavailable = health_facts.find_unavailable_images(core)
+    is_awaiting_reports = health_facts.is_awaiting_reports(core, now)
+    unavailable = EMPTY_SEQUENCES if is_awaiting_reports else health_facts.find_unavailable_images(core)
+    stalled = _list_stalled_submissions(core, ObjectKind.IMAGE)
+    partial_ids = health_facts.list_image_ids(core, core.contents.incomplete, stalled)
+    overdue = core.overdue_images.find_overdue_images(now)
+    overdue_submissions = [item for item in stalled if _is_submission_overdue(core, item, now)]
     return SiteStatus(
         site=core.context.site,
         wall_time=core.context.get_wall_time(),
@@ -262,12 +268,15 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         active_pipeline_id=core.pipelines.get_active_pipeline()
         if core.context.role is SiteRole.SOURCE
         else None,
-        partial_count=len(core.contents.incomplete) + len(_list_stalled_submissions(core, ObjectKind.IMAGE)),
-        overdue_count=health_facts.count_overdue_images(core, now) + _count_overdue_submissions(core, now),
+        partial_count=len(core.contents.incomplete) + len(stalled),
+        partial_image_ids=partial_ids,
+        overdue_count=len(overdue) + len(overdue_submissions),
+        overdue_image_ids=health_facts.list_image_ids(core, overdue, overdue_submissions),
+        is_awaiting_reports=is_awaiting_reports,
         unavailable_count=len(unavailable),
         postponed_count=len(unavailable and unavailable & core.acquirer.find_postponed()),
         at_risk_count=health_facts.count_unsaved_images(core, unavailable),
-        space_shortage=health_facts.find_space_shortage(core),
+        space_shortage=health_facts.find_space_shortage(core) or _explain_refusals(core, partial_ids, now),
         oldest_needed_time=health_facts.find_oldest_needed_time(core),
         lacking_image_counts=_count_lacking_images(core),
         linked_sites=sorted(
@@ -337,13 +346,22 @@ def _list_stalled_submissions(core: LedgerCore, kind: ObjectKind) -> list[Submis
     return [submission for submission in submissions if submission.object_key.kind is kind]
 
 
-def _count_overdue_submissions(core: LedgerCore, now: float) -> int:
-    return sum(
-        core.context.timeline.estimate_age(item.object_key, item.exposure, now)
-        > core.context.config.settings.deadline_s
-        and core.batches.find_sequence(item.object_key.object_id) is None
-        for item in _list_stalled_submissions(core, ObjectKind.IMAGE)
+def _is_submission_overdue(core: LedgerCore, submission: Submission, now: float) -> bool:
+    key, exposure = submission.object_key, submission.exposure
+    return (
+        exposure.is_science
+        and core.context.timeline.estimate_age(key, exposure, now)
+        > core.context.config.get_deadline_s(exposure.instrument)
+        and core.batches.find_sequence(key.object_id) is None
     )
+
+
+def _explain_refusals(core: LedgerCore, image_ids: list[str], now: float) -> str | None:
+    keys = (ObjectKey(ObjectKind.IMAGE, image_id) for image_id in image_ids)
+    refused_ids = [
+        key.object_id for key in keys if core.ingest and core.ingest.is_waiting_for_space(key, now)
+    ]
+    return f"it refuses the uploads of {', '.join(refused_ids)}" if refused_ids else None
 
 
 def _count_second_copies(core: LedgerCore, duplicated: SequenceSet) -> int:
@@ -433,6 +451,11 @@ def _summarize_contents(
     total_bytes = sum(entry.file.size for entry in contents.entries.values())
     summary = _summarize_object(core, key, exposure, sequences, total_bytes)
     summary.partial, summary.missing_file_count = bool(missing_names or abandoned_names), len(missing_names)
+    if missing_names and contents.sequences:
+        copies = get_copy_states(_get_site_copies(core), contents.sequences)
+        summary.partial_copies = [site for site, state in copies.items() if state is CopyState.HELD]
+    if contents.manifests and not missing_names:
+        summary.has_detectors = any(map(has_detectors, contents.manifests))
     if core.ingest:
         provenance = contents.provenance or (submission.provenance if submission else None)
         lacks_first_files = provenance is not None and provenance.adds_files and not contents.has_batch

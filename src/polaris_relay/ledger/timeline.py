@@ -1,5 +1,6 @@
 """The monotonic age of recent objects at one ledger, and when each reached each stage."""
 
+import itertools
 import logging
 import math
 from collections.abc import Callable
@@ -28,6 +29,7 @@ class Timeline:
         """By object and the camera's readout time, because several exposures can be declared under one ID."""
         self._latest_readouts: ReadoutTracker[tuple[ObjectKey, float]] = ReadoutTracker()
         self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
+        self._changed_keys: FIFOCache[ObjectKey, None] = FIFOCache(MAX_TRACKED_OBJECTS)
         self._pending: dict[Stage, FIFOCache[SequenceNumber, ObjectKey]] = {
             "receipt": FIFOCache(_MAX_PENDING_OBJECTS),
             "saved": FIFOCache(_MAX_PENDING_OBJECTS),
@@ -65,7 +67,7 @@ class Timeline:
         """Record the first time that the object reaches `stage`."""
         stage_times = self._stage_times.setdefault(key, {})
         if stage not in stage_times:
-            stage_times[stage] = now
+            stage_times[stage], self._changed_keys[key] = now, None
             logger.info("%s reached stage %s", key, stage, extra={"image_id": key.object_id})
 
     def record_manifest(self, manifest: Manifest, now: float) -> None:
@@ -85,7 +87,14 @@ class Timeline:
         if "manifest" not in self._stage_times[key]:
             self.latest_arrival_time = now
         if "receipt" not in self._stage_times[key]:
-            self._stage_times[key]["last_file"] = now
+            self._stage_times[key]["last_file"], self._changed_keys[key] = now, None
+
+    def take_changed_keys(self, max_count: int) -> list[ObjectKey]:
+        """Return objects whose stage times have changed since they were last returned."""
+        keys = list(itertools.islice(self._changed_keys, max_count))
+        for key in keys:
+            del self._changed_keys[key]
+        return keys
 
     def list_events(self, key: ObjectKey, exposure: Exposure, now: float) -> list[StageEvent]:
         readout = now - self.estimate_age(key, exposure, now)

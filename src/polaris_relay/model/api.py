@@ -197,6 +197,8 @@ class ObjectSummary(msgspec.Struct):
     """Whether the summit knows of added files that it has not yet joined with the image's other files."""
     has_detectors: bool = True
     """False for an image of sidecars only."""
+    partial_copies: list[str] = []
+    """The sites that hold every sealed file of an image that lacks others. Their `copies` are MISSING."""
 
     @property
     def is_science(self) -> bool:
@@ -338,7 +340,12 @@ class SiteStatus(msgspec.Struct):
     lost_files: dict[str, list[str]] = {}
     """Names of the files of which no site has an intact copy, by image/ID or reference/ID."""
     overdue_count: int = 0
-    """Images past their deadline for which this ledger knows of no batch."""
+    """Science images past their deadline for which this ledger knows of no batch."""
+    overdue_image_ids: list[str] = []
+    partial_image_ids: list[str] = []
+    """The first few of `partial_count`, as `overdue_image_ids` has those of `overdue_count`."""
+    is_awaiting_reports: bool = False
+    """The ledger has just started, and a relay has yet to report its files."""
     lacking_image_counts: dict[str, int] = {}
     """By site, the images known here that its last inventory lacks. Sites without one are omitted."""
     linked_sites: list[str] = []

@@ -2,7 +2,7 @@
 // Text is HTML and only shapes scale, so the charts are readable at every width.
 
 import { createElement, renderLegend } from "./dom.js";
-import { formatDuration, formatTime } from "./format.js";
+import { formatDuration, formatTime, getCopyState } from "./format.js";
 
 const MIN_LATENCY_SECONDS = 0.1;
 const LATENCY_TICKS_SECONDS = [0.1, 1, 10, 600, 36000];
@@ -26,7 +26,7 @@ function describeImage({ state, summary, elapsed_s, is_available }, note) {
 }
 
 function renderColumn({ health, descriptions }, image, getPercent) {
-  const { object_key, copies, batch, partial } = image.summary;
+  const { object_key, batch, partial } = image.summary;
   const label = describeImage(image, descriptions.image_notes[object_key[1]]);
   const isLoss = ({ status }) => status !== "ok" && !image.repaired_statuses.includes(status);
   const hasLosses = partial || batch?.outcome?.problems.some(isLoss);
@@ -46,7 +46,7 @@ function renderColumn({ health, descriptions }, image, getPercent) {
     },
     createElement("span", { class: "plot" }, bar),
     Object.keys(health.sites).map((site) =>
-      createElement("span", { class: `copy ${copies[site]}`, "data-copy-site": site }),
+      createElement("span", { class: `copy ${getCopyState(image.summary, site)}`, "data-copy-site": site }),
     ),
   );
 }
@@ -91,7 +91,7 @@ function renderLegends({ sites }) {
       ["not_science", "not science, or unknown"],
       ["mark", "detector problems"],
     ]),
-    renderLegend(["held", "missing", "evicted", "unknown"].map((state) => [state, state])),
+    renderLegend(["held", "partial", "missing", "evicted", "unknown"].map((state) => [state, state])),
   );
 }
 

@@ -2,8 +2,8 @@
 
 import { renderCutouts } from "./alerts.js";
 import { sendRequest } from "./api.js";
-import { createElement, updateContent } from "./dom.js";
-import { formatBytes } from "./format.js";
+import { createElement, renderCommands, updateContent } from "./dom.js";
+import { formatBytes, getCopyState } from "./format.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 const SIGNIFICANT_DIGITS = 11;
@@ -68,15 +68,17 @@ function renderImage(details) {
     ...details.properties,
     total_bytes: formatBytes(details.properties.total_bytes),
   };
-  const copies = Object.entries(summary.copies).map(([site, state]) => [
+  const renderState = (state) =>
+    createElement("span", { class: "nowrap" }, createElement("i", { class: `swatch ${state}` }), state);
+  const copies = Object.keys(summary.copies).map((site) => [
     site,
-    createElement("span", { class: "nowrap" }, createElement("i", { class: `swatch ${state}` }), state),
-    site in unreachable_sites ? "no ledger of the site answers" : waiting_reasons[site],
+    renderState(getCopyState(summary, site)),
+    site in unreachable_sites ? "no ledger of the site answers" : renderCommands(waiting_reasons[site]),
   ]);
   const problems = details.detector_problems.map(({ detector, extension, status, reason }) => [
     extension ? `${detector} [${extension}]` : detector,
     status,
-    reason,
+    renderCommands(reason),
   ]);
   const stages = details.stages.map(({ age_s, site, stage, duration_s }) => [
     formatSeconds(age_s),
@@ -97,7 +99,8 @@ async function showReplies(title, path, id, render, isFinal = () => false) {
   const isShown = openDialog(title, createElement("p", { class: "empty" }, "Searching…"));
   while (isShown()) {
     const reply = await sendRequest("GET", `${path}?${new URLSearchParams({ id })}`);
-    if (isShown()) updateContent(content, reply.error ? createElement("p", {}, reply.error) : render(reply));
+    const error = reply.error && createElement("p", {}, renderCommands(reply.error));
+    if (isShown()) updateContent(content, error || render(reply));
     if (isFinal(reply)) return;
     await new Promise((resolve) => setTimeout(resolve, REFRESH_INTERVAL_MS));
   }

@@ -63,6 +63,10 @@ function updateNode(current, expected) {
   updateChildren(current, expected);
 }
 
+/** Text between backticks is a command. */
+export const renderCommands = (text) =>
+  text?.split(/`([^`]+)`/).map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
 /** `entries` holds [class name, label] pairs. */
 export function renderLegend(entries) {
   const renderEntry = ([className, label]) =>

@@ -26,3 +26,7 @@ export function formatDuration(seconds) {
   const hours = seconds / 3600;
   return `${hours < 10 ? hours.toFixed(1) : formatInteger(Math.round(hours))} h`;
 }
+
+/** A site that holds every file that has arrived has a partial copy, and no missing one. */
+export const getCopyState = ({ copies, partial_copies }, site) =>
+  partial_copies.includes(site) ? "partial" : copies[site];

@@ -55,7 +55,7 @@ async function pollSnapshot() {
 }
 
 async function handleClick({ target }) {
-  const { faultPath, imageId, alertId } = target.closest("button")?.dataset ?? {};
+  const { faultPath, affectedId, imageId = affectedId, alertId } = target.closest("button")?.dataset ?? {};
   if (!target.closest("dialog, [data-alert-id]")) focusedAlertId = undefined;
   if (imageId) showImage(imageId);
   else if (alertId) showAlert(snapshot.alerts.find(({ alert }) => alert.alertId === alertId));

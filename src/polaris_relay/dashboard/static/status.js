@@ -1,30 +1,27 @@
 // The health badge, the lists of problems and events, and the demo's script.
 
-import { createElement } from "./dom.js";
+import { createElement, renderCommands } from "./dom.js";
 import { formatDuration, formatTime } from "./format.js";
 
 const EVENT_LABELS = { resolved: "Resolved: ", unknown: "Unknown, no longer visible: " };
-
-/** Text between backticks is a command. */
-const renderCommands = (text) =>
-  text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
 
 export function renderHealth({ health: { state, problems } }) {
   const remainder = problems.length > 1 && `+${problems.length - 1} more`;
   return [
     createElement("span", { class: `badge ${state}` }, state),
-    createElement("span", { class: "headline" }, problems[0]?.message ?? "All sites and links up"),
+    createElement("span", { class: "headline" }, renderCommands(problems[0]?.message) ?? "All sites and links up"),
     remainder && createElement("a", { href: "#problems" }, remainder),
   ];
 }
 
 export function renderProblems({ health: { problems } }) {
   if (!problems.length) return createElement("li", { class: "empty" }, "None.");
-  return problems.map(({ kind, severity, message, action }, index) =>
+  return problems.map(({ kind, severity, message, action, image_ids }, index) =>
     createElement(
       "li",
       { class: severity, "data-kind": kind },
-      createElement("p", {}, message),
+      createElement("p", {}, renderCommands(message)),
+      image_ids.map((id) => createElement("button", { "data-affected-id": id }, id)),
       problems[index + 1]?.action !== action && createElement("small", {}, renderCommands(action)),
     ),
   );
@@ -37,7 +34,12 @@ export function renderEvents({ events }) {
       "li",
       { class: kind },
       createElement("time", {}, formatTime(time)),
-      createElement("span", {}, kind in EVENT_LABELS && createElement("b", {}, EVENT_LABELS[kind]), text),
+      createElement(
+        "span",
+        {},
+        kind in EVENT_LABELS && createElement("b", {}, EVENT_LABELS[kind]),
+        renderCommands(text),
+      ),
     ),
   );
 }
