@@ -1,10 +1,17 @@
 import asyncio
+from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
 from polaris_relay.client.ledgers import LedgerSelector
-from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    ConflictError,
+    NotFoundError,
+    ProtocolError,
+    RetryableError,
+)
 
 PAUSED = object()
 
@@ -49,3 +56,22 @@ async def test_next_replica_answers_and_is_asked_first_from_then_on(behavior):
 async def test_error_of_a_site(behaviors, expected_error):
     with pytest.raises(expected_error):
         await ScriptedReplicas(*behaviors).call_ledger()
+
+
+@pytest.mark.parametrize("error_type", [AuthenticationError, ProtocolError])
+async def test_refusal_by_one_replica_is_final_only_if_all_refuse(error_type):
+    async def send_request(ledger):
+        if error := errors.get(ledger):
+            raise error(f"{ledger} fails")
+        return ledger
+
+    ledgers = ["first", "second", "third"]
+    selector = LedgerSelector(SimpleNamespace(sites=["summit"], list_ledgers=lambda site: ledgers))
+    errors = {"first": error_type}
+    assert await selector.call_ledger("summit", send_request) == "second"
+    errors = dict.fromkeys(ledgers, error_type) | {"third": RetryableError}
+    with pytest.raises(RetryableError, match="first fails"):
+        await selector.call_ledger("summit", send_request)
+    errors = dict.fromkeys(ledgers, error_type)
+    with pytest.raises(error_type):
+        await selector.call_ledger("summit", send_request)

@@ -23,7 +23,8 @@ from polaris_relay.config.file import ReloadingConfig
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.errors import AuthenticationError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.security.credentials import ReloadingClientContext
+from polaris_relay.model.times import format_time
+from polaris_relay.security.credentials import ReloadingClientContext, get_certificate_path, read_expiry_time
 from polaris_relay.security.generations import GenerationTable
 
 DEFAULT_TIMEOUT_S = 5.0
@@ -37,6 +38,10 @@ T = TypeVar("T")
 
 class UnreachableError(RetryableError):
     """The node gave no reply."""
+
+
+class UntrustedNodeError(AuthenticationError):
+    """The node's certificate fails verification."""
 
 
 class Request(msgspec.Struct, frozen=True):
@@ -72,6 +77,9 @@ class ConnectionPool:
         self._config_file = ReloadingConfig(config) if reloads_config else None
         self.long_poll_slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS // 4)
         """A long poll can occupy a thread for each of three ledgers, and other requests need some too."""
+        self.certificate_expiry_times: dict[str, float] = {}
+        """By node, the Unix time at which the certificate of its latest reply expires."""
+        self._credential_name = credential_name
         self._credentials = ReloadingClientContext(config, credential_name)
         self._generations = GenerationTable(config)
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
@@ -237,6 +245,7 @@ class ConnectionPool:
                 if is_reused and not isinstance(error, TimeoutError):
                     continue
                 raise self._convert_error(node_name, error) from error
+            self.certificate_expiry_times[node_name] = connection.certificate_expiry_time
             _release_connection(idle_connections, connection)
             return result
 
@@ -244,7 +253,14 @@ class ConnectionPool:
         node = self._config.nodes.get(node_name)
         subject = f"{node_name} at {node.url}" if node else node_name
         if isinstance(error, ssl.SSLCertVerificationError):
-            return AuthenticationError(f"cannot verify the certificate of {subject}: {error.verify_message}")
+            return UntrustedNodeError(f"cannot verify the certificate of {subject}: {error.verify_message}")
+        # A node that rejects a certificate only closes the connection.
+        expiry_time = read_expiry_time(path := get_certificate_path(self._config, self._credential_name))
+        if expiry_time is not None and expiry_time < time.time():
+            return AuthenticationError(
+                f"this client's certificate {path} expired on {format_time(expiry_time)}: run "
+                "`polaris certificates renew`, and install the new bundle"
+            )
         reason = "timeout" if isinstance(error, TimeoutError) else getattr(error, "strerror", None) or error
         return UnreachableError(f"{subject} is unreachable: {reason}")
 

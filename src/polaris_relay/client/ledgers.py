@@ -9,7 +9,7 @@ from typing import TypeVar
 
 from polaris_relay.client.racing import race_requests
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.errors import NODE_ERRORS, NotFoundError, PolarisError, merge_node_errors
 
 HEDGE_DELAY_S = 0.3
 """Time without a reply after which the request also goes to the next replica."""
@@ -39,17 +39,17 @@ class LedgerSelector:
 
         The replica that gave it is asked first from then on, unless a call names a `first_ledger`. With
         `hedge_delay_s=None`, the next replica is asked only after a failure. Raises NotFoundError if a
-        majority of the replicas does, and otherwise RetryableError if all fail. Any other error is final.
+        majority of the replicas does, and the merged NODE_ERRORS if all fail. Any other error is final.
         """
         ledgers = self._ledgers[site]
         not_found_errors: list[NotFoundError] = []
-        retryable_errors: list[RetryableError] = []
+        node_errors: list[PolarisError] = []
 
         def record_error(error: PolarisError) -> None:
             if isinstance(error, NotFoundError):
                 not_found_errors.append(error)
-            elif isinstance(error, RetryableError):
-                retryable_errors.append(error)
+            elif isinstance(error, NODE_ERRORS):
+                node_errors.append(error)
             else:
                 raise error
             if 2 * len(not_found_errors) > len(ledgers):
@@ -58,6 +58,6 @@ class LedgerSelector:
         ordered_ledgers = sorted(ledgers, key=lambda ledger: ledger != first_ledger)
         winner = await race_requests(ordered_ledgers, send_request, hedge_delay_s, record_error)
         if winner is None:
-            raise type(retryable_errors[0])("; ".join(map(str, [*retryable_errors, *not_found_errors])))
+            raise merge_node_errors([*node_errors, *not_found_errors])
         self._ledgers[site] = sorted(ledgers, key=lambda ledger: ledger != winner[0])
         return winner[1]

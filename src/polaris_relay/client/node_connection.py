@@ -25,7 +25,7 @@ from polaris_relay.runtime.blocking_sockets import FrameSocket, detach_tls, inte
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.framing import RawFrame
 from polaris_relay.runtime.local_files import LocalFile
-from polaris_relay.security.credentials import get_peer_generation
+from polaris_relay.security.credentials import get_peer_expiry_time, get_peer_generation
 from polaris_relay.security.generations import GenerationTable
 
 _CONNECT_TIMEOUT_S = 3.5
@@ -48,6 +48,7 @@ class Connection(http.client.HTTPConnection):
     ) -> None:
         super().__init__(node.public_host or node.host, node.http_port)
         self.release_time = 0.0
+        self.certificate_expiry_time = math.inf
         self._node_name = node_name
         self._context = context
         self._generations = generations
@@ -124,6 +125,7 @@ class Connection(http.client.HTTPConnection):
             tls_socket.settimeout(timeout_s)
             tls_socket.do_handshake()
             self._peer_generation = get_peer_generation(tls_socket)
+            self.certificate_expiry_time = get_peer_expiry_time(tls_socket.getpeercert() or {})
         if not self._generations.accept_generation(self._node_name, self._peer_generation):
             raise ConnectionError(f"a replaced host answers there: generation={self._peer_generation}")
 

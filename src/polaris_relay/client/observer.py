@@ -7,14 +7,16 @@ import time
 
 import msgspec
 
-from polaris_relay.client.connections import UnreachableError
+from polaris_relay.client.connections import UnreachableError, UntrustedNodeError
 from polaris_relay.client.listing import list_site_objects, merge_listings
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.config.cluster import CA_NAME, CLIENT_NAMES
 from polaris_relay.health.cluster import TIMELINESS_RANGE_S, ClusterHealth, evaluate_health
 from polaris_relay.health.sites import Observation, select_ledgers
 from polaris_relay.model.api import ObjectSummary
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
+from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
 
 NEWEST_IMAGE_COUNT = 48
 _FULL_LISTING_INTERVAL_S = 10.0
@@ -50,9 +52,19 @@ class HealthObserver:
         nodes = self._client.config.nodes
         observation = Observation(time=time.time(), ledger_statuses={}, node_errors={})
         await asyncio.gather(*(self._observe_node(name, observation) for name in nodes))
+        observation.certificate_expiry_times = self._list_expiry_times(observation)
         statuses = observation.ledger_statuses
         observation.ledger_statuses = {name: statuses[name] for name in nodes if name in statuses}
         return observation
+
+    def _list_expiry_times(self, observation: Observation) -> dict[str, float]:
+        """Return those of the nodes that have answered, and of this host's authority and clients."""
+        config, node_times = self._client.config, self._client.connections.certificate_expiry_times
+        times = {
+            name: read_expiry_time(get_certificate_path(config, name)) for name in (CA_NAME, *CLIENT_NAMES)
+        }
+        times |= {name: node_times.get(name) for name in config.nodes if name not in observation.node_errors}
+        return {name: expiry_time for name, expiry_time in times.items() if expiry_time is not None}
 
     async def _observe_node(self, name: str, observation: Observation) -> None:
         try:
@@ -65,7 +77,9 @@ class HealthObserver:
                 observation.waiting_reasons[name] = str(error).removeprefix(f"{name}: ")
                 return
             observation.node_errors[name] = str(error)
-            if isinstance(error.__cause__, ConnectionRefusedError):
+            if isinstance(error, UntrustedNodeError):
+                observation.untrusted_nodes.add(name)
+            elif isinstance(error.__cause__, ConnectionRefusedError):
                 observation.stopped_nodes.add(name)
 
     async def _update_records(self, site: str, ledger: str) -> None:

@@ -17,7 +17,13 @@ from weakref import WeakValueDictionary
 from polaris_relay.client.connections import ConnectionPool, UnreachableError
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.model.api import Upload
-from polaris_relay.model.errors import ConflictError, PolarisError, RetryableError
+from polaris_relay.model.errors import (
+    NODE_ERRORS,
+    ConflictError,
+    PolarisError,
+    RetryableError,
+    merge_node_errors,
+)
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.protocol.scheduling import StragglerDetector
 from polaris_relay.protocol.upload_messages import MAX_BATCH_FILES
@@ -44,7 +50,7 @@ class _RelayQueue:
     """Admits MAX_UPLOADS_PER_RELAY uploads at a time, by readout, which is also the order of processing."""
 
     def __init__(self) -> None:
-        self.error: RetryableError | None = None
+        self.error: PolarisError | None = None
         """Sends every waiting file to its next relay, so that no image waits for a timeout in turn."""
         self._free_count = MAX_UPLOADS_PER_RELAY
         self._waiters: list[tuple[float, int, asyncio.Future[None]]] = []
@@ -169,7 +175,7 @@ class FileUploader:
         """For the files that the summit already has, and that no upload therefore reads."""
         self._scheduler = scheduler
         self._get_upload_class = get_upload_class
-        self._relay_errors: dict[str, RetryableError] = {}
+        self._relay_errors: dict[str, PolarisError] = {}
         """Relays that the current call of `upload_files` skips."""
         self._release_timer: asyncio.TimerHandle | None = None
 
@@ -278,7 +284,11 @@ class FileUploader:
                 if None in holders.values() or (
                     pending and self._relay_errors.keys() >= set(pending[0].relays)
                 ):
-                    raise RetryableError("; ".join(map(str, self._relay_errors.values())))
+                    raise (
+                        merge_node_errors(self._relay_errors.values())
+                        if self._relay_errors
+                        else RetryableError("the summit names no relay")
+                    )
         if local_uploads and self._get_upload_class() is UploadClass.FRESH:
             self._on_uploaded(self._object_key, self)
 
@@ -350,10 +360,10 @@ class FileUploader:
                 return set()
             try:
                 errors = await self._send_batch(relay_name, batch)
-            except RetryableError as batch_error:
+            except NODE_ERRORS as batch_error:
                 errors = [batch_error] * len(batch)
             for error in dict.fromkeys(filter(None, errors)):
-                if not isinstance(error, RetryableError):
+                if not isinstance(error, NODE_ERRORS):
                     raise error
                 logger.info("upload failed: %s", error, extra={"image_id": self._object_key.object_id})
                 self._relay_errors[relay_name] = queue.error = error

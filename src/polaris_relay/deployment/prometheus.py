@@ -81,8 +81,13 @@ def format_scrape_config(config: ClusterConfig) -> str:
 
 def read_alert_rules() -> str:
     trend_rules = files("polaris_relay.deployment").joinpath(RULES_FILE_NAME).read_text()
-    # A waiting ledger serves no metrics, so the rule for a node that is down covers it.
-    kinds = (kind for kind in ProblemKind if kind is not ProblemKind.NODE_WAITING)
+    # Prometheus cannot scrape a node with one of the first two, and a trend rule covers the third.
+    covered_kinds = (
+        ProblemKind.NODE_WAITING,
+        ProblemKind.CERTIFICATE_INVALID,
+        ProblemKind.CERTIFICATE_EXPIRING,
+    )
+    kinds = (kind for kind in ProblemKind if kind not in covered_kinds)
     return trend_rules + "".join(map(_format_problem_rule, kinds))
 
 

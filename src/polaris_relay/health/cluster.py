@@ -7,6 +7,7 @@ from statistics import fmean
 import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.health.certificate_problems import find_certificate_problems
 from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
 from polaris_relay.health.problems import HealthProblem, ProblemKind, Severity, create_problem
 from polaris_relay.health.publishing import Publishing, find_publishing_site
@@ -158,6 +159,7 @@ def _list_candidate_problems(
 ) -> Iterator[HealthProblem]:
     message = "Alerts are not being delivered: no gateway is up"
     yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, "every gateway", message)
+    yield from find_certificate_problems(observation)
     for name, site in sites.items():
         yield from _find_observed_problems(config, name, site, config.nodes.keys() - observation.node_errors)
     statuses = [site.status for site in sites.values() if site.status]

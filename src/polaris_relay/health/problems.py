@@ -26,6 +26,7 @@ class ProblemKind(enum.StrEnum):
     DISK_NOT_MOUNTED = "disk_not_mounted"
     FILES_LOST = "files_lost"
     SUBTRACTION_FAILED = "subtraction_failed"
+    CERTIFICATE_INVALID = "certificate_invalid"
     RELAYS_DOWN = "relays_down"
     LEDGER_MAJORITY_LOST = "ledger_majority_lost"
     PUBLICATION_STALLED = "publication_stalled"
@@ -44,6 +45,7 @@ class ProblemKind(enum.StrEnum):
     FILES_WITHHELD = "files_withheld"
     IMAGES_PARTIAL = "images_partial"
     DETECTORS_LOST = "detectors_lost"
+    CERTIFICATE_EXPIRING = "certificate_expiring"
 
 
 class ProblemDefinition(NamedTuple):
@@ -55,8 +57,11 @@ class ProblemDefinition(NamedTuple):
 
 
 _NODE_ACTION = "Read the node's log, and start it. If its host is gone, run `polaris hosts replace HOST`."
+_CERTIFICATE_ACTION = "Run `polaris certificates renew`, install the host's bundle, and restart its nodes."
 
 PROBLEM_DEFINITIONS = {
+    ProblemKind.CERTIFICATE_INVALID: ProblemDefinition(Severity.CRITICAL, _CERTIFICATE_ACTION),
+    ProblemKind.CERTIFICATE_EXPIRING: ProblemDefinition(Severity.WARNING, _CERTIFICATE_ACTION),
     ProblemKind.BATCHES_DIFFER: ProblemDefinition(
         Severity.CRITICAL,
         "`polaris verify` names the images. Tell the subscribers, who may have received either version.",

@@ -20,6 +20,10 @@ class Observation(msgspec.Struct, kw_only=True):
     """Why each node that gave no answer did not."""
     stopped_nodes: set[str] = set()
     """Those of `node_errors` whose host has refused the connection. The others may be running."""
+    untrusted_nodes: set[str] = set()
+    """Those of `node_errors` whose certificate fails verification."""
+    certificate_expiry_times: dict[str, float] = {}
+    """By the holder's name."""
     waiting_reasons: dict[str, str] = {}
     """What each ledger that is not admitted yet waits for."""
     images: list[ObjectSummary] = []

@@ -1,5 +1,7 @@
 """Exception types. The CLI prints any PolarisError as one line, without a traceback."""
 
+from collections.abc import Iterable
+
 
 class PolarisError(Exception):
     """Base class of every expected failure."""
@@ -51,6 +53,16 @@ class ProtocolError(PolarisError):
 
 class InvariantError(Exception):
     """A safety invariant is violated. Nothing catches this: the node stops."""
+
+
+NODE_ERRORS = (RetryableError, AuthenticationError, ProtocolError)
+"""The failures that may be particular to one node, after which a client asks the next."""
+
+
+def merge_node_errors(errors: Iterable[PolarisError]) -> PolarisError:
+    """Return the error of a request that every node has failed. It is final only if each of `errors` is."""
+    errors = sorted(errors, key=lambda error: not isinstance(error, RetryableError))
+    return type(errors[0])("; ".join(dict.fromkeys(map(str, errors))))
 
 
 def get_first_error(error: Exception) -> Exception:

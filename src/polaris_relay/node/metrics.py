@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator, Sequence
 
-from cryptography import x509
 from prometheus_client import Counter, Gauge, Histogram, Info, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
@@ -11,7 +10,7 @@ from polaris_relay.config.cluster import CA_NAME, ClusterConfig
 from polaris_relay.health.problems import HealthProblem, ProblemKind
 from polaris_relay.model.api import LinkStatus, NodeStatus, SiteStatus
 from polaris_relay.model.identifiers import NodeRole
-from polaris_relay.security.credentials import get_certificate_path
+from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
 from polaris_relay.transport.channel_table import ChannelStatus
 
 _NODE_INFO = Info("polaris_node", "Software version of this node.")
@@ -45,8 +44,7 @@ def record_process_metrics(config: ClusterConfig, node_name: str) -> None:
     _NODE_INFO.info({"version": __version__})
     _DEADLINE.set(config.settings.deadline_s)
     for name in (node_name, CA_NAME):
-        certificate = x509.load_pem_x509_certificate(get_certificate_path(config, name).read_bytes())
-        _CERTIFICATE_EXPIRY.labels(name).set(certificate.not_valid_after_utc.timestamp())
+        _CERTIFICATE_EXPIRY.labels(name).set(read_expiry_time(get_certificate_path(config, name)) or 0)
 
 
 def record_commit_latency(latency_s: float, deadline_s: float) -> None:

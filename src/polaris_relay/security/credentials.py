@@ -67,6 +67,16 @@ def get_ca_path(config: ClusterConfig) -> Path:
     return get_certificate_path(config, CA_NAME)
 
 
+def read_expiry_time(path: Path) -> float | None:
+    """Return the Unix time at which the first certificate in `path` expires, or None if it is unreadable."""
+    from cryptography import x509  # A successful request does not need this slow import.
+
+    try:
+        return x509.load_pem_x509_certificate(path.read_bytes()).not_valid_after_utc.timestamp()
+    except (OSError, ValueError):
+        return None
+
+
 def create_server_context(
     config: ClusterConfig, name: str, *, require_client_certificate: bool = True
 ) -> ssl.SSLContext:
@@ -143,10 +153,15 @@ def get_peer_generation(peer: ssl.SSLSocket | Mapping[str, Any] | None) -> int:
     return int(_get_peer_subject(peer).get("generationQualifier", 0))
 
 
+def get_peer_expiry_time(certificate: Mapping[str, Any]) -> float:
+    """`certificate` is the result of `getpeercert()`."""
+    return ssl.cert_time_to_seconds(certificate["notAfter"])
+
+
 def _get_peer_subject(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | None) -> dict[str, str]:
     certificate: Any = peer.getpeercert() if isinstance(peer, ssl.SSLObject | ssl.SSLSocket) else peer
     if not certificate:
         raise ProtocolError("the peer presented no certificate")
-    if time.time() > ssl.cert_time_to_seconds(certificate["notAfter"]):  # A session can outlive it.
+    if time.time() > get_peer_expiry_time(certificate):  # A session can outlive it.
         raise ProtocolError(f"the peer's certificate has expired: notAfter={certificate['notAfter']}")
     return dict(attribute for attributes in certificate["subject"] for attribute in attributes)

@@ -13,6 +13,7 @@ from cryptography.exceptions import InvalidSignature
 from polaris_relay.config.cluster import CA_NAME, ClusterConfig, SiteRole
 from polaris_relay.deployment.certificates import is_certificate_current, read_certificates
 from polaris_relay.deployment.doctor.results import CheckResult, Severity
+from polaris_relay.health.certificate_problems import EXPIRY_WARNING_DAYS
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.generations import GenerationTable
@@ -22,7 +23,6 @@ from polaris_relay.storage.space import get_reserved_bytes
 from polaris_relay.transport.sockets import is_bbr_available
 
 MIN_OPEN_FILES = 65_536
-EXPIRY_WARNING_DAYS = 30
 
 
 def check_bbr() -> CheckResult:
