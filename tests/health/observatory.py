@@ -42,8 +42,8 @@ class Observatory(Displays):
         return f"image-{index}"
 
     async def repeat_exposure(self, count, **options):
-        """Ingest the files of "image-0" as `count` science images, and return their IDs."""
-        paths = sorted((self.directory / "image-0").iterdir())
+        """Ingest one file of "image-0" as `count` science images, and return their IDs."""
+        paths = sorted((self.directory / "image-0").iterdir())[:1]
         image_ids = [f"copy-{next(self._indexes)}" for _ in range(count)]
         for image_id in image_ids:
             await self.camera.ingest_image(paths, image_id, **options)

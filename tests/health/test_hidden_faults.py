@@ -143,6 +143,7 @@ async def test_image_that_does_not_fit_at_the_summit_waits_for_space(observatory
 
         async def check_reason():
             assert "the summit refuses uploads" in await observatory.read_output("status", "large")
+            assert "it refuses the uploads of large" in await observatory.read_page("#problems")
 
         await retry_assertions(check_reason)
     finally:

@@ -77,7 +77,7 @@ async def test_no_image_is_overdue_while_batches_commit_in_time(observatory):
 
     async with AsyncOperatorClient(observatory.cluster.config) as client, asyncio.TaskGroup() as tasks:
         samplers = [tasks.create_task(sample_ledger(f"{site}-ledger")) for site in ("summit", "base", "main")]
-        await observatory.ingest_data_files(70, wait=Milestone.SAVED)
+        await observatory.repeat_exposure(70, wait=Milestone.SAVED)
         for sampler in samplers:
             sampler.cancel()
     assert set(overdue_counts) == {0}
@@ -142,11 +142,11 @@ async def test_dead_relays_are_named_with_their_files_and_the_network_is_not_bla
 
 async def test_latency_is_the_longest_wait_and_ignores_a_readout_in_the_future(observatory):
     tile = observatory.page.locator("[data-figure=latency]")
-    (future_id,) = await observatory.ingest_data_files(1, readout_time=time.time() + 86_400)
+    (future_id,) = await observatory.repeat_exposure(1, readout_time=time.time() + 86_400)
     await observatory.find_image(future_id, "alerts, published by")
     await observatory.set_link_state("summit-base", "down")
     try:
-        image_ids = await observatory.ingest_data_files(3)
+        image_ids = await observatory.repeat_exposure(3)
 
         async def check_wait():
             words = (await tile.locator("strong").inner_text()).split()

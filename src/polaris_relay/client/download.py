@@ -19,6 +19,7 @@ from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import CopyState, ObjectStatus
 from polaris_relay.model.errors import (
+    NODE_ERRORS,
     ConflictError,
     CorruptDataError,
     NotFoundError,
@@ -132,7 +133,7 @@ async def _download_file(
 
     A site may move the file to a relay that has already been asked, so those that lacked it are asked twice.
     """
-    attempts, source_count = list(sources), len(sources)
+    attempts, source_count, causes = list(sources), len(sources), dict[str, str]()
     for index, source in enumerate(attempts):
         relay_name, options = source.relay_name, {} if source.uses_object_store else {"local": "1"}
         query = {"size": file.size, "digest": file.digest.hex(), **options}
@@ -150,10 +151,11 @@ async def _download_file(
                 attempts.append(source)
         except CorruptDataError as error:
             logger.warning("%s: %s; run `polaris verify`", relay_name, error)
-        except RetryableError:
+        except NODE_ERRORS as error:
+            causes[relay_name] = str(error)
             sources.remove(source)
             sources.append(source)
-    raise RetryableError(f"no reachable relay has an intact copy of {file}")
+    raise RetryableError("; ".join([f"no reachable relay has an intact copy of {file}", *causes.values()]))
 
 
 def _check_existing_file(file: FileKey, path: Path) -> None:

@@ -350,6 +350,7 @@ def _is_submission_overdue(core: LedgerCore, submission: Submission, now: float)
     key, exposure = submission.object_key, submission.exposure
     return (
         exposure.is_science
+        and any(item.detector for item in submission.assignments.values())
         and core.context.timeline.estimate_age(key, exposure, now)
         > core.context.config.get_deadline_s(exposure.instrument)
         and core.batches.find_sequence(key.object_id) is None
@@ -454,8 +455,10 @@ def _summarize_contents(
     if missing_names and contents.sequences:
         copies = get_copy_states(_get_site_copies(core), contents.sequences)
         summary.partial_copies = [site for site, state in copies.items() if state is CopyState.HELD]
-    if contents.manifests and not missing_names:
-        summary.has_detectors = any(map(has_detectors, contents.manifests))
+    assignments = submission.assignments.values() if submission else ()
+    summary.has_detectors = any(map(has_detectors, contents.manifests)) or any(
+        a.detector for a in assignments
+    )
     if core.ingest:
         provenance = contents.provenance or (submission.provenance if submission else None)
         lacks_first_files = provenance is not None and provenance.adds_files and not contents.has_batch
