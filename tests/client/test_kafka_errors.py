@@ -30,7 +30,7 @@ class MockCluster:
         self.client = ctypes.c_void_p(library.rd_kafka_new(0, None, None, 0))
         self.handle = ctypes.c_void_p(library.rd_kafka_mock_cluster_new(self.client, 1))
         self.address = library.rd_kafka_mock_cluster_bootstraps(self.handle).decode()
-        for topic in (b"alerts", b"alerts.cursor"):
+        for topic in (b"alerts", b"alerts.cursor", b"alerts.batches"):
             library.rd_kafka_mock_topic_create(self.handle, topic, 1, 1)
 
     def fail_next_request(self, request_key, code):
@@ -57,6 +57,7 @@ def export_two_batches(kafka, failure=None, properties=None, on_first_commit=lam
             image_id=cursor,
             late=False,
             cursor=cursor,
+            get_envelope=dict,
             split_records=lambda: records,
         )
         for cursor in ("1", "2")

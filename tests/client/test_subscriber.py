@@ -23,7 +23,7 @@ from polaris_relay.gateway_api.stream_codec import encode_event, encode_header, 
 from polaris_relay.model.alert_values import encode_alerts, list_alerts
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
-from polaris_relay.model.errors import AuthenticationError, InvalidInputError
+from polaris_relay.model.errors import AuthenticationError, InvalidInputError, RetryableError
 from polaris_relay.model.times import format_time
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.credentials import get_ca_path
@@ -57,6 +57,8 @@ class ScriptedGateway:
         """What happens in place of batch 1: cut, silence, corruption, framing, revocation or expiry."""
         self.expiry_message = ""
         self.is_expired = False
+        self.http_status = None
+        """What a reverse proxy answers in place of the gateway."""
         self.stream_count = 0
         self.probe_count = 0
         self.transports = set()
@@ -73,12 +75,16 @@ class ScriptedGateway:
         )
 
     async def get_status(self, request):
+        if self.http_status:
+            return web.Response(status=self.http_status, text="no route")
         self.probe_count += 1
         self.transports.add(request.transport)
         return create_json_response(self.create_heartbeat(self.batch_count))
 
     async def stream_batches(self, request):
         self.stream_count += 1
+        if self.http_status:
+            return web.Response(status=self.http_status, text="no route")
         if self.is_expired:
             return web.json_response({"error": self.expiry_message}, status=401)
         self.transports.add(request.transport)
@@ -267,6 +273,34 @@ async def test_batch_whose_handler_failed_is_delivered_again(access, tmp_path):
     assert await collect_image_ids(access, cursor_file=cursor_file) == []
 
 
+async def test_cursor_file_has_one_user_and_is_read_again_by_the_next(access, tmp_path):
+    options = {"start": "earliest", "follow": False, "cursor_file": tmp_path / "cursor"}
+    async with AsyncSubscriber(*access, **options) as second:
+        async with AsyncSubscriber(*access, **options) as first, contextlib.aclosing(aiter(first)) as batches:
+            assert (await anext(batches)).image_id == "image-0"
+            await first.commit_cursor()
+            with pytest.raises(RetryableError, match="is in use"):
+                await anext(aiter(second))
+        assert [batch.image_id async for batch in second] == ["image-1", "image-2"]
+
+
+async def test_cursor_file_of_release_0_6_opens_and_then_remembers_the_gateways(access, gateways, tmp_path):
+    (path := tmp_path / "cursor").write_text("2\n")
+    assert await collect_image_ids(access, cursor_file=path) == ["image-2"]
+    gateways[0].http_status, gateways[1].batch_count = 503, 4
+    async with asyncio.timeout(30):
+        assert await collect_image_ids(access, cursor_file=path) == ["image-3"]
+
+
+@pytest.mark.parametrize("http_status", [302, 404])
+async def test_reply_of_a_reverse_proxy_is_no_answer_of_the_gateway(access, gateways, http_status):
+    gateways[0].http_status = http_status
+    task = asyncio.create_task(collect_image_ids(access))
+    await wait_until(lambda: gateways[0].stream_count >= 2 or task.done())
+    gateways[0].http_status = None
+    assert len(await task) == 3
+
+
 async def test_start_at_latest_is_saved_before_the_first_batch(access, gateways, tmp_path):
     options = {"start": "latest", "cursor_file": tmp_path / "cursor"}
     assert await collect_image_ids(access, **options) == []
@@ -310,7 +344,10 @@ async def test_path_of_a_reverse_proxy_is_kept(config, serve_node):
         assert len(await collect_image_ids((url + suffix, "token", get_ca_path(config)))) == 3
 
 
-@pytest.mark.parametrize(("no_proxy", "expected_count"), [("", 1), ("127.0.0.1", 0)])
+@pytest.mark.parametrize(
+    ("no_proxy", "expected_count"),
+    [("", 1), ("127.0.0.1", 0), ("example.org, ::1/128, 127.0.0.0/8", 0), ("10.0.0.0/8,/", 1)],
+)
 async def test_https_proxy_is_used_unless_no_proxy_names_the_host(
     access, monkeypatch, no_proxy, expected_count
 ):
@@ -432,4 +469,4 @@ async def test_cursor_is_written_although_its_commit_is_cancelled(access, tmp_pa
         with pytest.raises(TimeoutError):
             await asyncio.wait_for(subscriber.commit_cursor(), 0.01)
         is_released.set()
-    assert await asyncio.to_thread((tmp_path / "cursor").read_text) == f"{batch.cursor}\n"
+    assert (await asyncio.to_thread((tmp_path / "cursor").read_text)).startswith(f"{batch.cursor}\n")

@@ -105,16 +105,16 @@ def test_fetch_waits_for_the_rate_limit_of_its_token(cluster, image_ids):
 def kafka_address():
     """librdkafka's mock cluster. It lacks CreateTopics, so metadata requests create the topics."""
     host = Producer({"test.mock.num.brokers": 1})
-    for topic in ("polaris-alerts", "polaris-alerts.cursor"):
+    for topic in ("polaris-alerts", "polaris-alerts.cursor", "polaris-alerts.batches"):
         (broker,) = host.list_topics(topic, timeout=TIMEOUT_S).brokers.values()
     yield f"{broker.host}:{broker.port}"
     host.flush()
 
 
-def consume_messages(address: str) -> list:
+def consume_messages(address: str, topic: str = "polaris-alerts") -> list:
     consumer = Consumer({"bootstrap.servers": address, "group.id": "test", "enable.partition.eof": True})
-    unfinished = set(consumer.list_topics().topics["polaris-alerts"].partitions)
-    consumer.assign([TopicPartition("polaris-alerts", index, OFFSET_BEGINNING) for index in unfinished])
+    unfinished = set(consumer.list_topics().topics[topic].partitions)
+    consumer.assign([TopicPartition(topic, index, OFFSET_BEGINNING) for index in unfinished])
     messages = []
     while unfinished:
         if (message := consumer.poll(TIMEOUT_S)).error():
@@ -136,7 +136,14 @@ def test_kafka_export_writes_each_alert_once_across_restarts(cluster, kafka_addr
         for message in messages
     }
     assert len(alerts) == len(messages)
-    assert alerts == index_alerts(read_batches(cluster))
+    batches = read_batches(cluster)
+    assert alerts == index_alerts(batches)
+    messages = consume_messages(kafka_address, "polaris-alerts.batches")
+    envelopes = {message.key().decode(): json.loads(message.value()) for message in messages}
+    assert len(envelopes) == len(messages) == len(batches)
+    for batch in batches:
+        for name in ("batch_digest", "alert_count", "detector_problems", "empty_reason", "parent_image_id"):
+            assert envelopes[batch["image_id"]][name] == batch[name]
 
 
 def test_kafka_export_keeps_the_start_time_of_a_run_that_exported_nothing(cluster, kafka_address):

@@ -307,32 +307,19 @@ async def test_cutout_requests_wait_only_once_for_silent_relays(monkeypatch):
 
 
 async def test_cursor_of_a_partly_refilled_gateway_resumes_at_a_complete_one(worker):
-    async def create_cursor(epochs, **fields):
-        known = SequenceSet.from_numbers(SequenceNumber(epoch, 0) for epoch in epochs)
+    async def create_cursor(known, **fields):
         await worker.worker_state.apply_update(GatewayState(known, known, **fields), [])
         return worker.worker_state.create_status().cursor
 
-    epochs = range(2**62, 2**62 + 1000)
-    assert list(decode_cursor(await create_cursor(epochs[::2]), frozenset(epochs)).received.epochs) == list(
-        epochs[::2]
-    )
-    assert len(await create_cursor(epochs, evidence_expiry_time=math.inf)) < 4000
-    assert len(await create_cursor([*epochs, epochs.stop])) < 4000
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K78: the cursor lists every epoch")
-async def test_cursor_of_a_gateway_that_was_never_current_stays_under_4_kb(worker):
-    known = SequenceSet.from_numbers(SequenceNumber(2**62 + index, 0) for index in range(1000))
-    await worker.worker_state.apply_update(GatewayState(known, known), [])
-    assert len(worker.worker_state.create_status().cursor) < 4096
-
-
-@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K78: over 1,800 epochs are always sketched")
-async def test_cursor_of_a_partly_refilled_gateway_resumes_after_over_1800_restarts(worker):
     epochs = range(2**62, 2**62 + 2000)
-    known = SequenceSet.from_numbers(SequenceNumber(epoch, 0) for epoch in epochs[100:])
-    await worker.worker_state.apply_update(GatewayState(known, known), [])
-    assert decode_cursor(worker.worker_state.create_status().cursor, frozenset(epochs)).received == known
+    history = SequenceSet.from_numbers(SequenceNumber(epoch, 0) for epoch in epochs)
+    part = history.select_epochs(epochs[::2])
+    assert decode_cursor(await create_cursor(part), history).received == part
+    with pytest.raises(RetryableError, match="has not been current"):
+        await create_cursor(history.select_epochs(epochs[100:]))
+    assert len(await create_cursor(history, knows_old_epochs=True)) < 1700
+    listed_cursor = await create_cursor(part, knows_old_epochs=True, has_old_peer=True)
+    assert decode_cursor(listed_cursor, SequenceSet()).received == part
 
 
 async def test_slow_packet_stream_completes_batches_while_fresh_ones_arrive(worker):

@@ -1,10 +1,14 @@
+import contextlib
+
 from msgspec.structs import replace
 
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.model.batch import Batch
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.gateway_batches import create_committed_batch
+from tests.publication.samples import create_batch
 
 
 async def test_start_time_is_exact_when_equal_readout_times_span_pages(tmp_path):
@@ -24,3 +28,19 @@ async def test_start_time_is_exact_when_equal_readout_times_span_pages(tmp_path)
     earlier = await replica.find_sequences_before(20.0, page_size=2)
     await replica.close()
     assert [sequence.counter for sequence in earlier] == [1, 12]
+
+
+async def test_gateway_that_restarts_in_a_partition_still_knows_the_old_epochs(tmp_path, monkeypatch):
+    config, name = plan_cluster(ClusterOptions()).config, "base-gateway-0"
+    config.nodes[name] = replace(config.nodes[name], data_directory=str(tmp_path))
+    monkeypatch.setattr("polaris_relay.gateway.replica.MAX_UNSKETCHED_EPOCHS", 0)
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        store.put_batch(create_batch())
+        store.commit()
+    results = []
+    for is_current in (False, True, False):
+        await (replica := BatchReplica(config, name)).open()
+        replica._replicator.handle_tick, replica._replicator.is_current = lambda now: None, is_current
+        results.append((await replica.process_events())[0].knows_old_epochs)
+        await replica.close()
+    assert results == [False, True, True]

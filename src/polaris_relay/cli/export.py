@@ -29,7 +29,7 @@ def export_to_kafka(
     *,
     bootstrap_servers: Annotated[str, typer.Option(metavar="HOST:PORT,...", help="Kafka brokers.")],
     topic: Annotated[
-        str, typer.Option(help="Topic for alerts. Cursors go to TOPIC.cursor.")
+        str, typer.Option(help="Topic for alerts. TOPIC.batches gets envelopes, and TOPIC.cursor cursors.")
     ] = "polaris-alerts",
     assignments: Annotated[
         list[str] | None,

@@ -79,11 +79,13 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         """Return the alert ID and the ALERT_SCHEMA record of each alert, with `extras` if requested."""
         return split_records(self.records, self.alert_count, self.schema_version)
 
+    def get_envelope(self) -> dict[str, object]:
+        return {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
+
     def to_dict(self) -> dict[str, object]:
         """Return the envelope fields, `cursor` and `alerts` as JSON-compatible values."""
-        envelope = {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
         fields: dict[str, Any] = msgspec.to_builtins(
-            envelope | {"cursor": self.cursor, "alerts": self.alerts}
+            self.get_envelope() | {"cursor": self.cursor, "alerts": self.alerts}
         )
         for alert in fields["alerts"]:
             if "extras" in alert:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import ipaddress
 import logging
 import math
 import random
@@ -61,6 +62,7 @@ _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.001)
 """A WebSocket is usually closed because its gateway is silent, so no reply is awaited."""
 _KEEPALIVE_TIMEOUT_S = 55.0
 """Gateways close a connection that has been idle for 60 s."""
+_ROUTING_STATUSES = (404, 405, 410, 421)
 _UPLOAD_CHUNK_BYTES = 256 * 1024
 _UPLOAD_STALL_TIMEOUT_S = 30.0
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
@@ -83,9 +85,13 @@ def parse_gateway_url(text: str) -> str:
 
 def _find_proxy(url: str) -> str | None:
     """Apply HTTPS_PROXY and NO_PROXY. aiohttp's `trust_env` would also send credentials from .netrc."""
-    proxy = urllib.request.getproxies().get("https")
-    if not proxy or urllib.request.proxy_bypass(URL(url).raw_authority):
+    proxies, target = urllib.request.getproxies(), URL(url)
+    if not (proxy := proxies.get("https")) or urllib.request.proxy_bypass(target.raw_authority):
         return None
+    for entry in proxies.get("no", "").split(","):  # urllib knows no address ranges.
+        with contextlib.suppress(ValueError):
+            if ipaddress.ip_address(target.host or "") in ipaddress.ip_network(entry.strip(), strict=False):
+                return None
     return proxy if "://" in proxy else f"http://{proxy}"
 
 
@@ -378,6 +384,10 @@ class GatewayPool:
             return response
         async with response:
             error = create_http_error(url, response.status, await response.content.read(MAX_ERROR_BODY_BYTES))
+        # A gateway redirects nothing, always has its streams, and sends each of these errors as JSON.
+        is_foreign = response.content_type != "application/json" or path in STANDBY_PATHS
+        if response.status < 400 or (response.status in _ROUTING_STATUSES and is_foreign):
+            raise RetryableError(f"{error}, probably from a reverse proxy or for a wrong URL")
         raise convert_early_expiry(error)
 
     def _get_session(self) -> aiohttp.ClientSession:

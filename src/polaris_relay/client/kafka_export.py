@@ -1,7 +1,7 @@
 """Copies the alert stream to Kafka: one Avro message per alert, keyed by alert ID.
 
 Invariants:
-- The alerts of a batch and the cursor after it are written in one transaction, so a consumer with
+- The alerts of a batch, its envelope and the cursor after it are one transaction, so a consumer with
   isolation.level=read_committed sees each alert exactly once, wherever the exporter crashes.
 - The cursor is read only after `init_transactions`, which fences every earlier exporter of the topic and
   resolves its open transaction.
@@ -18,6 +18,7 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
+import msgspec
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
@@ -76,7 +77,7 @@ class _CursorRecord(NamedTuple):
 
 
 class KafkaExporter:
-    """Writes alerts to `topic`, and cursors to partition 0 of the compacted topic `topic`.cursor."""
+    """Writes alerts to `topic`, envelopes to `topic`.batches, and cursors to the compacted `topic`.cursor."""
 
     def __init__(
         self, topic: str, properties: Mapping[str, str], message_format: MessageFormat | None = None
@@ -84,6 +85,7 @@ class KafkaExporter:
         """`properties` go to librdkafka."""
         self._topic = topic
         self._cursor_topic = f"{topic}.cursor"
+        self._batch_topic = f"{topic}.batches"
         self._exporter_id = f"polaris-export-{topic}"
         self._properties: dict[str, Any] = {"log_level": 2, **properties}
         self._format = message_format or MessageFormat()
@@ -144,7 +146,8 @@ class KafkaExporter:
             causes = [error for error in connection_errors if error.code() != KafkaError._ALL_BROKERS_DOWN]
             raise KafkaException(causes[-1] if causes else exception.args[0]) from exception
         self._has_connected = True
-        for topic in (NewTopic(self._topic), NewTopic(self._cursor_topic, 1, config=_CURSOR_TOPIC_CONFIG)):
+        cursor_topic = NewTopic(self._cursor_topic, 1, config=_CURSOR_TOPIC_CONFIG)
+        for topic in (NewTopic(self._topic), NewTopic(self._batch_topic, 1), cursor_topic):
             if topic.topic not in existing_topics:
                 admin.create_topics([topic], request_timeout=_REQUEST_TIMEOUT_S)[topic.topic].result()
 
@@ -196,6 +199,9 @@ class KafkaExporter:
             value = self._format.encode_value(record)
             alert_headers = self._format.add_matches(headers, batch, alert_id)
             _produce_message(producer, self._topic, value, alert_id, headers=alert_headers)
+        # Each alert has its matches in a header. Together they could exceed the size limit of a message.
+        envelope = {name: value for name, value in batch.get_envelope().items() if name != "matches"}
+        _produce_message(producer, self._batch_topic, msgspec.json.encode(envelope), batch.image_id)
         self._commit_with_cursor(producer, batch.cursor)
 
     def _commit_with_cursor(self, producer: Producer, cursor: str) -> None:

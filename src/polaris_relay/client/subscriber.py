@@ -19,6 +19,7 @@ import msgspec
 
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
+from polaris_relay.client.cursor_file import CursorFile
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateway_clock import GatewayClock
 from polaris_relay.client.gateways import FileToken, GatewayPool, QueryResult, parse_header_value
@@ -37,7 +38,6 @@ from polaris_relay.model.errors import InvalidInputError, ProtocolError, Retryab
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.identifiers import NodeRole, validate_identifier
 from polaris_relay.model.times import decode_time, format_time, parse_time
-from polaris_relay.runtime.durable import write_atomically
 from polaris_relay.security.credentials import SUBSCRIBER_TOKEN_FILE, get_ca_path, get_credential_path
 
 if TYPE_CHECKING:
@@ -83,22 +83,17 @@ class StreamOptions(TypedDict, total=False):
     cursor: str | None
     """An earlier `AlertBatch.cursor`. It takes precedence over the content of `cursor_file`."""
     cursor_file: str | Path | None
-    """Holds the cursor between runs. It is created if absent."""
+    """Holds the cursor and the known gateways between runs. One subscriber at a time can iterate with it."""
     follow: bool
     """False ends the iteration when a current gateway has nothing more to send. The default is True."""
 
 
-def read_line_file(path: Path, description: str) -> str:
-    """Return the token or cursor that the file at `path` holds."""
-    try:
-        return parse_header_value(path.read_text("utf-8-sig", "replace"), f"{description} {path}")
-    except OSError as error:
-        raise InvalidInputError(f"cannot read {description} {path}: {error.strerror}") from error
-
-
 def read_token_file(path: Path) -> FileToken:
     """Return a token with which a subscriber follows later changes of the file at `path`."""
-    token = FileToken(read_line_file(path, "token file"))
+    try:
+        token = FileToken(parse_header_value(path.read_text("utf-8-sig", "replace"), f"token file {path}"))
+    except OSError as error:
+        raise InvalidInputError(f"cannot read token file {path}: {error.strerror}") from error
     token.path = path.absolute()
     return token
 
@@ -129,7 +124,8 @@ class AsyncSubscriber(AsyncClient):
 
     One of `urls` suffices, because gateways advertise each other. `ca_certificate` defaults to the system's
     trust store. Iteration raises InvalidInputError for a bad filter or cursor and AuthenticationError for a
-    refused token; it logs other failures as warnings and retries without limit.
+    refused token, and RetryableError if `cursor_file` is in use. It logs other failures as warnings and
+    retries without limit.
     """
 
     def __init__(
@@ -171,19 +167,34 @@ class AsyncSubscriber(AsyncClient):
             str(start) if is_keyword else _format_query_time(start, "start (earliest, latest or a time)")
         )
         self.follow = options.get("follow", True)
-        self._cursor_path = Path(path).expanduser() if (path := options.get("cursor_file")) else None
+        self._cursor_file = CursorFile(path) if (path := options.get("cursor_file")) else None
+        self._cursor_write: asyncio.Future[None] | None = None
         self.cursor: str | None = None
         """Covers every handled batch. Each new iteration starts here."""
-        if (cursor := options.get("cursor")) is not None:
+        self._has_explicit_cursor = (cursor := options.get("cursor")) is not None
+        if cursor is not None:
             self.cursor = parse_header_value(cursor, "cursor")
-        elif self._cursor_path is not None and self._cursor_path.exists():
-            self.cursor = read_line_file(self._cursor_path, "cursor file")
+        self._read_cursor_file()
         self._uncommitted_cursor: str | None = None
         self.gateway_url: str | None = None
         """The gateway that sent the latest batch or heartbeat. None until the first connection."""
 
     async def close(self) -> None:
+        await self._release_cursor_file()
         await self._gateways.close()
+
+    def _read_cursor_file(self) -> None:
+        if self._cursor_file is not None and not self._has_explicit_cursor:
+            cursor, urls = self._cursor_file.read_content()
+            self.cursor = cursor or self.cursor
+            if not set(urls).isdisjoint(self._gateways.ranking.list_urls()):  # Else another cluster's.
+                self._gateways.ranking.add_urls(urls)
+
+    async def _release_cursor_file(self) -> None:
+        if self._cursor_write is not None:
+            await asyncio.wait([self._cursor_write])
+        if self._cursor_file is not None:
+            self._cursor_file.release_lock()
 
     async def __aiter__(self) -> AsyncGenerator[AlertBatch, None]:
         async with contextlib.aclosing(self._read_stream(stream.STREAM_PATH)) as events:
@@ -220,10 +231,14 @@ class AsyncSubscriber(AsyncClient):
         """Mark the latest batch as handled and sync `cursor_file`. Call this before `break`."""
         if (cursor := self._uncommitted_cursor) is not None:
             self.cursor = cursor
-            if self._cursor_path is not None:
-                write = partial(write_atomically, self._cursor_path, f"{cursor}\n".encode())
+            if self._cursor_file is not None:
+                self._cursor_file.acquire_lock()
+                urls = sorted(self._gateways.ranking.list_urls())
+                write = partial(self._cursor_file.write_content, cursor, urls)
+                self._cursor_write = asyncio.get_running_loop().run_in_executor(None, write)
                 # The batch has been handled, so the write proceeds even if the caller is cancelled.
-                await asyncio.shield(asyncio.get_running_loop().run_in_executor(None, write))
+                await asyncio.shield(self._cursor_write)
+                self._has_explicit_cursor = False
             self._uncommitted_cursor = None
 
     async def fetch_start_cursor(self) -> str:
@@ -365,6 +380,11 @@ class AsyncSubscriber(AsyncClient):
         return result
 
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
+        if self._cursor_file is not None:
+            self._cursor_file.acquire_lock()
+            if self._cursor_write is not None:
+                await asyncio.wait([self._cursor_write])
+            self._read_cursor_file()  # Another subscriber may have advanced it.
         event_stream = self._create_stream(path)
         async with contextlib.aclosing(event_stream.read_events()) as events:
             async for event in events:
@@ -377,6 +397,7 @@ class AsyncSubscriber(AsyncClient):
                     yield event
                 await self.commit_cursor()
                 if not self.follow and event_stream.is_current and event.pending_count == 0:
+                    await self._release_cursor_file()
                     return
 
 

@@ -6,7 +6,14 @@ from weakref import WeakValueDictionary
 import msgspec
 
 from polaris_relay.gateway.state import GatewayState
-from polaris_relay.gateway_api.cursor import Cursor, decode_cursor, encode_cursor
+from polaris_relay.gateway_api.cursor import (
+    MAX_LISTED_EPOCHS,
+    MAX_UNSKETCHED_EPOCHS,
+    Cursor,
+    decode_cursor,
+    encode_cursor,
+)
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber
 
 
@@ -36,27 +43,28 @@ class CursorTable:
         self._cursors: WeakValueDictionary[str, InternedCursor] = WeakValueDictionary()
         self._state = GatewayState()
         self._version = 0
-        self.knows_old_epochs = False
-        """Set once the gateway has been current. Until then, a refill may have left any epoch unknown."""
-        self._known_epochs: frozenset[int] = frozenset()
         self._latest: InternedCursor | None = None
         self.advance_cursor = lru_cache(maxsize=64)(self._advance_cursor)
 
     def set_state(self, state: GatewayState) -> None:
         self._state = state
         self._version += 1
-        self._known_epochs = frozenset(state.known.epochs)
         self._latest = None
 
     def intern_cursor(self, cursor: Cursor) -> InternedCursor:
-        text = encode_cursor(cursor, self._known_epochs, may_sketch=self.knows_old_epochs)
+        """Raises RetryableError instead of issuing a cursor that no other gateway may be able to decode."""
+        state = self._state
+        if not state.knows_old_epochs and len(cursor.received.epochs) > MAX_LISTED_EPOCHS:
+            raise RetryableError("this gateway has not been current since it got a new disk")
+        may_sketch = state.knows_old_epochs and not state.has_old_peer
+        text = encode_cursor(cursor, state.known, MAX_UNSKETCHED_EPOCHS if may_sketch else MAX_LISTED_EPOCHS)
         return self._cursors.setdefault(text, InternedCursor(cursor, text))
 
     def find_cursor(self, text: str) -> InternedCursor | None:
         return self._cursors.get(text)
 
     def parse_cursor(self, text: str) -> InternedCursor:
-        cursor = self._cursors.get(text) or InternedCursor(decode_cursor(text, self._known_epochs), text)
+        cursor = self._cursors.get(text) or InternedCursor(decode_cursor(text, self._state.known), text)
         return self._cursors.setdefault(text, cursor)
 
     def get_latest_cursor(self) -> InternedCursor:

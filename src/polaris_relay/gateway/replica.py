@@ -1,6 +1,7 @@
 """The gateway's copy of the committed batches: the replicator and its store, on one thread."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from typing import TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import GatewayState, ServedBatch
+from polaris_relay.gateway_api.cursor import MAX_UNSKETCHED_EPOCHS
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
@@ -44,6 +46,9 @@ class BatchReplica:
     async def open(self) -> None:
         directory = Path(self._config.nodes[self._node_name].data_directory)
         self._store = await open_when_writable(partial(FileBatchStore, directory))
+        self._marker_path = directory / "batches" / "complete"
+        """Exists if the store has once held every committed batch."""
+        self._knows_old_epochs = self._has_marker = await asyncio.to_thread(self._marker_path.exists)
         self._replicator = BatchReplicator(self._config, self._node_name, self._store, self._outbox)
 
     async def close(self) -> None:
@@ -126,14 +131,26 @@ class BatchReplica:
                 replicator.partial_evidence_expiry_time,
             )
         )
+        self._record_completeness()
         state = GatewayState(
             held,
             replicator.committed_sequences,
             fresh,
             evidence_expiry_time=expiry_time,
             partial_evidence_expiry_time=partial_expiry_time,
+            knows_old_epochs=self._knows_old_epochs,
+            has_old_peer=replicator.has_old_peer,
         )
         return state, fresh_batches
+
+    def _record_completeness(self) -> None:
+        if self._has_marker or not self._replicator.is_current:
+            return
+        self._knows_old_epochs, durable = True, self._store.durable
+        if len(durable.epochs) > MAX_UNSKETCHED_EPOCHS and durable == self._replicator.committed_sequences:
+            with contextlib.suppress(OSError):
+                self._marker_path.touch()
+                self._has_marker = True
 
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
         batches = [self._attach_readout(new.batch) for new in self._replicator.take_new_batches()]

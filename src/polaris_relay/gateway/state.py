@@ -66,6 +66,10 @@ class GatewayState(msgspec.Struct, frozen=True):
     evidence_expiry_time: float = -math.inf
     """On this host's monotonic clock. The state of a paused or blocked process thus expires by itself."""
     partial_evidence_expiry_time: float = -math.inf
+    knows_old_epochs: bool = False
+    """Whether the gateway has been current with its present disk. Until then, any epoch may be unknown."""
+    has_old_peer: bool = False
+    """Whether a node runs release 0.6.0, whose gateways cannot decode a cursor with a sketch of ranges."""
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
 

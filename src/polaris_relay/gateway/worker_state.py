@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections import Counter, defaultdict, deque
 from functools import lru_cache, partial
+from operator import attrgetter
 from pathlib import Path
 from typing import NamedTuple, Protocol
 from weakref import WeakValueDictionary
@@ -42,6 +43,9 @@ PAYLOAD_CACHE_BYTES = 16 * 1024**2
 _CATCH_UP_TIMEOUT_S = 2.0
 """A query waits this long for the gateway to become current, and for the batches that it is fetching."""
 _CATCH_UP_INTERVAL_S = 0.05
+
+
+_get_cursor_inputs = attrgetter("held", "known", "fresh", "knows_old_epochs", "has_old_peer")
 
 
 class PayloadKey(NamedTuple):
@@ -116,8 +120,7 @@ class WorkerState:
 
     def _set_state(self, state: GatewayState) -> None:
         previous, self.state = self.state, state
-        self.cursors.knows_old_epochs |= state.is_current
-        if (state.held, state.known, state.fresh) != (previous.held, previous.known, previous.fresh):
+        if _get_cursor_inputs(state) != _get_cursor_inputs(previous):
             self.cursors.set_state(state)
         if retired_ids := self._keys_by_id.keys() & state.revoked_token_ids:
             self._keys_by_id = {

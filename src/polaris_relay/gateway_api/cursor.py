@@ -2,40 +2,45 @@
 
 Invariant: decoding returns exactly the encoded set or raises. It never returns another set.
 
-A thousand random epoch IDs do not fit in 4 KB, but every gateway knows nearly all of them. A long cursor
-therefore lists the counters of its old epochs in epoch order and replaces their IDs with a sketch
-(gateway_api.cursor_sketch), which repairs any small difference between what two gateways know.
+Each restart of the summit adds a random epoch ID, but every gateway knows nearly the same batches of the old
+epochs. A long cursor therefore lists only the epochs from a boundary on, and the earlier ones in which the
+subscriber differs from the issuing gateway. A sketch of fixed size (gateway_api.cursor_sketch) stands for the
+rest, and repairs any small difference between what two gateways know.
 
-Layout, in varints: version, start time in ms, sketched epoch count, listed epoch count, listed epoch IDs,
-counters of every epoch. Then come the sketch, if any epoch is sketched, and a CRC-32.
+Layout, in varints: version, start time in ms, boundary epoch, listed epoch count, listed epoch IDs, counters
+of each. Then come the sketch, unless the boundary is 0, and a CRC-32. Version 1 has the number of sketched
+epochs in place of the boundary. It sketches only their IDs, and has their counters ahead of the others.
 """
 
 import base64
 import itertools
+import struct
 import zlib
+from collections import defaultdict
+from collections.abc import Container
 
 import msgspec
+from blake3 import blake3
 
-from polaris_relay.gateway_api.cursor_sketch import (
-    MAX_DIFFERENCE,
-    SKETCH_BYTES,
-    create_sketch,
-    recover_members,
-)
+from polaris_relay.gateway_api.cursor_sketch import MAX_DIFFERENCE, Vector, compute_sums, recover_vector
 from polaris_relay.model.avro import decode_varint, encode_varint
 from polaris_relay.model.errors import InvalidInputError, ProtocolError, RetryableError
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 
 MAX_CURSOR_LENGTH = 32_768
-_VERSION = 1
-_MAX_UNSKETCHED_EPOCHS = 128
+MAX_UNSKETCHED_EPOCHS = 128
 """Up to this many epochs, a cursor lists every ID and depends on nothing that a gateway knows."""
-_MAX_LISTED_EPOCHS = 1800
+MAX_LISTED_EPOCHS = 1800
 """The IDs and counters of this many epochs fit in MAX_CURSOR_LENGTH."""
-_RECENT_EPOCHS = 16
-"""The newest epochs, which a gateway that is behind may lack, are always listed."""
-_MAX_BOUNDARY = 2**40
+_RECENT_EPOCHS = 64
+"""The newest epochs, which may still get batches, are never sketched."""
+_COUNTER_BITS = 40
+_MAX_BOUNDARY = 2**_COUNTER_BITS
+_PRIMES = {1: 2**64 - 59, 2: 2**107 - 1}
+_SUM_BYTES = {1: 8, 2: 14}
+"""By version. A position of version 2 is an epoch and the first counter of a range, and has its length."""
+_DIGEST_BYTES = 16
 
 
 class Cursor(msgspec.Struct, frozen=True):
@@ -56,20 +61,47 @@ def _compute_checksum(payload: bytes) -> bytes:
     return zlib.crc32(payload).to_bytes(4)
 
 
-def encode_cursor(cursor: Cursor, known_epochs: frozenset[int], *, may_sketch: bool = True) -> str:
-    """`known_epochs` holds every epoch of which the caller knows that it has a batch.
+def _list_old_ranges(known: SequenceSet, boundary: int, listed_epochs: Container[int]) -> Vector:
+    return frozenset(
+        ((epoch << _COUNTER_BITS | start) + 1, stop - start)
+        for epoch, counters in known.epochs.items()
+        if epoch < boundary and epoch not in listed_epochs
+        for start, stop in counters.ranges
+    )
 
-    `may_sketch` is False if that may lack many epochs, because no other gateway could then decode a sketch.
-    """
-    listed = sorted(cursor.received.epochs)
-    sketched: list[int] = []
-    if len(listed) > (_MAX_UNSKETCHED_EPOCHS if may_sketch else _MAX_LISTED_EPOCHS):
-        sketched = sorted(epoch for epoch in known_epochs.union(listed) if epoch < listed[-_RECENT_EPOCHS])
-        listed = listed[-_RECENT_EPOCHS:]
-    values = [_VERSION, cursor.start_time_ms, len(sketched), len(listed), *listed]
-    for epoch in sketched + listed:
-        values += _flatten_counters(cursor.received.epochs.get(epoch, EMPTY_RANGES))
-    payload = b"".join(map(encode_varint, values)) + (create_sketch(frozenset(sketched)) if sketched else b"")
+
+def _compute_digest(ranges: Vector) -> bytes:
+    words = (word for position, length in sorted(ranges) for word in (*divmod(position, 2**64), length))
+    return blake3(struct.pack(f"<{3 * len(ranges)}Q", *words)).digest(_DIGEST_BYTES)
+
+
+def _choose_boundary(received: SequenceSet, known: SequenceSet) -> int:
+    """Return the epoch that leaves the fewest to list. In a replay, it is where the replay has arrived."""
+    epochs = sorted(received.epochs.keys() | known.epochs.keys())[: 1 - _RECENT_EPOCHS]
+    changes = (
+        (received.epochs.get(epoch) != known.epochs.get(epoch)) - (epoch in received.epochs)
+        for epoch in epochs
+    )
+    return min(zip(itertools.accumulate(changes, initial=0), epochs, strict=False))[1]
+
+
+def encode_cursor(cursor: Cursor, known: SequenceSet, max_listed_epochs: int = MAX_UNSKETCHED_EPOCHS) -> str:
+    """Beyond `max_listed_epochs`, only a gateway that knows nearly `known` can decode the result."""
+    counters, version, boundary, sketch = cursor.received.epochs, 1, 0, b""
+    if len(counters) > max_listed_epochs and (boundary := _choose_boundary(cursor.received, known)):
+        epochs = counters.keys() | {epoch for epoch in known.epochs if epoch < boundary}
+        counters = {
+            epoch: counters.get(epoch, EMPTY_RANGES)
+            for epoch in epochs
+            if epoch >= boundary or counters.get(epoch) != known.epochs.get(epoch)
+        }
+        version, ranges = 2, _list_old_ranges(known, boundary, counters)
+        sums = (value.to_bytes(_SUM_BYTES[2], "little") for value in compute_sums(ranges, _PRIMES[2]))
+        sketch = b"".join(sums) + _compute_digest(ranges)
+    values = [version, cursor.start_time_ms, boundary, len(counters), *sorted(counters)]
+    for epoch in sorted(counters):
+        values += _flatten_counters(counters[epoch])
+    payload = b"".join(map(encode_varint, values)) + sketch
     return base64.urlsafe_b64encode(payload + _compute_checksum(payload)).decode().rstrip("=")
 
 
@@ -83,14 +115,18 @@ class _CursorFields:
         self._payload, self._offset = data[:-4], 0
         if data[-4:] != _compute_checksum(self._payload):
             raise ValueError("checksum mismatch")
-        version, self.start_time_ms, self.sketched_count, listed_count = self._read_values(4)
-        if version != _VERSION:
-            raise ValueError(f"version={version}, expected {_VERSION}")
-        self.listed_epochs = self._read_values(listed_count)
-        self.counters = [self._read_counters() for _ in range(self.sketched_count + listed_count)]
-        self.sketch = self._payload[self._offset :]
-        if len(self.sketch) != SKETCH_BYTES * bool(self.sketched_count) or (self.sketch and not listed_count):
-            raise ValueError(f"{len(self.sketch)} unexpected trailing bytes")
+        self.version, self.start_time_ms, self.boundary, listed_count = self._read_values(4)
+        if self.version not in _PRIMES:
+            raise ValueError(f"version={self.version}, expected 1 or 2")
+        epochs = self._read_values(listed_count)
+        self.sketched_counters = [self._read_counters() for _ in range(self.boundary * (self.version == 1))]
+        self.listed = {epoch: self._read_counters() for epoch in epochs}
+        sketch, size = self._payload[self._offset :], _SUM_BYTES[self.version]
+        if len(sketch) != (2 * MAX_DIFFERENCE * size + _DIGEST_BYTES) * bool(self.boundary):
+            raise ValueError(f"{len(sketch)} unexpected trailing bytes")
+        offsets = range(0, len(sketch) - _DIGEST_BYTES, size)
+        self.sums = tuple(int.from_bytes(sketch[offset : offset + size], "little") for offset in offsets)
+        self.digest = sketch[-_DIGEST_BYTES:]
 
     def _read_values(self, count: int) -> list[int]:
         values = []
@@ -109,21 +145,42 @@ class _CursorFields:
         return RangeSet(boundaries) if tag else EMPTY_RANGES
 
 
-def decode_cursor(text: str, known_epochs: frozenset[int]) -> Cursor:
-    """Raises InvalidInputError for a damaged cursor, and RetryableError if `known_epochs` is too far off."""
+def _recover_ranges(fields: _CursorFields, known: SequenceSet) -> dict[int, RangeSet] | None:
+    ranges = recover_vector(fields.sums, _list_old_ranges(known, fields.boundary, fields.listed), _PRIMES[2])
+    if ranges is None or any(length > _MAX_BOUNDARY for _, length in ranges):
+        return None
+    if _compute_digest(ranges) != fields.digest:
+        return None
+    counters: defaultdict[int, RangeSet] = defaultdict(RangeSet)
+    for position, length in ranges:
+        epoch, start = divmod(position - 1, _MAX_BOUNDARY)
+        if epoch >= fields.boundary or start + length > _MAX_BOUNDARY:
+            return None
+        counters[epoch] |= RangeSet.from_range(start, start + length)
+    return counters
+
+
+def _recover_epochs_of_version_1(fields: _CursorFields, known: SequenceSet) -> dict[int, RangeSet] | None:
+    boundary = min(fields.listed, default=0)
+    similar = frozenset((epoch + 1, 1) for epoch in known.epochs if epoch < boundary)
+    positions = sorted(position for position, _ in recover_vector(fields.sums, similar, _PRIMES[1]) or ())
+    digest = blake3(struct.pack(f"<{len(positions)}Q", *positions)).digest(_DIGEST_BYTES)
+    if (digest, len(positions)) != (fields.digest, len(fields.sketched_counters)):
+        return None
+    return dict(zip((position - 1 for position in positions), fields.sketched_counters, strict=True))
+
+
+def decode_cursor(text: str, known: SequenceSet) -> Cursor:
+    """Raises InvalidInputError for a damaged cursor, and RetryableError if `known` is too far off."""
     try:
         fields = _CursorFields(text)
     except (ValueError, IndexError, ProtocolError) as error:
         raise InvalidInputError(f"invalid cursor {text[:40]!r}: {error}") from error
-    epochs = fields.listed_epochs
-    if fields.sketch:
-        similar_epochs = frozenset(epoch for epoch in known_epochs if epoch < epochs[0])
-        sketched = recover_members(fields.sketch, similar_epochs)
-        if sketched is None or len(sketched) != fields.sketched_count:
-            raise RetryableError(
-                f"the cursor and this gateway differ by more than {MAX_DIFFERENCE} old epochs, so it is "
-                f"still catching up: cursor_epochs={fields.sketched_count} known_epochs={len(similar_epochs)}"
-            )
-        epochs = sorted(sketched) + epochs
-    received = {epoch: counters for epoch, counters in zip(epochs, fields.counters, strict=True) if counters}
+    recover_counters = _recover_ranges if fields.version == 2 else _recover_epochs_of_version_1
+    if (sketched := recover_counters(fields, known) if fields.sums else {}) is None:
+        raise RetryableError(
+            f"the cursor and this gateway differ by more than {MAX_DIFFERENCE} ranges of old batches, so it "
+            f"is still catching up: known_epoch_count={len(known.epochs)}"
+        )
+    received = {epoch: counters for epoch, counters in (sketched | fields.listed).items() if counters}
     return Cursor(SequenceSet(received), fields.start_time_ms)

@@ -1,62 +1,65 @@
-"""A fixed-size sketch from which a set of 63-bit integers is recovered, given a similar set.
+"""A fixed-size sketch from which a sparse vector over a prime field is recovered, given a similar vector.
 
-The sketch is the first 2 * MAX_DIFFERENCE power sums of the members in a prime field, and a digest of the
-set. Subtracting the sums of the similar set leaves a linear recurrence whose characteristic roots are the
-symmetric difference. Berlekamp-Massey finds the recurrence and Cantor-Zassenhaus its roots.
+A vector maps positions, from 1, to values other than 0. The sketch is the first 2 * MAX_DIFFERENCE sums of
+value * position ** k, which are the syndromes of a Reed-Solomon code. Subtracting the sums of the similar
+vector leaves a linear recurrence whose characteristic roots are the positions that differ. Berlekamp-Massey
+finds the recurrence, and Cantor-Zassenhaus its roots.
 
-Invariants: recovery always succeeds up to MAX_DIFFERENCE differing members, and the digest rejects any
-other result.
+Invariant: recovery always succeeds up to MAX_DIFFERENCE differing positions. Beyond that it may return
+another vector, so the caller compares a digest.
 """
 
 import itertools
 import operator
-import struct
 from functools import lru_cache
 
-from blake3 import blake3
-
 MAX_DIFFERENCE = 16
-_PRIME = 2**64 - 59
-_SUMS = struct.Struct(f"<{2 * MAX_DIFFERENCE}Q")
-_DIGEST_BYTES = 16
-SKETCH_BYTES = _SUMS.size + _DIGEST_BYTES
 
+Vector = frozenset[tuple[int, int]]
+"""Pairs of a position and its value."""
 _Polynomial = list[int]
 """Coefficients from the highest degree down. The zero polynomial is empty."""
 
 
-@lru_cache(maxsize=64)
-def create_sketch(members: frozenset[int]) -> bytes:
-    elements = sorted(member + 1 for member in members)  # Zero would not affect the sums.
-    powers, sums = elements, []
+@lru_cache(maxsize=16)
+def compute_sums(vector: Vector, prime: int) -> tuple[int, ...]:
+    positions, terms, sums = [item[0] for item in vector], [item[1] for item in vector], []
     for _ in range(2 * MAX_DIFFERENCE):
-        sums.append(sum(powers) % _PRIME)
-        powers = [power * element % _PRIME for power, element in zip(powers, elements, strict=True)]
-    return _SUMS.pack(*sums) + blake3(struct.pack(f"<{len(elements)}Q", *elements)).digest(_DIGEST_BYTES)
+        terms = [term * position % prime for term, position in zip(terms, positions, strict=True)]
+        sums.append(sum(terms) % prime)
+    return tuple(sums)
 
 
-@lru_cache(maxsize=64)
-def recover_members(sketch: bytes, similar_members: frozenset[int]) -> frozenset[int] | None:
-    """Return the set behind `sketch`, or None if it differs too much from `similar_members`."""
-    sum_pairs = zip(_SUMS.unpack_from(sketch), _SUMS.unpack_from(create_sketch(similar_members)), strict=True)
-    polynomial = _find_recurrence([(first - second) % _PRIME for first, second in sum_pairs])
+@lru_cache(maxsize=16)
+def recover_vector(sums: tuple[int, ...], similar: Vector, prime: int) -> Vector | None:
+    """Return the vector behind `sums`, or None if it differs too much from `similar`."""
+    sum_pairs = zip(sums, compute_sums(similar, prime), strict=True)
+    terms = [(first - second) % prime for first, second in sum_pairs]
+    polynomial = _find_recurrence(terms, prime)
     # A polynomial is a product of distinct linear factors exactly if it divides x^p - x.
-    if _compute_power([1, 0], _PRIME, polynomial) != _divide([1, 0], polynomial)[1]:
+    remainder = _divide([1, 0], polynomial, prime)[1]
+    if not polynomial[-1] or _compute_power([1, 0], prime, polynomial, prime) != remainder:
         return None
-    members = similar_members ^ {root - 1 for root in _find_roots(polynomial)}
-    return members if create_sketch(members) == sketch else None
+    values = dict(similar)
+    for root in _find_roots(polynomial, prime):
+        # The quotient is 0 at every other root, so it isolates the difference at this one.
+        quotient = _divide(polynomial, [1, -root], prime)[0][::-1]
+        scale = sum(coefficient * pow(root, power, prime) for power, coefficient in enumerate(quotient, 1))
+        difference = sum(map(operator.mul, quotient, terms)) * pow(scale, -1, prime)
+        values[root] = (values.get(root, 0) + difference) % prime
+    return frozenset(item for item in values.items() if item[1])
 
 
-def _find_recurrence(terms: list[int]) -> _Polynomial:
+def _find_recurrence(terms: list[int], prime: int) -> _Polynomial:
     """Return the characteristic polynomial of the shortest linear recurrence that generates `terms`."""
     current = previous = [1] + [0] * len(terms)
     degree, previous_discrepancy = 0, 1
     for index in range(len(terms)):
         previous = [0, *previous[:-1]]
-        discrepancy = sum(map(operator.mul, current, terms[index::-1])) % _PRIME
-        factor = discrepancy * pow(previous_discrepancy, -1, _PRIME)
+        discrepancy = sum(map(operator.mul, current, terms[index::-1])) % prime
+        factor = discrepancy * pow(previous_discrepancy, -1, prime)
         corrected = [
-            (first - factor * second) % _PRIME for first, second in zip(current, previous, strict=True)
+            (first - factor * second) % prime for first, second in zip(current, previous, strict=True)
         ]
         if discrepancy and 2 * degree <= index:
             previous, previous_discrepancy, degree = current, discrepancy, index + 1 - degree
@@ -64,37 +67,37 @@ def _find_recurrence(terms: list[int]) -> _Polynomial:
     return current[: degree + 1]
 
 
-def _find_roots(polynomial: _Polynomial) -> list[int]:
+def _find_roots(polynomial: _Polynomial, prime: int) -> list[int]:
     """Return the roots of a product of distinct linear factors."""
     if len(polynomial) <= 2:
-        return [-constant * pow(polynomial[0], -1, _PRIME) % _PRIME for constant in polynomial[1:]]
-    factors = (_extract_residue_factor(polynomial, shift) for shift in itertools.count())
+        return [-constant * pow(polynomial[0], -1, prime) % prime for constant in polynomial[1:]]
+    factors = (_extract_residue_factor(polynomial, shift, prime) for shift in itertools.count())
     factor = next(factor for factor in factors if 1 < len(factor) < len(polynomial))
-    return _find_roots(factor) + _find_roots(_divide(polynomial, factor)[0])
+    return _find_roots(factor, prime) + _find_roots(_divide(polynomial, factor, prime)[0], prime)
 
 
-def _extract_residue_factor(polynomial: _Polynomial, shift: int) -> _Polynomial:
+def _extract_residue_factor(polynomial: _Polynomial, shift: int, prime: int) -> _Polynomial:
     """Return the factor with the roots r for which r + `shift` is a quadratic residue: about half of them."""
-    remainder = _compute_power([1, shift], _PRIME // 2, polynomial)
+    remainder = _compute_power([1, shift], prime // 2, polynomial, prime)
     remainder[-1] -= 1
-    remainder = _normalize(remainder)
+    remainder = _normalize(remainder, prime)
     while remainder:
-        polynomial, remainder = remainder, _divide(polynomial, remainder)[1]
+        polynomial, remainder = remainder, _divide(polynomial, remainder, prime)[1]
     return polynomial
 
 
-def _normalize(coefficients: list[int]) -> _Polynomial:
-    return list(itertools.dropwhile(operator.not_, (value % _PRIME for value in coefficients)))
+def _normalize(coefficients: list[int], prime: int) -> _Polynomial:
+    return list(itertools.dropwhile(operator.not_, (value % prime for value in coefficients)))
 
 
-def _divide(dividend: _Polynomial, divisor: _Polynomial) -> tuple[_Polynomial, _Polynomial]:
+def _divide(dividend: _Polynomial, divisor: _Polynomial, prime: int) -> tuple[_Polynomial, _Polynomial]:
     """Return the quotient and the remainder."""
-    quotient, remainder, inverse = [], list(dividend), pow(divisor[0], -1, _PRIME)
+    quotient, remainder, inverse = [], list(dividend), pow(divisor[0], -1, prime)
     for offset in range(len(dividend) - len(divisor) + 1):
-        quotient.append(remainder[offset] * inverse % _PRIME)
+        quotient.append(remainder[offset] * inverse % prime)
         for index, coefficient in enumerate(divisor, offset):
             remainder[index] -= quotient[-1] * coefficient
-    return quotient, _normalize(remainder)
+    return quotient, _normalize(remainder, prime)
 
 
 def _multiply(first: _Polynomial, second: _Polynomial) -> _Polynomial:
@@ -105,9 +108,9 @@ def _multiply(first: _Polynomial, second: _Polynomial) -> _Polynomial:
     return product
 
 
-def _compute_power(base: _Polynomial, exponent: int, modulus: _Polynomial) -> _Polynomial:
+def _compute_power(base: _Polynomial, exponent: int, modulus: _Polynomial, prime: int) -> _Polynomial:
     power = [1]
     for bit in f"{exponent:b}":
         power = _multiply(power, power)
-        power = _divide(_multiply(power, base) if bit == "1" else power, modulus)[1]
+        power = _divide(_multiply(power, base) if bit == "1" else power, modulus, prime)[1]
     return power

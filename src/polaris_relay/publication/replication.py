@@ -187,6 +187,11 @@ class BatchReplicator:
         return reduce(or_, (peer.unfetched for peer in self._peers.values()), self.known_sequences)
 
     @property
+    def has_old_peer(self) -> bool:
+        """Whether the last advertisement of any peer was from release 0.6.0."""
+        return any(peer.advertisement.echoed_deliveries is None for peer in self._peers.values())
+
+    @property
     def evidence_expiry_time(self) -> float:
         """The monotonic time at which this node stops being current, unless new evidence arrives."""
         return self._evidence_time + _EVIDENCE_LINK_TIMEOUTS * self._config.settings.link_timeout_s
