@@ -228,7 +228,7 @@ async def test_delay_of_a_late_connection_or_a_slow_reader_is_not_reported(
 
 
 async def test_late_flag_is_set_if_the_deadline_passes_during_encoding(worker, advance_clock, monkeypatch):
-    select_alerts, worker.worker_state._deadline_s = AlertSelector.select_alerts, 10
+    select_alerts, worker.worker_state._get_deadline_s = AlertSelector.select_alerts, lambda instrument: 10
     monkeypatch.setattr(
         AlertSelector, "select_alerts", lambda *arguments: advance_clock(10) or select_alerts(*arguments)
     )

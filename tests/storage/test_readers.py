@@ -63,7 +63,7 @@ def test_store_that_opened_on_a_full_disk_admits_readers(tmp_path, monkeypatch, 
 
 
 def test_outcomes_indexed_by_release_040_are_matched_to_their_repairs_by_file_name(tmp_path, monkeypatch):
-    def create_old_header(batch, commit_time):
+    def create_old_header(batch, commit_time, delivery):
         header = create_listed_header(batch, commit_time)
         outcome = replace(header.summary.outcome, retried_files=(), missing_files=(), completed_files=())
         return replace(header, summary=replace(header.summary, outcome=outcome, inputs=None))
