@@ -3,6 +3,7 @@ from collections import Counter
 
 import pytest
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.relay.transfer_queue import (
     BACKLOG_CREDIT_RATIO,
     MIN_BACKOFF_S,
@@ -21,7 +22,7 @@ from polaris_relay.protocol.scheduling import SchedulingKey
 
 @pytest.fixture
 def queue():
-    return TransferQueue(itertools.count().__next__)
+    return TransferQueue(ClusterConfig({}, {}, {}), itertools.count().__next__)
 
 
 def add_file(queue, image_id, urgency=Urgency.FRESH, readout=0.0, block_count=1):

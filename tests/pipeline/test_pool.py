@@ -375,12 +375,3 @@ async def test_wrong_parameter_and_table_are_named_before_any_job():
         errors = await pool.check_pipelines()
     assert "treshold_sigma" in errors["builtin-1"]
     assert "[pipelines.builtin_1]" in errors["builtin_1"]
-
-
-async def test_queued_job_that_passes_its_deadline_yields_to_a_fresh_one(tmp_path, pairs):
-    log_path = tmp_path / "calls"
-    async with start_pool(1, {"logging": {"log_path": str(log_path)}}) as pool:
-        task = create_task(*pairs[0], "logging")
-        late = pool.run_task(task, *pairs[0], (0, 1.0), get_order=lambda now: (2, 1.0))
-        await asyncio.gather(late, run_pair(pool, pairs[1], "logging", (0, 2.0)))
-    assert [name[:4] for *_, name, _ in read_calls(log_path)] == ["D001", "D000"]

@@ -1,6 +1,6 @@
 import pytest
 
-from polaris_relay.config.cluster import Settings
+from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.scheduling import (
     MIN_STRAGGLER_GRACE_S,
@@ -9,16 +9,23 @@ from polaris_relay.protocol.scheduling import (
     StragglerDetector,
 )
 
+CONFIG = ClusterConfig({}, {}, {}, instruments={"fast": InstrumentConfig(deadline_s=20.0)})
+
 
 def test_older_image_is_served_first_until_its_deadline():
     keys = [SchedulingKey(Urgency.FRESH, 0.0), SchedulingKey(Urgency.FRESH, 35.0)]
-    first_keys = [min(key.apply_deadline(Settings(), now) for key in keys) for now in (59.9, 60.0)]
+    first_keys = [min(key.apply_deadline(CONFIG, now) for key in keys) for now in (59.9, 60.0)]
     assert first_keys == keys
 
 
 def test_deadline_never_promotes_an_object():
     key = SchedulingKey(Urgency.BACKLOG, 0.0)
-    assert key.apply_deadline(Settings(), 100.0) == key
+    assert key.apply_deadline(CONFIG, 100.0) == key
+
+
+def test_deadline_is_that_of_the_instrument():
+    key = SchedulingKey(Urgency.FRESH, 0.0, "fast")
+    assert [key.apply_deadline(CONFIG, now).is_fresh for now in (19.9, 20.0)] == [True, False]
 
 
 def test_first_readout_time_stands():

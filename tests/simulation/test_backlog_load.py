@@ -1,11 +1,14 @@
 """The work that a backlog causes at one time does not grow with its size."""
 
+import itertools
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
+from polaris_relay.config.cluster import InstrumentConfig
 from polaris_relay.custody.relay.core import RelayCore
-from polaris_relay.custody.relay.task_scheduler import TaskScheduler
+from polaris_relay.custody.relay.task_scheduler import MAX_PREPARED_RUNS, TaskScheduler
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.ledger.acquisition import PIPELINED_OBJECTS
 from polaris_relay.ledger.share_queries import MAX_RUNNING_QUERIES, MAX_RUNNING_QUERIES_WITHOUT_ALERTS
@@ -19,6 +22,7 @@ from polaris_relay.protocol.custody_messages import (
     Urgency,
 )
 from polaris_relay.protocol.network import Outbox
+from polaris_relay.runtime.host import count_pipeline_workers
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.network import MessageFilter
@@ -99,7 +103,7 @@ def test_overloaded_archive_slows_its_queries_until_the_backlog_has_batches(monk
     cluster = create_backlog()
     if is_overloaded:
         handle_tick = RelayCore.handle_tick
-        monkeypatch.setattr(RelayCore, "handle_tick", lambda core, now: handle_tick(core, now, 0.1))
+        monkeypatch.setattr(RelayCore, "handle_tick", lambda core, now, lag_s: handle_tick(core, now, 0.1))
     results = cluster.network.add_filter(ProcessResults)
     messages = record_messages(cluster)
     cut_links(cluster, [])
@@ -122,25 +126,49 @@ def test_ledger_batches_its_events_for_a_backlog_and_not_while_a_fresh_image_is_
     assert not core.is_draining_backlog
 
 
+def start_task(scheduler, image_id, readout, now, file_name="D0.fits", instrument=None):
+    file = FileKey(ObjectKey(ObjectKind.IMAGE, image_id), file_name, 1, bytes(32))
+    task = DetectorTask(file, file, "D0", "pipeline", Exposure(0, instrument=instrument))
+    scheduler.start_task(task, readout, now)
+
+
+def create_busy_scheduler(name="main-relay-0", **instruments):
+    """Return a scheduler whose workers are all taken, and a function that returns its next runs' images."""
+    config, runs = replace(plan_cluster(ClusterOptions()).config, instruments=instruments), []
+    scheduler = TaskScheduler(config, name, UrgencyTracker(config), Outbox(), runs)
+    for index in range(count_pipeline_workers(config, name) + MAX_PREPARED_RUNS):
+        start_task(scheduler, "running", 0.0, 0.0, f"D{index}.fits")
+
+    def take_image_ids(count, now):
+        for _ in range(count):
+            runs[-1].callback(None, now)
+        return [run.task.image_key.object_id for run in runs[-count:]]
+
+    return scheduler, take_image_ids
+
+
 def test_processing_sites_start_with_different_halves_of_the_late_images():
-    config, orders = plan_cluster(ClusterOptions()).config, []
+    orders = []
     for name in ("base-relay-0", "main-relay-0"):
-        runs = []
-        scheduler = TaskScheduler(config, name, UrgencyTracker(config.settings), Outbox(), runs)
+        scheduler, take_image_ids = create_busy_scheduler(name)
         for index in range(20):
-            file = FileKey(ObjectKey(ObjectKind.IMAGE, f"image-{index}"), "D0.fits", 1, bytes(32))
-            scheduler.start_task(DetectorTask(file, file, "D0", "pipeline", Exposure(0)), index, 1000.0)
-        orders.append([run.task.image_key for run in sorted(runs, key=lambda run: run.order)])
+            start_task(scheduler, f"image-{index}", index, 1000.0)
+        orders.append(take_image_ids(20, 1000.0))
     assert set(orders[0][:8]).isdisjoint(orders[1][:8])
     assert set(orders[0]) == set(orders[1])
 
 
-def test_fresh_run_overtakes_the_runs_that_were_queued_before_their_deadline():
-    config, runs = plan_cluster(ClusterOptions()).config, []
-    scheduler = TaskScheduler(config, "main-relay-0", UrgencyTracker(config.settings), Outbox(), runs)
-    for index, now in enumerate([0.0] * 500 + [100.0]):
-        file = FileKey(ObjectKey(ObjectKind.IMAGE, f"image-{index}"), "D0.fits", 1, bytes(32))
-        scheduler.start_task(DetectorTask(file, file, "D0", "pipeline", Exposure(0)), now, now)
-    runs[0].callback(None, 100.0)
-    assert runs[-1].task.science == file
-    assert runs[0].order.is_fresh and not runs[0].get_order(100.0).is_fresh
+def test_fresh_run_overtakes_the_images_that_have_not_started_by_their_deadline():
+    scheduler, take_image_ids = create_busy_scheduler()
+    for image_id, file_name in itertools.product(("started", "unstarted"), ("D0.fits", "D1.fits")):
+        start_task(scheduler, image_id, 0.0, 0.0, file_name)
+    assert take_image_ids(1, 59.0) == ["started"]
+    start_task(scheduler, "fresh", 100.0, 100.0)
+    assert take_image_ids(4, 100.0) == ["started", "fresh", "unstarted", "unstarted"]
+
+
+def test_instruments_share_the_workers_by_weight():
+    scheduler, take_image_ids = create_busy_scheduler(heavy=InstrumentConfig(weight=3.0))
+    for (instrument, readout), index in itertools.product([("light", 0.0), ("heavy", 1.0)], range(100)):
+        start_task(scheduler, instrument, readout, 1.0, f"D{index}.fits", instrument)
+    assert Counter(take_image_ids(40, 2.0)) == {"heavy": 30, "light": 10}

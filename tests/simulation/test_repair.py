@@ -145,7 +145,7 @@ def test_overloaded_sites_make_the_second_copies_of_a_backlog_within_a_minute(
     for submission in submissions:
         cluster.camera.submit_until_finished(submission)
     cluster.scheduler.advance_clock(cluster.config.settings.deadline_s + 1)
-    monkeypatch.setattr(RelayCore, "handle_tick", lambda core, now: handle_tick(core, now, 0.1))
+    monkeypatch.setattr(RelayCore, "handle_tick", lambda core, now, lag_s: handle_tick(core, now, 0.1))
     cluster.network.add_filter(ProcessResults)
     cut_links(cluster, down_links)
     cluster.wait_until(lambda: any(item.is_finished for item in submissions), "a saved image")

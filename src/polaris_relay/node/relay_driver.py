@@ -266,7 +266,7 @@ class RelayDriver:
                         instruction.callback(time.monotonic())
                 case RunTask():
                     instruction.callback(await self._run_task(instruction), time.monotonic())
-                    self._pause_object_store(instruction.order.urgency)
+                    self._pause_object_store(instruction.urgency)
         except (PolarisError, OSError) as error:
             logger.warning("%s failed: %s", type(instruction).__name__, error)
         self._has_output.set()
@@ -295,16 +295,15 @@ class RelayDriver:
 
     async def _run_task(self, instruction: RunTask) -> DetectorResult | FileKey | None:
         """A worker verifies its inputs, so the files are looked up only if their usual paths fail."""
-        task, order = instruction.task, instruction.order
+        task, order = (
+            instruction.task,
+            (max(instruction.urgency, Urgency.UNPROCESSED), instruction.start_time),
+        )
         if self._pool is None:
             return task.science
         copy = self._store.take_memory_copy(task.science)
         run_task = partial(
-            self._pool.run_task,
-            task,
-            order=order,
-            get_order=instruction.get_order,
-            science_copy_path=copy.path if copy else None,
+            self._pool.run_task, task, order=order, science_copy_path=copy.path if copy else None
         )
         try:
             with contextlib.suppress(CorruptInputError):

@@ -2,7 +2,7 @@
 
 Invariants:
 - A worker is idle or runs exactly one job. No worker is idle while a job is queued.
-- Queued jobs start in ascending current order, then in order of arrival. A running job is never preempted.
+- Queued jobs start in ascending order, then in order of arrival. A running job is never preempted.
 - A FAILED result is caused by the files or the pipeline. A fault of this relay (a corrupt copy, a missing
   plug-in, a worker that cannot start) raises an exception instead, so that it never enters a batch.
 """
@@ -11,7 +11,6 @@ import asyncio
 import heapq
 import itertools
 import logging
-import time
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -51,8 +50,6 @@ _MIN_PREFAULT_BYTES = 16 * 1024**2
 _MAX_PREFAULT_BYTES = 320 * 1024**2
 
 Order = tuple[int, float]
-OrderGetter = Callable[[float], Order]
-"""Returns the order of a job at a monotonic time. It never decreases."""
 
 logger = logging.getLogger(__name__)
 
@@ -75,7 +72,7 @@ class WorkerPool:
         self._workers = [WorkerProcess(self._fork_server, index) for index in range(worker_count)]
         self._idle_workers: list[WorkerProcess] = []
         """A stack: under light load, the same few workers stay in the processor's caches."""
-        self._queue: list[tuple[Order, int, OrderGetter | None, Job, asyncio.Future[Reply]]] = []
+        self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
         self._pipeline_ids = list_pipeline_ids()
@@ -143,7 +140,6 @@ class WorkerPool:
         reference_path: Path,
         order: Order,
         science_copy_path: Path | None = None,
-        get_order: OrderGetter | None = None,
     ) -> DetectorResult:
         """Return the result of `task`, which is FAILED for an unusable file or after MAX_ATTEMPTS crashes.
 
@@ -158,7 +154,7 @@ class WorkerPool:
             keywords=self._get_keywords(task.exposure.instrument),
             science_copy_path=str(science_copy_path) if science_copy_path else None,
         )
-        reply = await self._submit_job(job, order, get_order)
+        reply = await self._submit_job(job, order)
         return reply.result or DetectorResult(task.detector, DetectorStatus.FAILED, reply.reason)
 
     async def compute_cutouts(
@@ -197,11 +193,11 @@ class WorkerPool:
         )
         return reply.comparison or Comparison(has_other_pixels=reply.failure is FailureKind.CRASH)
 
-    async def _submit_job(self, job: Job, order: Order, get_order: OrderGetter | None = None) -> Reply:
+    async def _submit_job(self, job: Job, order: Order) -> Reply:
         if self._is_closed:
             raise RetryableError("the worker pool is closed")
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._queue, (order, next(self._arrival_counter), get_order, job, future))
+        heapq.heappush(self._queue, (order, next(self._arrival_counter), job, future))
         if self._idle_workers:
             self._tasks.start_task(self._drain_queue(self._idle_workers.pop()))
         reply = await future
@@ -244,11 +240,8 @@ class WorkerPool:
 
     async def _drain_queue(self, worker: WorkerProcess) -> None:
         while self._queue:
-            order, arrival_index, get_order, job, future = heapq.heappop(self._queue)
+            *_, job, future = heapq.heappop(self._queue)
             if future.cancelled():
-                continue
-            if get_order and (current_order := get_order(time.monotonic())) > order:
-                heapq.heappush(self._queue, (current_order, arrival_index, get_order, job, future))
                 continue
             try:
                 reply = await self._run_with_retries(worker, job)

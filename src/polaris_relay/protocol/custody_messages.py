@@ -47,6 +47,7 @@ class Forwarding(msgspec.Struct, frozen=True, array_like=True):
 
     placement_index: Annotated[int, msgspec.Meta(ge=0)]
     task: DetectorTask | None
+    instrument: str = ""
 
 
 class Chunk(msgspec.Struct, frozen=True, array_like=True):
@@ -129,6 +130,7 @@ class FileRequest(Message, frozen=True):
     files_by_target: dict[str, list[FileKey]]
     urgency: Urgency
     age_s: float
+    instrument: str = ""
 
 
 class SlowUpload(msgspec.Struct, frozen=True, array_like=True):
@@ -233,7 +235,7 @@ class ImageResolved(Message, frozen=True):
 
 
 class ProcessRequest(Message, frozen=True):
-    """Ledger to its relays: run, or repeat the result of, each task whose science file you hold."""
+    """Ledger to its relays: run, or repeat the result of, each task whose science file you hold or get."""
 
     tasks: list[DetectorTask]
     age_s: float

@@ -6,7 +6,7 @@ from typing import Generic, NamedTuple, Self, TypeVar
 
 from cachetools import FIFOCache
 
-from polaris_relay.config.cluster import Settings
+from polaris_relay.config.cluster import ClusterConfig, Settings
 from polaris_relay.protocol.custody_messages import Urgency
 
 MAX_TRACKED_OBJECTS = 16_384
@@ -21,10 +21,11 @@ def is_within_deadline(age_s: float, settings: Settings) -> bool:
 
 
 class SchedulingKey(NamedTuple):
-    """Queues serve the lowest key first: the most urgent class, and in it the oldest readout."""
+    """Queues serve the most urgent class first, and of each instrument in it the oldest readout."""
 
     urgency: Urgency
     readout_monotonic: float
+    instrument: str = ""
 
     @property
     def is_fresh(self) -> bool:
@@ -34,9 +35,9 @@ class SchedulingKey(NamedTuple):
         """Return a key that is at most as urgent as `urgency`."""
         return self._replace(urgency=max(self.urgency, urgency))
 
-    def apply_deadline(self, settings: Settings, now: float) -> Self:
+    def apply_deadline(self, config: ClusterConfig, now: float) -> Self:
         """Return the key at time `now`. A fresh object becomes UNPROCESSED at its deadline."""
-        is_on_time = is_within_deadline(now - self.readout_monotonic, settings)
+        is_on_time = now - self.readout_monotonic < config.get_deadline_s(self.instrument)
         return self if is_on_time else self.demote_to(Urgency.UNPROCESSED)
 
 

@@ -77,7 +77,7 @@ class RelayCore:
         self._store = store
         self._outbox = outbox
         self._instructions: list[Instruction] = []
-        self._urgencies = UrgencyTracker(config.settings)
+        self._urgencies = UrgencyTracker(config)
         self._sender = FileSender(config, node_name, self._urgencies, outbox, self._instructions, rng)
         self._tasks = TaskScheduler(config, node_name, self._urgencies, outbox, self._instructions)
         self._reporter = ShareReporter(
@@ -108,8 +108,8 @@ class RelayCore:
     ) -> None:
         """Start moving a file that the camera uploaded and that is now durable."""
         self._unreported_files[file] = None
-        order = SchedulingKey(urgency, readout_monotonic)
-        self._sender.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
+        order = SchedulingKey(urgency, readout_monotonic, forwarding.instrument)
+        self._sender.push_upload(file, forwarding, order, now)
 
     def handle_chunk_stored(
         self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float, now: float
@@ -123,6 +123,8 @@ class RelayCore:
         if custody.is_complete and custody.is_durable:
             self._querying_peers.pop(chunk.file, None)
             self._unreported_files[chunk.file] = None
+        if custody.is_complete and custody.refusal is None:
+            self._tasks.handle_file_stored(chunk.file, now)
         self.forward_chunk(peer, chunk, custody, sent_time, now)
 
     def forward_chunk(
@@ -131,7 +133,7 @@ class RelayCore:
         """Forward and process the verified blocks in `custody`, which the store can serve."""
         if custody.refusal is not None or chunk.forwarding is None:
             return
-        claimed = SchedulingKey(chunk.urgency, sent_time - chunk.age_s)
+        claimed = SchedulingKey(chunk.urgency, sent_time - chunk.age_s, chunk.forwarding.instrument)
         order = self._urgencies.rank_object(chunk.file.object_key, claimed, now)
         self._sender.push_file(custody, chunk.forwarding, order, self._config.nodes[peer].site, now)
         task = chunk.forwarding.task
@@ -242,7 +244,7 @@ class RelayCore:
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)
                 self._tasks.cancel_queued_tasks(object_key)
-                self._sender.demote_object(object_key, Urgency.BACKLOG)
+                self._sender.handle_image_resolved(object_key)
             case ShareQuery() as query:
                 self._reporter.handle_query(envelope.source, query, now)
             case ReportRequest() as report_request:

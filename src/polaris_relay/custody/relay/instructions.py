@@ -14,8 +14,7 @@ from polaris_relay.model.manifest import DetectorTask, Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareRule
-from polaris_relay.protocol.custody_messages import FileCustody
-from polaris_relay.protocol.scheduling import SchedulingKey
+from polaris_relay.protocol.custody_messages import FileCustody, Urgency
 
 
 @dataclass(frozen=True)
@@ -72,10 +71,10 @@ class RunTask:
     """The result is the pipeline's, or the input file that is unusable, or None after any other failure."""
 
     task: DetectorTask
-    order: SchedulingKey
+    urgency: Urgency
+    start_time: float
+    """The runs that wait for a worker start in the order of this time."""
     callback: Callable[[DetectorResult | FileKey | None, float], None]
-    get_order: Callable[[float], SchedulingKey]
-    """Returns what `order` becomes at a later time, such as after the image's deadline."""
 
 
 Instruction = LookUpCustody | VerifyFile | ConfirmShare | LoadManifest | DeleteFiles | RunTask

@@ -4,15 +4,18 @@ Nothing here is durable. A push that is dropped (a restart, an expiry, a dead pe
 because the ledger of a site that lacks a file requests it.
 """
 
+import heapq
 import random
-from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
+from cachetools import FIFOCache
+
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, VerifyFile
+from polaris_relay.custody.relay.push_credits import PushCredits
 from polaris_relay.custody.relay.transfer_queue import FileTransfer, TransferQueue
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
@@ -86,6 +89,9 @@ class FileSender:
         self.queues: dict[str, TransferQueue] = {}
         """One queue for each live peer relay."""
         self._pushes: dict[FileKey, _Push] = {}
+        self._credits = PushCredits(config, self._site)
+        self._withheld: FIFOCache[FileKey, Forwarding] = FIFOCache(MAX_PUSHED_FILES)
+        """The newest uploads without a credit. A request for a fresh one starts its push."""
         # An archive forwards only on a detour, so its pushes usually end by expiry.
         self._is_archive = config.sites[self._site].role is SiteRole.ARCHIVE
         self._push_lifetime_s = config.settings.deadline_s if self._is_archive else PUSH_LIFETIME_S
@@ -95,7 +101,8 @@ class FileSender:
         self._is_source = config.sites[self._site].role is SiteRole.SOURCE
         self._bypass_sites: list[str] = []
         """At the summit, the processing sites whose direct link is live and not in the routing tree."""
-        self._bypass_times: deque[tuple[float, FileKey]] = deque()
+        self._bypass_times: list[tuple[float, FileKey]] = []
+        """A heap."""
         self._stalled_peers: frozenset[str] = frozenset()
         self._topology_time = 0.0
         self._deferred_requests: list[_DeferredRequest] = []
@@ -104,6 +111,15 @@ class FileSender:
     @property
     def has_downstream_sites(self) -> bool:
         return bool(self._downstream_sites)
+
+    def push_upload(self, file: FileKey, forwarding: Forwarding, order: SchedulingKey, now: float) -> None:
+        """Push a file that a camera has uploaded, unless it needs a credit and gets none."""
+        key = file.object_key
+        needs_credit = self._urgencies.rank_object(key, order, now).urgency <= Urgency.UNPROCESSED
+        if needs_credit and not self._credits.admit_file(key, order.instrument, now):
+            self._withheld[file] = forwarding
+        else:
+            self.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
 
     def push_file(
         self,
@@ -123,12 +139,16 @@ class FileSender:
             expiry_time = now + self._push_lifetime_s
             push = self._pushes[file] = _Push(forwarding, order, expiry_time, (origin_site,))
             if self._is_source and order.is_fresh:
-                delay_s = BYPASS_DEADLINE_SHARE * self._config.settings.deadline_s
-                self._bypass_times.append((now + delay_s, file))
+                delay_s = BYPASS_DEADLINE_SHARE * self._config.get_deadline_s(order.instrument)
+                heapq.heappush(self._bypass_times, (now + delay_s, file))
         push.available |= custody.blocks
         self._route_push(file, push, now, is_new=is_new)
 
-    def demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
+    def handle_image_resolved(self, object_key: ObjectKey) -> None:
+        self._credits.return_credit(object_key)
+        self._demote_object(object_key, Urgency.BACKLOG)
+
+    def _demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
         for queue in self.queues.values():
             queue.demote_object(object_key, urgency)
 
@@ -148,7 +168,7 @@ class FileSender:
     def handle_request(self, request: FileRequest, sent_time: float) -> None:
         for target, files in request.files_by_target.items():
             if target in self._config.nodes:
-                claimed = SchedulingKey(request.urgency, sent_time - request.age_s)
+                claimed = SchedulingKey(request.urgency, sent_time - request.age_s, request.instrument)
                 callback = partial(self._send_requested, target, claimed)
                 is_for_archiving = request.urgency > self._get_lowest_alert_urgency(target)
                 self._instructions.append(
@@ -190,7 +210,10 @@ class FileSender:
                 item.file: item.order for item in self.queues[peer].list_transfers() if not item.forwarding
             }
             self._deferred_requests.append(_DeferredRequest(peer, files, now + RESUMPTION_TIMEOUT_S))
-        self.queues = {peer: self.queues.get(peer) or TransferQueue(self._create_query_id) for peer in peers}
+        self.queues = {
+            peer: self.queues.get(peer) or TransferQueue(self._config, self._create_query_id)
+            for peer in peers
+        }
         self._downstream_sites = downstream_sites
         self._topology_time = now
         self._route_pushes(now)
@@ -200,19 +223,20 @@ class FileSender:
         self._deferred_requests = [item for item in self._deferred_requests if item.target not in self.queues]
 
     def handle_tick(self, now: float) -> None:
+        self._credits.handle_tick(now)
         self._deferred_requests = [item for item in self._deferred_requests if item.expiry_time > now]
         for site in [site for site, end_time in self._grace_end_times.items() if end_time <= now]:
             del self._grace_end_times[site]
             if not self.queues.keys() >= set(self._placement.list_relays(site)):
                 self._route_pushes(now)
         while self._bypass_times and self._bypass_times[0][0] <= now:
-            _, file = self._bypass_times.popleft()
+            _, file = heapq.heappop(self._bypass_times)
             if push := self._pushes.get(file):
                 push.uses_bypass = True
                 if self._bypass_sites:
                     self._route_push(file, push, now, is_new=False)
         for object_key in self._urgencies.take_expired(now):
-            self.demote_object(object_key, Urgency.UNPROCESSED)
+            self._demote_object(object_key, Urgency.UNPROCESSED)
         for queue in self.queues.values():
             queue.handle_tick(now)
         # A refusal can come from the receiver's bad disk, so only a local check quarantines the local copy.
@@ -249,13 +273,13 @@ class FileSender:
 
     def _route_fresh_pushes(self, now: float) -> None:
         for file, push in self._pushes.items():
-            if push.order.apply_deadline(self._config.settings, now).is_fresh:
+            if push.order.apply_deadline(self._config, now).is_fresh:
                 self._route_push(file, push, now, is_new=False)
 
     def _route_push(self, file: FileKey, push: _Push, now: float, *, is_new: bool) -> None:
         previous_peers = push.peers_by_site
         push.peers_by_site = {}
-        uses_bypass = push.uses_bypass and push.order.apply_deadline(self._config.settings, now).is_fresh
+        uses_bypass = push.uses_bypass and push.order.apply_deadline(self._config, now).is_fresh
         for site in self._downstream_sites + (self._bypass_sites if uses_bypass else []):
             if site not in push.finished_sites:
                 peer = self._choose_peer(file, push, site, previous_peers.get(site))
@@ -296,6 +320,9 @@ class FileSender:
         self, target: str, claimed: SchedulingKey, held: list[FileCustody], now: float
     ) -> None:
         files = {custody.file: claimed for custody in held if custody.is_complete}
+        for file in files if self._withheld and self._config.nodes[target].site != self._site else ():
+            if (forwarding := self._withheld.pop(file, None)) and claimed.is_fresh:
+                self.push_file(FileCustody(file, file.all_blocks), forwarding, claimed, self._site, now)
         if (queue := self._find_request_queue(target, now)) is None:
             self._deferred_requests.append(_DeferredRequest(target, files, now + RECONNECTION_GRACE_S))
         else:

@@ -1,9 +1,9 @@
 """Starts pipeline runs for the science files that a relay holds, and reports results to its ledgers."""
 
-import heapq
-import itertools
 import zlib
+from collections import deque
 from collections.abc import Iterable
+from dataclasses import dataclass, field
 from functools import partial
 
 from cachetools import FIFOCache
@@ -21,6 +21,7 @@ from polaris_relay.protocol.custody_messages import (
     ProcessResults,
     Urgency,
 )
+from polaris_relay.protocol.flow_control import MAX_WINDOW_FILES, FairQueue
 from polaris_relay.protocol.network import Outbox
 from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.runtime.host import count_pipeline_workers
@@ -32,6 +33,19 @@ MAX_PREPARED_RUNS = 32
 """Runs issued in addition to one per worker, so that no worker waits for the store to find its files."""
 _OTHER_SITE_DELAY_S = 600.0
 """A late image of the other processing site's half lets images pass that were read out this much later."""
+_LATE_RUN_DELAY_S = 10.0
+"""Among the issued runs, a late one lets the fresh ones pass that are issued up to this much later."""
+_MAX_AWAITED_FILES = 8 * MAX_WINDOW_FILES
+_RUN_OVERHEAD_BYTES = 1_000_000
+"""An instrument is charged the size of each science file, and this much for the run itself."""
+
+
+@dataclass(eq=False)
+class _QueuedImage:
+    key: ObjectKey
+    order: SchedulingKey
+    tasks: deque[DetectorTask] = field(default_factory=deque)
+    has_started: bool = False
 
 
 def _measure_result(result: DetectorResult) -> int:
@@ -39,7 +53,10 @@ def _measure_result(result: DetectorResult) -> int:
 
 
 class TaskScheduler:
-    """Issues runs earliest deadline first. Each processing site starts with another half of the late images.
+    """Shares the workers among instruments by weight, and issues the runs of each earliest deadline first.
+
+    An image that has started keeps its class at its deadline, so that it finishes. Each processing site
+    starts with another half of the late images.
 
     A run that fails is not retried here: the ledger repeats its ProcessRequest until it has a result.
     """
@@ -54,7 +71,7 @@ class TaskScheduler:
     ) -> None:
         site = config.nodes[node_name].site
         self._node_name = node_name
-        self._settings = config.settings
+        self._config = config
         self._ledgers = config.list_ledgers(site)
         self._is_primary = config.sites[site].role is SiteRole.PRIMARY
         self._shares_backlog = config.settings.standby_mode == "hot"
@@ -63,8 +80,10 @@ class TaskScheduler:
         self._outbox = outbox
         self._instructions = instructions
         self._unfinished: set[DetectorTask] = set()
-        self._queue: list[tuple[SchedulingKey, int, RunTask]] = []
-        self._arrival_indexes = itertools.count()
+        self._queue: FairQueue[_QueuedImage] = FairQueue(config)
+        self._queued_images: dict[ObjectKey, _QueuedImage] = {}
+        self._awaited: FIFOCache[FileKey, tuple[DetectorTask, float]] = FIFOCache(_MAX_AWAITED_FILES)
+        """By science file, each requested task that has not started, with its readout."""
         self._free_run_count = count_pipeline_workers(config, node_name) + MAX_PREPARED_RUNS
         self._results: FIFOCache[DetectorTask, DetectorResult] = FIFOCache(
             MAX_CACHED_RESULT_BYTES, _measure_result
@@ -77,20 +96,26 @@ class TaskScheduler:
         return bool(self._unfinished)
 
     def start_task(self, task: DetectorTask, readout_monotonic: float, now: float) -> None:
-        order = self._rank_image(task.image_key, readout_monotonic, now)
-        if task not in self._unfinished and task not in self._results:
-            self._unfinished.add(task)
-            callback = partial(self._handle_outcome, task, order.readout_monotonic)
-            get_order = partial(self._apply_backlog_share, task.image_key, order)
-            run = RunTask(task, get_order(now), callback, get_order)
-            heapq.heappush(self._queue, (run.order, next(self._arrival_indexes), run))
-            self._issue_runs(now)
+        if task in self._unfinished or task in self._results:
+            return
+        self._unfinished.add(task)
+        if (image := self._queued_images.get(task.image_key)) is None:
+            order = self._rank_task(task, readout_monotonic, now)
+            image = self._queued_images[task.image_key] = _QueuedImage(task.image_key, order)
+            self._queue_image(image)
+        image.tasks.append(task)
+        self._issue_runs(now)
 
     def cancel_queued_tasks(self, object_key: ObjectKey) -> None:
         """Drop the tasks of an image that has a batch. A later ProcessRequest would start them again."""
-        self._unfinished -= {run.task for *_, run in self._queue if run.task.image_key == object_key}
-        self._queue = [entry for entry in self._queue if entry[-1].task in self._unfinished]
-        heapq.heapify(self._queue)
+        if image := self._queued_images.pop(object_key, None):
+            self._unfinished.difference_update(image.tasks)
+            self._queue.remove_item(image)
+
+    def handle_file_stored(self, file: FileKey, now: float) -> None:
+        task, readout_monotonic = self._awaited.pop(file, (None, 0.0))
+        if task and self._rank_task(task, readout_monotonic, now).urgency <= Urgency.UNPROCESSED:
+            self.start_task(task, readout_monotonic, now)
 
     def handle_request(self, ledger: str, request: ProcessRequest, sent_time: float, now: float) -> None:
         unstarted: dict[FileKey, DetectorTask] = {}
@@ -101,8 +126,8 @@ class TaskScheduler:
                 unstarted[task.science] = task
         if unstarted:
             # After a restart, the request may be the only source of the readout time that orders queries.
-            key = next(iter(unstarted.values())).image_key
-            order = self._rank_image(key, sent_time - request.age_s, now)
+            order = self._rank_task(next(iter(unstarted.values())), sent_time - request.age_s, now)
+            self._awaited.update((file, (task, order.readout_monotonic)) for file, task in unstarted.items())
             callback = partial(self._start_held_tasks, unstarted, order.readout_monotonic)
             self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=ProcessRequest))
 
@@ -112,25 +137,34 @@ class TaskScheduler:
                 self._outbox.send(ledger, message)
             results.clear()
 
-    def _rank_image(self, key: ObjectKey, readout_monotonic: float, now: float) -> SchedulingKey:
-        return self._urgencies.rank_object(key, SchedulingKey(Urgency.FRESH, readout_monotonic), now)
+    def _rank_task(self, task: DetectorTask, readout_monotonic: float, now: float) -> SchedulingKey:
+        claimed = SchedulingKey(Urgency.FRESH, readout_monotonic, task.exposure.instrument or "")
+        return self._urgencies.rank_object(task.image_key, claimed, now)
 
-    def _apply_backlog_share(self, key: ObjectKey, order: SchedulingKey, now: float) -> SchedulingKey:
+    def _queue_image(self, image: _QueuedImage) -> None:
         """The first result of either site is committed, so equal orders would process each image twice."""
-        order = order.apply_deadline(self._settings, now)
-        is_for_primary = zlib.crc32(key.object_id.encode()) % 2 == 0
-        if order.is_fresh or not self._shares_backlog or is_for_primary == self._is_primary:
-            return order
-        return order._replace(readout_monotonic=order.readout_monotonic + _OTHER_SITE_DELAY_S)
+        order, is_for_primary = image.order, zlib.crc32(image.key.object_id.encode()) % 2 == 0
+        if not order.is_fresh and self._shares_backlog and is_for_primary != self._is_primary:
+            order = order._replace(readout_monotonic=order.readout_monotonic + _OTHER_SITE_DELAY_S)
+        self._queue.add_item(image, order)
 
     def _issue_runs(self, now: float) -> None:
-        while self._queue and self._free_run_count:
-            order, arrival_index, run = heapq.heappop(self._queue)
-            if (current_order := run.get_order(now)) > order:
-                heapq.heappush(self._queue, (current_order, arrival_index, run))
-            else:
-                self._free_run_count -= 1
-                self._instructions.append(run)
+        while self._free_run_count:
+            if (image := (starved := self._queue.get_starved()) or self._queue.get_first()) is None:
+                return
+            order = image.order if image.has_started else image.order.apply_deadline(self._config, now)
+            if order != image.order:
+                image.order = order
+                self._queue_image(image)
+                continue
+            task, image.has_started = image.tasks.popleft(), True
+            self._queue.record_service(order, task.science.size + _RUN_OVERHEAD_BYTES, now)
+            if not image.tasks:
+                self.cancel_queued_tasks(image.key)
+            self._free_run_count -= 1
+            start_time = now if order.is_fresh or starved else now + _LATE_RUN_DELAY_S
+            callback = partial(self._handle_outcome, task, order.readout_monotonic)
+            self._instructions.append(RunTask(task, order.urgency, start_time, callback))
 
     def _start_held_tasks(
         self,
@@ -141,6 +175,7 @@ class TaskScheduler:
     ) -> None:
         for custody in held:
             if custody.is_complete:
+                self._awaited.pop(custody.file, None)
                 self.start_task(tasks[custody.file], readout_monotonic, now)
 
     def _handle_outcome(
@@ -158,8 +193,9 @@ class TaskScheduler:
             for results in self._unsent.values():
                 results[task] = outcome
         elif outcome == task.reference:
-            urgency = self._rank_image(task.image_key, readout_monotonic, now).urgency
+            order = self._rank_task(task, readout_monotonic, now)
             files_by_target = {self._node_name: [task.reference]}
-            request = FileRequest(files_by_target, min(urgency, Urgency.REFERENCE), now - readout_monotonic)
+            urgency = min(order.urgency, Urgency.REFERENCE)
+            request = FileRequest(files_by_target, urgency, now - readout_monotonic, order.instrument)
             for sibling in self._siblings:
                 self._outbox.send(sibling, request)

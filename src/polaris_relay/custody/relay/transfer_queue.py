@@ -1,4 +1,4 @@
-"""The files that one relay is sending to one peer, in order of urgency.
+"""The files that one relay is sending to one peer, by urgency and by the instruments' weights.
 
 Invariants:
 - A block is sent only if the peer is not known to hold it and it is not in flight.
@@ -11,7 +11,6 @@ Invariants:
 - A transfer ends only with a custody signal for the whole file, or when the caller removes it.
 """
 
-import heapq
 import itertools
 import math
 from collections.abc import Callable, Iterator
@@ -19,6 +18,7 @@ from dataclasses import dataclass
 
 from cachetools import FIFOCache
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.protocol.custody_messages import (
@@ -28,6 +28,7 @@ from polaris_relay.protocol.custody_messages import (
     Forwarding,
     Urgency,
 )
+from polaris_relay.protocol.flow_control import FairQueue
 from polaris_relay.protocol.network import Priority
 from polaris_relay.protocol.scheduling import SchedulingKey
 
@@ -105,43 +106,23 @@ class _Progress:
     """That of the confirmed transfer."""
 
 
-class _TransferHeap:
-    """A priority queue with removal. Stale entries are skipped when they reach the top."""
-
-    def __init__(self) -> None:
-        self._heap: list[tuple[SchedulingKey, int]] = []
-        self._members: dict[int, FileTransfer] = {}
-
-    def __len__(self) -> int:
-        return len(self._members)
-
-    def set_membership(self, transfer: FileTransfer, is_member: bool) -> None:
-        if not is_member:
-            self._members.pop(transfer.arrival_index, None)
-        elif transfer.arrival_index not in self._members:
-            self._members[transfer.arrival_index] = transfer
-            heapq.heappush(self._heap, transfer.heap_entry)
-
-    def get_first(self) -> FileTransfer | None:
-        while self._heap:
-            transfer = self._members.get(self._heap[0][-1])
-            if transfer is not None and transfer.heap_entry == self._heap[0]:
-                return transfer
-            heapq.heappop(self._heap)
-        return None
+def _set_membership(queue: FairQueue[FileTransfer], transfer: FileTransfer, is_member: bool) -> None:
+    if not is_member:
+        queue.remove_item(transfer)
+    elif transfer not in queue:
+        queue.add_item(transfer, transfer.order, transfer.arrival_index)
 
 
 class TransferQueue:
-    def __init__(self, create_query_id: Callable[[], int]) -> None:
+    def __init__(self, config: ClusterConfig, create_query_id: Callable[[], int]) -> None:
         self._create_query_id = create_query_id
         self._transfers: dict[ObjectKey, dict[FileKey, FileTransfer]] = {}
-        self._sendable = _TransferHeap()
-        self._sendable_bulk = _TransferHeap()
+        self._sendable: FairQueue[FileTransfer] = FairQueue(config)
         self._fresh_sent_bytes: FIFOCache[ObjectKey, int] = FIFOCache(_MAX_FRESH_OBJECTS)
-        self._credit_bytes, self._credit_urgency = 0, Urgency.BACKLOG
-        """Bytes of transfers of that urgency or a higher one that are sent instead of fresh chunks."""
-        self._unqueried = _TransferHeap()
-        self._awaiting_answer = _TransferHeap()
+        self._credit_bytes, self._credit_urgency, self._credit_instrument = 0, Urgency.BACKLOG, ""
+        """Bytes of transfers of that urgency or a higher one that replace the instrument's fresh chunks."""
+        self._unqueried: FairQueue[FileTransfer] = FairQueue(config)
+        self._awaiting_answer: FairQueue[FileTransfer] = FairQueue(config)
         """Fresh transfers that wait only for a query, unless the peer has ignored many."""
         self._progress = {priority: _Progress() for priority in Priority}
         self._timers: dict[FileTransfer, float] = {}
@@ -186,6 +167,7 @@ class TransferQueue:
         if sent_bytes and any(transfer.unsent for transfer in transfers):
             self._credit_bytes += BACKLOG_CREDIT_RATIO * sent_bytes
             self._credit_urgency = urgency
+            self._credit_instrument = next(iter(transfers)).order.instrument
         for transfer in transfers:
             self._set_urgency(transfer, max(transfer.urgency, urgency))
 
@@ -197,11 +179,14 @@ class TransferQueue:
         transfer = self._get_next_transfer()
         if transfer is None or transfer.urgency.priority is not priority:
             return None
-        oldest = self._sendable_bulk.get_first()
+        oldest, is_credited = self._sendable.get_first(Urgency.UNPROCESSED), False
         if oldest is None or oldest.urgency > min(self._credit_urgency, self.lowest_sent_urgency):
             self._credit_bytes = 0
-        elif self._credit_bytes:
-            transfer = oldest  # It takes the fresh chunk's class, so that no pause of bulk idles the link.
+        else:
+            is_credited = transfer.order.instrument == self._credit_instrument and self._credit_bytes > 0
+        if oldest and oldest.urgency <= self.lowest_sent_urgency:
+            # It takes the fresh chunk's class, so that no pause of bulk idles the link.
+            transfer = oldest if is_credited else self._sendable.get_starved() or transfer
         start, stop = transfer.unsent.boundaries[:2]
         max_blocks = 1 if transfer.is_probing else max(1, max_bytes // BLOCK_BYTES)
         if stop - start > max_blocks:
@@ -219,7 +204,9 @@ class TransferQueue:
         if transfer.order.is_fresh:
             key = chunk.file.object_key
             self._fresh_sent_bytes[key] = self._fresh_sent_bytes.get(key, 0) + chunk.size
-        self._credit_bytes = max(self._credit_bytes - chunk.size, 0)
+        if not transfer.order.is_fresh:
+            self._credit_bytes = max(self._credit_bytes - chunk.size, 0)
+        self._sendable.record_service(transfer.order, chunk.size, now)
         transfer.in_flight |= chunk.blocks
         transfer.send_time = now
         self._timers[transfer] = now + SIGNAL_TIMEOUT_S
@@ -285,6 +272,7 @@ class TransferQueue:
                 and len(query.files) < max_file_count
             ):
                 query.files.append(transfer.file)
+                self._unqueried.record_service(transfer.order, transfer.file.size, now)
                 transfer.query_ids = (*transfer.query_ids, query.query_id)[-MAX_UNANSWERED_QUERIES:]
                 self._timers[transfer] = now + QUERY_TIMEOUT_S * len(transfer.query_ids)
                 self._update_queues(transfer)
@@ -295,7 +283,7 @@ class TransferQueue:
         """A later fresh image would fill the window and the peer's write queue ahead of the earlier one."""
         transfer, awaiting = self._sendable.get_first(), self._awaiting_answer.get_first()
         if transfer and awaiting and transfer.order.is_fresh and awaiting.order < transfer.order:
-            return None
+            return None if awaiting.order.instrument == transfer.order.instrument else transfer
         return transfer if transfer and transfer.urgency <= self.lowest_sent_urgency else None
 
     def _is_query_due(self, transfer: FileTransfer) -> bool:
@@ -338,19 +326,13 @@ class TransferQueue:
         self._update_queues(transfer)
 
     def _remove_from_queues(self, transfer: FileTransfer) -> None:
-        self._sendable.set_membership(transfer, False)
-        self._sendable_bulk.set_membership(transfer, False)
-        self._unqueried.set_membership(transfer, False)
-        self._awaiting_answer.set_membership(transfer, False)
+        for queue in (self._sendable, self._unqueried, self._awaiting_answer):
+            queue.remove_item(transfer)
 
     def _update_queues(self, transfer: FileTransfer) -> None:
-        is_sendable = bool(transfer.unsent)
-        self._sendable.set_membership(transfer, is_sendable)
-        self._sendable_bulk.set_membership(transfer, is_sendable and not transfer.order.is_fresh)
+        _set_membership(self._sendable, transfer, bool(transfer.unsent))
+        is_unknown = transfer.acknowledged is None
         is_responsive = not transfer.is_probing and len(transfer.query_ids) < MAX_UNANSWERED_QUERIES
-        self._awaiting_answer.set_membership(
-            transfer, transfer.order.is_fresh and transfer.acknowledged is None and is_responsive
-        )
-        self._unqueried.set_membership(
-            transfer, transfer.acknowledged is None and transfer not in self._timers
-        )
+        is_awaited = transfer.order.is_fresh and is_unknown and is_responsive
+        _set_membership(self._awaiting_answer, transfer, is_awaited)
+        _set_membership(self._unqueried, transfer, is_unknown and transfer not in self._timers)

@@ -39,7 +39,7 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True):
 
     def create_forwarding(self, file: FileKey) -> Forwarding:
         task = create_task(self.assignment.create_entry(file), self.pipeline_id, self.exposure)
-        return Forwarding(self.assignment.placement_index, task)
+        return Forwarding(self.assignment.placement_index, task, self.exposure.instrument or "")
 
 
 def encode_ticket(ticket: Ticket) -> str:

@@ -51,7 +51,9 @@ class SimulationOptions:
 def create_config(options: SimulationOptions) -> ClusterConfig:
     relay_count = options.relays_per_site if options.scope is Scope.SYSTEM else 0
     nodes = {
-        node.name: NodeConfig(node.site, node.role, host="", port=1, http_port=1, data_directory="")
+        node.name: NodeConfig(
+            node.site, node.role, host="", port=1, http_port=1, data_directory="", worker_count=4
+        )
         for node in plan_nodes(STANDARD_SITES, relay_count, options.gateways_per_site, options.ledger_counts)
     }
     bypass = {"summit-main": LinkConfig(("summit", "main"), cost=150)} if options.has_bypass else {}

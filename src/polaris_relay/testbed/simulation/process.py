@@ -4,11 +4,13 @@ import abc
 import copy
 import dataclasses
 import random
+from collections import deque
 from collections.abc import Callable
-from typing import Generic, Protocol, TypeVar
+from typing import Generic, NamedTuple, Protocol, TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
+from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Outgoing
+from polaris_relay.protocol.wire import encode_message
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
 from polaris_relay.testbed.simulation.network import SimulatedNetwork
@@ -39,6 +41,15 @@ class Environment:
     on_liveness_change: Callable[[], None]
 
 
+class CpuCosts(NamedTuple):
+    """The time that a process with one core spends. Its later events wait in the order of their arrival."""
+
+    event_s: float
+    """For each event, and for each message that it sends."""
+    message_byte_s: float
+    """For each byte of a message that it sends or receives."""
+
+
 class SimulatedProcess(abc.ABC, Generic[Disk]):
     """Events change the machine at once. Their writes and messages take effect when the step's sync ends."""
 
@@ -53,6 +64,12 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         self.is_destroyed = False
         """The host is gone, and nothing starts the process until `replace_host`."""
         self.clock_error_s = 0.0
+        self.cpu_costs: CpuCosts | None = None
+        """With None, events take no time."""
+        self.event_lag_s = 0.0
+        """How long the current event has waited for the core."""
+        self._busy_time = 0.0
+        self._ready_events: deque[tuple[float, Callable[[], object]]] = deque()
         self._environment = environment
         self._scheduler = environment.scheduler
         self._outbox = Outbox()
@@ -82,6 +99,7 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
 
     def crash_process(self) -> None:
         self._paused_events.clear()
+        self._ready_events = deque()
         self._change_state("crashes", is_running=False)
 
     def pause_process(self) -> None:
@@ -124,13 +142,12 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
 
     def run_event(self, event: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
         """Run `event` as part of a step: now, or when a paused process resumes, or never after a crash."""
-        if self.is_paused:
-            self._paused_events.append(lambda: event(*arguments))
-        elif self.is_running:
-            event(*arguments)
-            if not self._is_step_open:
-                self._is_step_open = True
-                self._scheduler.call_later(self._draw_sync_s(), self._close_step, self._start_count)
+        if self.cpu_costs and self.is_responsive:
+            self._ready_events.append((self._scheduler.now, lambda: event(*arguments)))
+            if len(self._ready_events) == 1:
+                self._scheduler.call_later(0.0, self._run_ready_event, self._ready_events)
+        else:
+            self._execute_event(event, *arguments)
 
     def create_callback(self, event: Callable[[*Arguments], object]) -> Callable[[*Arguments], None]:
         """Return a function that runs `event` in the current process, and does nothing after a restart."""
@@ -157,6 +174,33 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
     def _record_disk_loss(self, replacement: Disk) -> None:
         """Tell the checker what is lost when `replacement` takes the place of `disk`."""
 
+    def _execute_event(self, event: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
+        if self.is_paused:
+            self._paused_events.append(lambda: event(*arguments))
+        elif self.is_running:
+            event(*arguments)
+            if not self._is_step_open:
+                self._is_step_open = True
+                self._scheduler.call_later(self._draw_sync_s(), self._close_step, self._start_count)
+
+    def _run_ready_event(self, events: deque[tuple[float, Callable[[], object]]]) -> None:
+        if events is not self._ready_events:
+            return  # The process has crashed.
+        if self._scheduler.now >= self._busy_time:
+            arrival_time, event = events[0]
+            self.event_lag_s = self._scheduler.now - arrival_time
+            self._charge_cpu(event_count=1)
+            self._execute_event(event)
+            events.popleft()
+        if events:
+            self._scheduler.call_at(self._busy_time, self._run_ready_event, events)
+
+    def _charge_cpu(self, event_count: int, message: Message | None = None) -> None:
+        if costs := self.cpu_costs:
+            byte_count = len(encode_message(message)) if message else 0
+            cost_s = event_count * costs.event_s + byte_count * costs.message_byte_s
+            self._busy_time = max(self._busy_time, self._scheduler.now) + cost_s
+
     def _draw_sync_s(self) -> float:
         return self._environment.max_sync_s * self._scheduler.rng.random()
 
@@ -167,15 +211,20 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
 
     def _handle_message(self, envelope: Envelope) -> None:
         self._scheduler.trace_event(envelope.source, "->", self.name, envelope.message)
+        self._charge_cpu(0, envelope.message)
         self.machine.handle_message(envelope, self._scheduler.now)
 
     def _handle_tick(self) -> None:
-        self.machine.handle_tick(self._scheduler.now)
+        self._tick_machine()
         interval_s = self._environment.tick_interval_s + self._draw_sync_s()
         self._scheduler.call_later(interval_s, self.create_callback(self._handle_tick))
+
+    def _tick_machine(self) -> None:
+        self.machine.handle_tick(self._scheduler.now)
 
     def _close_step(self, start_count: int) -> None:
         if start_count == self._start_count:
             self._is_step_open = False
             for outgoing in self._finish_step() if self.is_responsive else ():
+                self._charge_cpu(1, outgoing.message)
                 self._environment.network.send_message(self.name, outgoing)

@@ -104,6 +104,9 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         elif isinstance(query, ObjectClosed):
             self.disk.declarations.pop(query.object_key, None)
 
+    def _tick_machine(self) -> None:
+        self.machine.handle_tick(self._scheduler.now, self.event_lag_s)
+
     def _create_machine(self, rng: random.Random) -> None:
         config = self._environment.config
         self._store = MemoryFileStore(self.disk, partial(self._checker.record_sync, self.name))

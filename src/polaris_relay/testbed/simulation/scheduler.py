@@ -23,7 +23,10 @@ class Scheduler:
     def call_later(
         self, delay_s: float, callback: Callable[[*Arguments], object], *arguments: *Arguments
     ) -> None:
-        heapq.heappush(self._events, (self.now + delay_s, next(self._event_ids), callback, arguments))
+        self.call_at(self.now + delay_s, callback, *arguments)
+
+    def call_at(self, time: float, callback: Callable[[*Arguments], object], *arguments: *Arguments) -> None:
+        heapq.heappush(self._events, (time, next(self._event_ids), callback, arguments))
 
     def advance_clock(self, duration_s: float) -> None:
         stop_time = self.now + duration_s

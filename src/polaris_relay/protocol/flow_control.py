@@ -1,0 +1,156 @@
+"""Bounds on the images in flight, and the queue that instruments share. Sans-I/O.
+
+See journal/decisions/flow-control.md.
+"""
+
+import heapq
+import itertools
+import math
+from collections import Counter
+from collections.abc import Hashable
+from typing import Generic, TypeVar
+
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.scheduling import SchedulingKey
+
+MAX_WINDOW_IMAGES = 64
+MAX_WINDOW_FILES = 1024
+_RESERVED_SHARE = 1 / 8
+"""An instrument that has less than this share of a full window may fill it to twice its limits."""
+LATE_SHARE = 1 / 5
+"""Of a queue that fresh work has occupied for a whole deadline while late work was waiting."""
+
+_Key = TypeVar("_Key", bound=Hashable)
+
+
+class ImageWindow(Generic[_Key]):
+    """The images that one stage has in flight. It has room for the first image, whatever its size."""
+
+    def __init__(self, max_file_count: int = MAX_WINDOW_FILES) -> None:
+        self._max_file_count = max_file_count
+        self._images: dict[_Key, tuple[str, int]] = {}
+        self._file_count = 0
+        self._image_counts: Counter[str] = Counter()
+        self._file_counts: Counter[str] = Counter()
+
+    def __contains__(self, key: _Key) -> bool:
+        return key in self._images
+
+    @property
+    def load(self) -> float:
+        """The share of the nearer limit that is in use."""
+        return self._compute_load(len(self._images), self._file_count)
+
+    def has_instrument(self, instrument: str) -> bool:
+        return instrument in self._image_counts
+
+    def has_room(self, instrument: str) -> bool:
+        own_load = self._compute_load(self._image_counts[instrument], self._file_counts[instrument])
+        return self.load < (2 if own_load < _RESERVED_SHARE else 1)
+
+    def add_files(self, key: _Key, instrument: str, file_count: int) -> None:
+        instrument, previous_count = self._images.get(key, (instrument, 0))
+        self._image_counts[instrument] += key not in self._images
+        self._images[key] = instrument, previous_count + file_count
+        self._file_count += file_count
+        self._file_counts[instrument] += file_count
+
+    def remove_image(self, key: _Key) -> None:
+        if key in self._images:
+            instrument, file_count = self._images.pop(key)
+            self._file_count -= file_count
+            self._file_counts[instrument] -= file_count
+            self._image_counts[instrument] -= 1
+            if not self._image_counts[instrument]:
+                del self._image_counts[instrument], self._file_counts[instrument]
+
+    def _compute_load(self, image_count: int, file_count: int) -> float:
+        return max(image_count / MAX_WINDOW_IMAGES, file_count / self._max_file_count)
+
+
+class _Class(Generic[_Key]):
+    """The items of one urgency, under start-time fair queuing (Goyal, Vin and Cheng, 1996)."""
+
+    def __init__(self) -> None:
+        self.items: dict[str, list[tuple[float, int, int, _Key]]] = {}
+        """By instrument, a heap of readout, rank, entry number and item. It may have removed items."""
+        self.turns: list[tuple[float, int, str]] = []
+        """A heap with the virtual start time of each instrument of `items`. It may be outdated."""
+        self.finish_times: dict[str, float] = {}
+        self.virtual_time = 0.0
+
+
+class FairQueue(Generic[_Key]):
+    """Serves the most urgent class, in it the instruments by weight, and of each the oldest readout.
+
+    Each operation takes logarithmic time, amortized, in the numbers of items and instruments.
+    """
+
+    def __init__(self, config: ClusterConfig) -> None:
+        self._config = config
+        self._classes: dict[Urgency, _Class[_Key]] = {urgency: _Class() for urgency in Urgency}
+        self._entry_numbers: dict[_Key, int] = {}
+        self._counter = itertools.count()
+        self._starvation_time, self._late_credit = math.inf, 0.0
+
+    def __len__(self) -> int:
+        return len(self._entry_numbers)
+
+    def __contains__(self, item: _Key) -> bool:
+        return item in self._entry_numbers
+
+    def add_item(self, item: _Key, order: SchedulingKey, rank: int = 0) -> None:
+        """Queue `item`, or move it. `rank`, and then the time of this call, order equal readouts."""
+        queue, instrument = self._classes[order.urgency], order.instrument
+        number = self._entry_numbers[item] = next(self._counter)
+        if instrument not in queue.items:
+            start_time = max(queue.virtual_time, queue.finish_times.get(instrument, 0.0))
+            heapq.heappush(queue.turns, (start_time, number, instrument))
+        heapq.heappush(queue.items.setdefault(instrument, []), (order.readout_monotonic, rank, number, item))
+
+    def remove_item(self, item: _Key) -> None:
+        self._entry_numbers.pop(item, None)
+
+    def get_first(self, highest_urgency: Urgency = Urgency.FRESH) -> _Key | None:
+        """Return the next item among those that are at most as urgent as `highest_urgency`."""
+        for urgency, queue in self._classes.items():
+            if queue.turns and urgency >= highest_urgency and (item := self._find_first(queue)) is not None:
+                return item
+        return None
+
+    def get_starved(self) -> _Key | None:
+        """Return the late item that is due before the fresh ones, to give late work its LATE_SHARE."""
+        return self._find_first(self._classes[Urgency.UNPROCESSED]) if self._late_credit > 0 else None
+
+    def record_service(self, order: SchedulingKey, cost: float, now: float) -> None:
+        """Charge `cost` to the instrument of the item that was served with `order`."""
+        queue, instrument = self._classes[order.urgency], order.instrument
+        queue.virtual_time = max(queue.virtual_time, queue.finish_times.get(instrument, 0.0))
+        weight = self._config.get_instrument(instrument).weight
+        queue.finish_times[instrument] = queue.virtual_time + cost / weight
+        classes = (self._classes[urgency] for urgency in (Urgency.UNPROCESSED, Urgency.FRESH))
+        if any(self._find_first(item) is None for item in classes):
+            self._starvation_time, self._late_credit = math.inf, 0.0
+        elif not order.is_fresh:
+            self._late_credit -= cost if self._late_credit > 0 else 0.0
+        elif now >= self._starvation_time:
+            self._late_credit += cost * LATE_SHARE / (1 - LATE_SHARE)
+        else:
+            self._starvation_time = min(self._starvation_time, now + self._config.settings.deadline_s)
+
+    def _find_first(self, queue: _Class[_Key]) -> _Key | None:
+        while queue.turns:
+            start_time, _, instrument = queue.turns[0]
+            items = queue.items[instrument]
+            while items and self._entry_numbers.get(items[0][-1]) != items[0][-2]:
+                heapq.heappop(items)
+            if not items:
+                heapq.heappop(queue.turns)
+                del queue.items[instrument]
+            elif start_time < (finish_time := queue.finish_times.get(instrument, 0.0)):
+                heapq.heapreplace(queue.turns, (finish_time, next(self._counter), instrument))
+            else:
+                return items[0][-1]
+        queue.finish_times.clear()
+        return None

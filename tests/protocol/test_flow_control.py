@@ -1,0 +1,78 @@
+import itertools
+from collections import Counter
+
+from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig
+from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.flow_control import MAX_WINDOW_FILES, MAX_WINDOW_IMAGES, FairQueue, ImageWindow
+from polaris_relay.protocol.scheduling import SchedulingKey
+
+CONFIG = ClusterConfig({}, {}, {}, instruments={"heavy": InstrumentConfig(weight=4.0)})
+
+
+def add_items(queue, instrument, count, urgency=Urgency.FRESH):
+    for readout in reversed(range(count)):
+        order = SchedulingKey(urgency, readout, instrument)
+        queue.add_item(order, order)
+
+
+def serve_items(queue, count, now=0.0):
+    served = []
+    for _ in range(count):
+        served.append(order := queue.get_starved() or queue.get_first())
+        queue.remove_item(order)
+        queue.record_service(order, 1.0, now)
+    return served
+
+
+def test_instruments_are_served_by_weight_and_each_oldest_first():
+    queue = FairQueue(CONFIG)
+    add_items(queue, "light", 100)
+    add_items(queue, "heavy", 100)
+    served = serve_items(queue, 50)
+    assert [order.readout_monotonic for order in served if order.instrument == "light"] == list(range(10))
+
+
+def test_new_instrument_is_served_next_and_has_saved_no_share():
+    queue = FairQueue(CONFIG)
+    add_items(queue, "burst", 1000)
+    serve_items(queue, 500)
+    add_items(queue, "other", 100)
+    served = [order.instrument for order in serve_items(queue, 20)]
+    assert served[0] == "other" and served.count("other") == 10
+
+
+def test_each_of_many_instruments_is_served_before_a_burst_is_served_twice():
+    queue = FairQueue(CONFIG)
+    add_items(queue, "burst", 1000)
+    for index in range(1250):
+        add_items(queue, f"camera-{index}", 1)
+    assert len({order.instrument for order in serve_items(queue, 1251)}) == 1251
+
+
+def test_late_work_gets_a_fifth_once_fresh_work_has_displaced_it_for_a_deadline():
+    queue = FairQueue(CONFIG)
+    add_items(queue, "late", 100, Urgency.UNPROCESSED)
+    add_items(queue, "fresh", 1000)
+    shares = [Counter(order.instrument for order in serve_items(queue, 100, now)) for now in (0, 59, 60)]
+    assert [share["late"] for share in shares] == [0, 0, 20]
+
+
+def fill_window(window, instruments, file_count=1):
+    """Return the number of images that `window` admits."""
+    for count, instrument in enumerate(instruments):
+        if not window.has_room(instrument):
+            return count
+        window.add_files((instrument, count), instrument, file_count)
+
+
+def test_window_keeps_room_for_other_instruments_and_is_bounded_for_any_number_of_them():
+    window = ImageWindow()
+    assert fill_window(window, itertools.repeat("burst")) == MAX_WINDOW_IMAGES
+    assert fill_window(window, map(str, itertools.count())) == MAX_WINDOW_IMAGES
+
+
+def test_window_admits_one_image_of_any_size_and_the_next_after_it():
+    window = ImageWindow()
+    assert fill_window(window, itertools.repeat("mosaic"), 20 * MAX_WINDOW_FILES) == 1
+    window.remove_image(("mosaic", 0))
+    assert window.load == 0 and window.has_room("mosaic") and not window.has_instrument("mosaic")
