@@ -63,6 +63,7 @@ def fill_window(window, instruments, file_count=1):
         if not window.has_room(instrument):
             return count
         window.add_files((instrument, count), instrument, file_count)
+    raise AssertionError("the window admits every image")
 
 
 def test_window_keeps_room_for_other_instruments_and_is_bounded_for_any_number_of_them():

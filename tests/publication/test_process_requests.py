@@ -1,46 +1,53 @@
-import random
+"""A ledger repeats its request for results only on evidence of loss."""
+
 from collections import Counter
 
-from polaris_relay.model import manifest
 from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
-from polaris_relay.protocol.network import Envelope
 from polaris_relay.testbed.simulation.cluster import MAIN, Scope
-from polaris_relay.testbed.simulation.relay_process import create_result
 from tests.publication.recording import RecordingCluster
 
+RELAY = "main-relay-0"
 
-def test_requests_for_a_backlog_repeat_most_often_for_the_oldest_image(monkeypatch):
-    # Makes each simulated image of two files count as 200 files.
-    monkeypatch.setattr(manifest, "_RETRY_S_PER_FILE", 100 * manifest._RETRY_S_PER_FILE)
-    cluster = RecordingCluster(Scope.SYSTEM)
-    cluster.network.add_filter(ProcessResults)
-    keys = []
-    for _ in range(20):
-        keys.append(cluster.submit_object().key)
-        cluster.scheduler.advance_clock(1.0)
+
+def create_waiting_images(image_count, **settings):
+    """Return a cluster whose ledgers have requested the results of new images, and have received none."""
+    cluster = RecordingCluster(Scope.SYSTEM, **settings)
+    results = cluster.network.add_filter(ProcessResults)
+    for _ in range(image_count):
+        cluster.submit_object()
+        cluster.scheduler.advance_clock(0.5)
+    cluster.scheduler.advance_clock(5.0)
     cluster.sent.clear()
-    cluster.scheduler.advance_clock(20.0)
-    request_counts = Counter(
+    return cluster, [envelope for ledger, envelope in results.withheld if ledger == MAIN]
+
+
+def count_requests(cluster):
+    return Counter(
         outgoing.message.tasks[0].science.object_key
         for _, outgoing in cluster.list_messages(ProcessRequest)
-        if outgoing.destination == "main-relay-0"
+        if outgoing.destination == RELAY
     )
-    assert request_counts[keys[0]] > 4 * request_counts[keys[-1]] > 0
 
 
-def test_lost_request_of_a_late_image_is_repeated_soon_after_the_backlog_has_drained(monkeypatch):
-    # Each image of two files delays the repeats of later images by 30 s.
-    monkeypatch.setattr(manifest, "_RETRY_S_PER_FILE", 15.0)
-    cluster = RecordingCluster(deadline_s=0.001)
-    cluster.network.add_filter(ProcessResults)
-    publisher, now = cluster.ledgers[MAIN].machine.publisher, cluster.scheduler.now
-    for _ in range(20):
-        cluster.submit_object()
-        cluster.scheduler.advance_clock(0.2)
-    *preceding, last = publisher._images.values()
-    assert last.request_time > now + 500
-    for image in preceding:
-        results = [(task, create_result(task, random.Random(0))) for task in image.results.missing_tasks]
-        cluster.ledgers[MAIN].receive_message(Envelope(MAIN, ProcessResults(results), now))
-    cluster.scheduler.advance_clock(2.0)
-    assert last.request_time < cluster.scheduler.now + 30
+def test_no_request_is_repeated_while_results_arrive():
+    cluster, envelopes = create_waiting_images(20)
+    for _ in range(40):
+        cluster.ledgers[MAIN].receive_message(
+            next(item for item in envelopes if len(item.message.results) == 1)
+        )
+        cluster.scheduler.advance_clock(0.25)
+    assert not count_requests(cluster)
+
+
+def test_rate_of_repeated_requests_does_not_grow_with_the_open_images():
+    cluster, _ = create_waiting_images(40)
+    cluster.scheduler.advance_clock(20.0)
+    request_counts = count_requests(cluster)
+    assert len(request_counts) == 40
+    assert request_counts.total() < 15 * 20
+
+
+def test_lost_results_of_a_late_image_are_requested_again_within_seconds():
+    cluster, _ = create_waiting_images(20, deadline_s=0.001)
+    cluster.network.filters.clear()
+    cluster.wait_until(lambda: len(cluster.checker.published) == 20, "the batches", timeout_s=8.0)

@@ -55,6 +55,8 @@ PUSH_GRACE_S = 1.0
 DISRUPTION_WINDOW_S = 3.0
 """No grace applies for this long after a relay or link has changed, because pushed files may be gone."""
 FRESH_RETRY_S = 1.0
+_MAX_BATCH_INTERVAL_S = 10.0
+"""After this long without a batch, fetching no longer waits for batches, so that images are still saved."""
 _MIN_FILES_PER_CYCLE = 48
 """The messages of a cycle cost as much as this many files, so small objects repeat no faster."""
 MIN_RETRY_S = 2.0
@@ -116,6 +118,9 @@ class Acquirer:
         self._bucket = bucket
         self._sources = SourceSelector(context, inventories)
         self._is_active = False
+        self._follows_batches = False
+        """Whether the relays lack CPU time, and so fetch images no faster than those get their batches."""
+        self._acquisitions_by_key: dict[ObjectKey, list[Acquisition]] = {}
         self.acquisitions: dict[SequenceNumber, Acquisition] = {}
         self._incomplete = EMPTY_SEQUENCES
         """Objects that a share query has found incomplete while no reachable site reported them."""
@@ -127,7 +132,8 @@ class Acquirer:
         self._topology: object = None
         self._disruption_time = context.start_time
         self._window_inputs: object = None
-        self._urgent_inputs: object = None
+        self._window_topology: object = None
+        self._window_fresh = EMPTY_SEQUENCES
         self._next_window_time = context.start_time
         self._stored_keys: dict[ObjectKey, None] = {}
         """Objects of which a file has arrived since `_confirm_stored_objects` last ran."""
@@ -152,20 +158,24 @@ class Acquirer:
         return []
 
     def handle_files_stored(self, files: list[FileKey], now: float) -> None:
-        object_keys = dict.fromkeys(file.object_key for file in files)
+        object_keys: dict[ObjectKey, list[FileKey]] = {}
+        for file in files:
+            object_keys.setdefault(file.object_key, []).append(file)
         if self._is_active:
-            self._stored_keys |= object_keys
+            self._stored_keys |= dict.fromkeys(object_keys)
         for key in object_keys if self._incomplete else ():
             sequences = self._manifests.list_sequences(key)
             self._exhausted -= SequenceSet.from_numbers(sequences)
             self._incomplete -= SequenceSet.from_numbers(s for s in sequences if s not in self.acquisitions)
-        for acquisition in self.acquisitions.values() if self._is_active else ():
-            if acquisition.manifest.object_key in object_keys:
-                self._record_arrivals(acquisition, files, now)
+        for key, object_files in object_keys.items() if self._is_active else ():
+            for acquisition in self._acquisitions_by_key.get(key, ()):
+                self._record_arrivals(acquisition, object_files, now)
 
-    def handle_tick(self, view: NetworkView, now: float, *, is_active: bool) -> None:
+    def handle_tick(self, view: NetworkView, now: float, *, is_active: bool, is_throttled: bool) -> None:
         """A replica that is not active keeps its windows current, so that it can take over at once."""
         self._is_active = is_active
+        is_publishing = now < self._images.batch_time + _MAX_BATCH_INTERVAL_S
+        self._follows_batches = is_throttled and is_publishing and self._context.role is not SiteRole.SOURCE
         startup_deadline = self._context.start_time + self._context.config.settings.link_timeout_s
         if not self._holdings.has_all_relays and now < startup_deadline:
             return
@@ -225,7 +235,10 @@ class Acquirer:
             return
         if not acquisition.missing:
             self._start_cycle(acquisition)
-        elif acquisition.urgency is not Urgency.FRESH and acquisition.source and now < acquisition.query_time:
+        elif acquisition.urgency is Urgency.FRESH:
+            if acquisition.window_index:  # It shares the link with an earlier image, and is not lost.
+                acquisition.query_time = max(acquisition.query_time, now + FRESH_RETRY_S)
+        elif acquisition.source and now < acquisition.query_time:
             acquisition.query_time = max(acquisition.query_time, now + MIN_RETRY_S)
 
     def _follow_topology(self, view: NetworkView, now: float) -> None:
@@ -246,16 +259,21 @@ class Acquirer:
 
     def _update_window(self, now: float) -> None:
         images, holdings = self._images, self._holdings
-        urgent_inputs = self._find_fresh(), self._topology
-        if now < self._next_window_time and urgent_inputs == self._urgent_inputs:
+        fresh = self._find_fresh()
+        if now < self._next_window_time and self._topology == self._window_topology:
+            if added := fresh - self._window_fresh - holdings.receipts:
+                self._fill_window(
+                    Urgency.FRESH, fresh & self._find_needed(EMPTY_SEQUENCES), self.acquisitions, now
+                )
+                self._window_fresh, self._window_inputs = self._window_fresh | added, None
             return
-        self._urgent_inputs = urgent_inputs
+        self._window_topology, self._window_fresh = self._topology, fresh
         inventories = [self._inventories.get_inventory(site) for site in self._context.config.sites]
         refills = self._select_refills()
         inputs = (
             (inventories, self._inventories.reachable_sites, self._topology, refills, holdings.receipts),
             (images.without_local_batch, images.without_known_batch, images.required),
-            (urgent_inputs, self._incomplete, self._exhausted, self._deferred),
+            (fresh, self._follows_batches, self._incomplete, self._exhausted, self._deferred),
             (
                 holdings.unavailable,
                 holdings.evicted,
@@ -267,7 +285,7 @@ class Acquirer:
         if inputs == self._window_inputs:
             return
         self._window_inputs = inputs
-        previous, self.acquisitions = self.acquisitions, {}
+        previous, self.acquisitions, self._acquisitions_by_key = self.acquisitions, {}, {}
         for urgency, sequences in self._list_fitting_windows(self._find_needed(refills), previous):
             self._fill_window(urgency, sequences, previous, now)
         self._next_window_time = now + WINDOW_UPDATE_S_PER_OBJECT * len(self.acquisitions)
@@ -305,9 +323,13 @@ class Acquirer:
         self._incomplete &= needed
         needed -= (self._holdings.evicted | self._holdings.unclaimed) - self._images.required - refills
         needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
-        replaced, fresh = self._context.sets.replaced, self._images.fresh_manifests
+        if self._follows_batches:
+            queued = self._images.without_known_batch - SequenceSet.from_numbers(self._images.open_images)
+            next_late = itertools.islice(queued - self._images.fresh, PIPELINED_OBJECTS)
+            needed -= queued - SequenceSet.from_numbers(next_late) - self._images.required
+        replaced = self._context.sets.replaced
         # A refetch would undo the eviction of the replacement, but a late batch may wait for a failed search.
-        if replaced and not self._images.without_local_batch - SequenceSet.from_numbers(fresh):
+        if replaced and not self._images.overdue:
             needed -= replaced & self._losses.find_discarded()
         return needed and needed - self.find_postponed()
 
@@ -413,8 +435,11 @@ class Acquirer:
             if acquisition is None:
                 if (manifest := self._manifests.get_manifest(sequence)) is None:
                     continue
-                is_pushed = urgency is Urgency.FRESH and now > self._disruption_time + DISRUPTION_WINDOW_S
-                acquisition = Acquisition(manifest, urgency, now + PUSH_GRACE_S * is_pushed)
+                grace_s = scale_retry_interval(
+                    PUSH_GRACE_S, max(file_count, _MIN_FILES_PER_CYCLE * object_count)
+                )
+                is_pushed = urgency is Urgency.FRESH and self._is_pushed(sequence, now)
+                acquisition = Acquisition(manifest, urgency, now + grace_s * is_pushed)
             holders = self._sources.list_holders(sequence)
             if holders != acquisition.holders:
                 acquisition.is_stalled = False
@@ -425,7 +450,9 @@ class Acquirer:
             ):
                 acquisition.query_time = now  # Its last query may still be queued behind the whole backlog.
             acquisition.urgency, acquisition.holders = urgency, holders
-            self.acquisitions[sequence] = acquisition
+            if sequence not in self.acquisitions:
+                self.acquisitions[sequence] = acquisition
+                self._acquisitions_by_key.setdefault(acquisition.manifest.object_key, []).append(acquisition)
             file_count += len(acquisition.manifest.entries)
             acquisition.queued_file_count, acquisition.window_index = file_count, object_count
             acquisition.queued_bytes = queued_bytes
@@ -433,6 +460,11 @@ class Acquirer:
                 queued_bytes += acquisition.manifest.total_bytes
                 if holders and not acquisition.transit_route and self._update_transit_route(acquisition):
                     self._reset_backoff(acquisition, now)
+
+    def _is_pushed(self, sequence: SequenceNumber, now: float) -> bool:
+        """Whether a fresh image comes unasked. The standby site's request starts the push of a queued one."""
+        is_withheld = self._context.role is SiteRole.STANDBY and sequence in self._images.dequeued
+        return not is_withheld and now > self._disruption_time + DISRUPTION_WINDOW_S
 
     def _update_transit_route(self, acquisition: Acquisition) -> TransitRoute | None:
         route = None
@@ -513,7 +545,7 @@ class Acquirer:
 
         def create_request(entries: Collection[FileEntry]) -> FileRequest:
             targets = context.placement.assign_files(context.site, entries, relays)
-            return FileRequest(targets, urgency, age_s)
+            return FileRequest(targets, urgency, age_s, acquisition.manifest.exposure.instrument or "")
 
         if self._bucket.may_have_files(sequence):
             for relay, files in create_request(missing).files_by_target.items():

@@ -149,7 +149,9 @@ class BackupScheduler:
     ) -> bool:
         if len(idle_relays) < len(busy_relays):
             return False
-        grace_s = self._context.config.settings.deadline_s * _MAX_GRACE_DEADLINE_SHARE
+        grace_s = (
+            self._context.config.get_deadline_s(manifest.exposure.instrument) * _MAX_GRACE_DEADLINE_SHARE
+        )
         # A relay without a share of the image says nothing about the time that a share takes.
         if idle_relays & self._find_owners([entry for entry in manifest.batch_entries if entry.reference]):
             grace_s = min(grace_s, now - results.start_time)
@@ -165,12 +167,13 @@ class BackupScheduler:
     def _request_files(
         self, manifest: BatchManifest, entries: list[FileEntry], targets: set[str], now: float
     ) -> None:
-        """Have the summit send `entries` to `targets`. The next ProcessRequest starts the tasks."""
+        """Have the summit send `entries` to `targets`. Their arrival starts the requested tasks."""
         context = self._context
         request = FileRequest(
             context.placement.assign_files(context.site, entries, targets),
             Urgency.FRESH,
             self._timeline.estimate_manifest_age(manifest, now),
+            manifest.exposure.instrument or "",
         )
         for relay in context.config.list_nodes(self._summit_site, NodeRole.RELAY):
             context.outbox.send(relay, request)

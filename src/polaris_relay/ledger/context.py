@@ -10,7 +10,6 @@ from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.protocol.network import NetworkView, Outbox
-from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.storage.catalog import Catalog
 
@@ -36,4 +35,5 @@ class LedgerContext:
         self.sets = DurableSets(self.catalog)
 
     def is_fresh(self, manifest: Manifest, now: float) -> bool:
-        return is_within_deadline(self.timeline.estimate_manifest_age(manifest, now), self.config.settings)
+        deadline_s = self.config.get_deadline_s(manifest.exposure.instrument)
+        return self.timeline.estimate_manifest_age(manifest, now) < deadline_s

@@ -110,9 +110,7 @@ class LedgerCore:
         self.manifests = manifests = ManifestIndex(catalog, context.sets)
         self.holdings = holdings = SiteHoldings(context, manifests, context.sets)
         self.inventories = inventories = InventoryExchange(config, node_name, incarnation, outbox)
-        self.images = images = ImageTracker(
-            manifests, context.sets, batches, context.is_fresh, is_processing_site=self._is_processing_site
-        )
+        self.images = images = ImageTracker(context, manifests, batches)
         self.offers = offers = ManifestOffers(context, manifests, holdings, inventories)
         self.contents = contents = ContentsIndex(context, manifests, batches.find_sequence)
         self.withheld = WithheldImages(manifests, context.sets)
@@ -441,7 +439,7 @@ class LedgerCore:
     def _open_queued_images(self, now: float) -> None:
         # Only an image whose files are here or on their way is worth a ProcessRequest.
         images = self.images
-        held = images.without_local_batch & self.holdings.receipts
+        held = images.overdue & self.holdings.receipts
         for image in images.open_queued_images(itertools.chain(held, self.acquirer.acquisitions), now):
             self._resolve_image(image, now)
 

@@ -39,7 +39,7 @@ from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.object_store_messages import BucketFault, BucketReply
 
 _MIN_BACKLOG_IMAGES = 8
-"""With this many overdue images, a site whose relays are overloaded throttles all other work."""
+"""With this many overdue images, or no credit left, a site with an overloaded relay throttles other work."""
 CUSTODIAN_MESSAGES = (
     RelayReport,
     ShareReply,
@@ -140,7 +140,12 @@ class Custodian:
         if self._offloader:
             self._offloader.handle_tick(now)
         self._losses.handle_tick(now)
-        self.acquirer.handle_tick(self._context.view, now, is_active=self._context.replicas.is_active)
+        self.acquirer.handle_tick(
+            self._context.view,
+            now,
+            is_active=self._context.replicas.is_active,
+            is_throttled=self._is_throttled,
+        )
         self._second_copies.handle_tick(self._rebalancer.stalled, now)
         self._evictor.handle_tick(now, has_second_copies=self._second_copies.can_free_space)
         if self._context.replicas.is_active:
@@ -155,10 +160,11 @@ class Custodian:
 
     def finish_step(self, now: float) -> None:
         self._holdings.finish_step()
-        overdue = self._images.without_known_batch - SequenceSet.from_numbers(self._images.fresh_manifests)
+        overdue = self._images.without_known_batch - self._images.fresh
         is_archive = self._context.role is SiteRole.ARCHIVE
         reports = self._holdings.reports.values()
-        self._is_throttled = len(overdue) >= _MIN_BACKLOG_IMAGES and any(r.is_overloaded for r in reports)
+        has_queue = len(overdue) >= _MIN_BACKLOG_IMAGES or self._images.window_load >= 1
+        self._is_throttled = has_queue and any(report.is_overloaded for report in reports)
         # No alert waits for the archive's copy of a late image.
         first_throttled = Urgency.UNPROCESSED if is_archive else Urgency.BACKLOG
         self._share_queries.advance_queries(

@@ -1,45 +1,65 @@
 """The state of each image at one ledger, from its manifest to its batch.
 
-    manifest -> FRESH ----deadline----> LATE ---batch---> COMMITTED, or SUPERSEDED
-            \\-> QUEUED --files here--/
+    manifest -> QUEUED --a credit--> FRESH --deadline--> LATE --batch--> COMMITTED, or SUPERSEDED
+                      \\-deadline, files here, and a credit-/
 
-The final states follow from the stores, and QUEUED is the absence of any other, so only FRESH and LATE images
-have a record in memory. A restart therefore costs the same for any size of backlog.
+Only FRESH and LATE images are open, and a ledger requests results, and fresh files, only for those. Fresh and
+late images have a window of credits each, so neither starves the other, and an image keeps its credit until
+it has a batch. A QUEUED image costs a queue entry until its deadline, and no memory afterwards. A step and a
+restart therefore cost the same for any size of backlog.
 """
 
-import itertools
-from collections.abc import Callable, Iterable
+import heapq
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
 
-from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey
-from polaris_relay.model.manifest import BatchManifest, Manifest
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.flow_control import FairQueue, ImageWindow
+from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.storage.batch_store import BatchStore
 
-MAX_OPEN_IMAGES = 64
-"""No QUEUED image is opened while this many images are open."""
-OPEN_IMAGE_TIMEOUT_S = 60.0
-"""After this long, an open image no longer counts against MAX_OPEN_IMAGES."""
+CREDIT_TIMEOUT_S = 60.0
+"""An open image returns its credit this long after it, or the last image that was opened before it, moved."""
+_MAX_START_DEADLINE_SHARE = 2 / 3
+_MIN_WAIT_DEADLINE_SHARE = 1 / 6
+"""A queued image that is this old, and has waited this long, lets pass those that can still be on time."""
+
+
+class _QueueEntry(NamedTuple):
+    order: SchedulingKey
+    demotion_time: float
 
 
 class ImageTracker:
-    def __init__(
-        self,
-        manifests: ManifestIndex,
-        sets: DurableSets,
-        batches: BatchStore,
-        is_fresh: Callable[[Manifest, float], bool],
-        *,
-        is_processing_site: bool,
-    ) -> None:
+    def __init__(self, context: LedgerContext, manifests: ManifestIndex, batches: BatchStore) -> None:
+        self._context = context
         self._manifests = manifests
-        self._sets = sets
+        self._sets = context.sets
         self._batches = batches
-        self._is_fresh = is_fresh
-        self._is_processing_site = is_processing_site
+        self._is_processing_site = context.site in context.config.processing_sites
+        self._fresh_window: ImageWindow[SequenceNumber] = ImageWindow()
+        self._late_window: ImageWindow[SequenceNumber] = ImageWindow()
+        self._credit_times: dict[SequenceNumber, float] = {}
+        """For each image with a credit, in the order of opening, when CREDIT_TIMEOUT_S starts."""
+        self._queue: FairQueue[SequenceNumber] = FairQueue(context.config)
+        self._queue_entries: dict[SequenceNumber, _QueueEntry] = {}
+        self._queue_deadlines: list[tuple[float, SequenceNumber]] = []
+        """A heap. It also has the images that left the queue before their deadline."""
+        self._batch_inputs: object = None
+        self.fresh = EMPTY_SEQUENCES
+        """The images without a batch that are within their deadline, whether they are FRESH or QUEUED."""
+        self.dequeued: set[SequenceNumber] = set()
+        """The open images that have waited in the queue, so that the summit has probably not pushed them."""
+        self.batch_time = -math.inf
+        """When an image last got its batch."""
         self.open_images: dict[SequenceNumber, OpenImage] = {}
         self.without_local_batch = EMPTY_SEQUENCES
         """The FRESH, LATE and QUEUED images."""
@@ -61,6 +81,16 @@ class ImageTracker:
     def fresh_manifests(self) -> dict[SequenceNumber, BatchManifest]:
         images = self.open_images.items()
         return {sequence: image.manifest for sequence, image in images if image.state is ImageState.FRESH}
+
+    @property
+    def overdue(self) -> SequenceSet:
+        """The images without a batch here that are past their deadline."""
+        return self.without_local_batch - self.fresh
+
+    @property
+    def window_load(self) -> float:
+        """The share of the credits that is in use, in the fuller window."""
+        return max(self._fresh_window.load, self._late_window.load)
 
     def get_state(self, sequence: SequenceNumber) -> ImageState:
         """Return the state of a manifest that needs a batch."""
@@ -92,44 +122,121 @@ class ImageTracker:
         if (committed := self._batches.find_sequence(manifest.object_id)) is not None:
             self.record_batch(manifest.object_key)
             return ImageState.COMMITTED if committed == manifest.sequence else ImageState.SUPERSEDED
-        if self._is_fresh(manifest, now):
-            self.open_images.setdefault(manifest.sequence, OpenImage(manifest, ImageState.FRESH, now))
+        if manifest.sequence not in self.fresh and self._context.is_fresh(manifest, now):
+            self.fresh = self.fresh.with_number(manifest.sequence)
+            if not self._queue and self._fresh_window.has_room(manifest.exposure.instrument or ""):
+                self._open_image(manifest, ImageState.FRESH, now)
+            else:
+                self._queue_image(manifest, now)
         return self.get_state(manifest.sequence)
 
     def record_batch(self, key: ObjectKey) -> None:
         """Supersede every manifest of the image except the one that its stored batch belongs to."""
         committed = self._batches.find_sequence(key.object_id)
         for sequence in self._manifests.list_sequences(key):
+            self._remove_from_queue(sequence)
             if sequence != committed and sequence in self._manifests.images:
                 self._sets.superseded = self._sets.superseded.with_membership(sequence, True)
 
     def update_states(self, now: float) -> None:
-        """Close the images that have a batch, and move those that have passed their deadline."""
-        self.without_local_batch = self._manifests.images - self._batches.decided - self.superseded
-        for sequence, image in list(self.open_images.items()):
-            if image.state is ImageState.FRESH and not self._is_fresh(image.manifest, now):
-                image.state = ImageState.LATE
-            is_useful = image.state is ImageState.FRESH or self._is_processing_site
-            if sequence not in self.without_local_batch or not is_useful:
-                del self.open_images[sequence]
+        """Close the images that have a batch."""
+        inputs = self._manifests.images, self._batches.decided, self.superseded
+        if inputs == self._batch_inputs:
+            return
+        self._batch_inputs, previous = inputs, self.without_local_batch
+        self.without_local_batch = inputs[0] - inputs[1] - inputs[2]
+        self.fresh &= self.without_local_batch
+        if previous - self.without_local_batch:
+            self.batch_time = now
+        has_predecessor_moved = False
+        for sequence in list(self.open_images):
+            if sequence not in self.without_local_batch:
+                has_predecessor_moved = True
+                self._close_image(sequence)
+            elif has_predecessor_moved and sequence in self._credit_times:
+                self._credit_times[sequence] = now
 
     def record_known_batches(self, known: SequenceSet) -> None:
         self.known_batches = known
         self.without_known_batch = self.without_local_batch and self.without_local_batch - known
 
-    def open_queued_images(self, candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:
-        """Move the first QUEUED `candidates` to LATE, up to MAX_OPEN_IMAGES, and return them."""
-        if not self._is_processing_site:
-            return []
-        open_count = sum(now < image.open_time + OPEN_IMAGE_TIMEOUT_S for image in self.open_images.values())
-        queued = (
-            sequence
-            for sequence in candidates
-            if sequence in self.without_local_batch and sequence not in self.open_images
-        )
+    def open_queued_images(self, late_candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:
+        """In each tick, apply the deadlines, then open and return the QUEUED images that get a credit."""
+        self._apply_timeouts(now)
         opened = []
-        for sequence in itertools.islice(queued, max(0, MAX_OPEN_IMAGES - open_count)):
-            if isinstance(manifest := self._manifests.get_manifest(sequence), BatchManifest):
-                self.open_images[sequence] = OpenImage(manifest, ImageState.LATE, now)
-                opened.append(self.open_images[sequence])
+        while (sequence := self._queue.get_first()) is not None:
+            order, demotion_time = self._queue_entries[sequence]
+            if order.is_fresh and now >= demotion_time:
+                self._queue_entries[sequence] = entry = _QueueEntry(order.demote_to(Urgency.UNPROCESSED), now)
+                self._queue.add_item(sequence, entry.order)
+                continue
+            if not self._fresh_window.has_room(order.instrument):
+                break
+            if sequence in self.fresh and (manifest := self._load_manifest(sequence)):
+                self._queue.record_service(order, len(manifest.batch_entries), now)
+                self.dequeued.add(sequence)
+                opened.append(self._open_image(manifest, ImageState.FRESH, now))
+            self._remove_from_queue(sequence)
+        for sequence in late_candidates if self._is_processing_site and self.overdue else ():
+            if self._late_window.load >= 1:
+                break
+            is_queued = sequence in self.without_local_batch and sequence not in self.open_images
+            if is_queued and sequence not in self.fresh and (manifest := self._load_manifest(sequence)):
+                opened.append(self._open_image(manifest, ImageState.LATE, now))
         return opened
+
+    def _load_manifest(self, sequence: SequenceNumber) -> BatchManifest | None:
+        manifest = self._manifests.get_manifest(sequence)
+        return manifest if isinstance(manifest, BatchManifest) else None
+
+    def _queue_image(self, manifest: BatchManifest, now: float) -> None:
+        sequence, instrument = manifest.sequence, manifest.exposure.instrument or ""
+        deadline_s = self._context.config.get_deadline_s(instrument)
+        readout = now - max(self._context.timeline.estimate_manifest_age(manifest, now), 0.0)
+        demotion_time = max(
+            readout + _MAX_START_DEADLINE_SHARE * deadline_s, now + _MIN_WAIT_DEADLINE_SHARE * deadline_s
+        )
+        order = SchedulingKey(Urgency.FRESH, readout, instrument)
+        self._queue_entries[sequence] = _QueueEntry(order, demotion_time)
+        self._queue.add_item(sequence, order)
+        heapq.heappush(self._queue_deadlines, (readout + deadline_s, sequence))
+
+    def _remove_from_queue(self, sequence: SequenceNumber) -> None:
+        self._queue.remove_item(sequence)
+        self._queue_entries.pop(sequence, None)
+
+    def _apply_timeouts(self, now: float) -> None:
+        late = []
+        while self._queue_deadlines and self._queue_deadlines[0][0] <= now:
+            _, sequence = heapq.heappop(self._queue_deadlines)
+            self._remove_from_queue(sequence)
+            if sequence not in self.open_images:
+                late.append(sequence)
+        for sequence, image in list(self.open_images.items()):
+            if image.state is ImageState.FRESH and not self._context.is_fresh(image.manifest, now):
+                image.state = ImageState.LATE
+                late.append(sequence)
+                if not self._is_processing_site:
+                    self._close_image(sequence)
+            if now >= self._credit_times.get(sequence, math.inf) + CREDIT_TIMEOUT_S:
+                self._return_credit(sequence)
+        self.fresh -= SequenceSet.from_numbers(late)
+
+    def _open_image(self, manifest: BatchManifest, state: ImageState, now: float) -> OpenImage:
+        sequence, window = (
+            manifest.sequence,
+            self._fresh_window if state is ImageState.FRESH else self._late_window,
+        )
+        window.add_files(sequence, manifest.exposure.instrument or "", len(manifest.batch_entries))
+        self._credit_times[sequence] = now
+        return self.open_images.setdefault(sequence, OpenImage(manifest, state, now))
+
+    def _close_image(self, sequence: SequenceNumber) -> None:
+        del self.open_images[sequence]
+        self.dequeued.discard(sequence)
+        self._return_credit(sequence)
+
+    def _return_credit(self, sequence: SequenceNumber) -> None:
+        self._credit_times.pop(sequence, None)
+        self._fresh_window.remove_image(sequence)
+        self._late_window.remove_image(sequence)

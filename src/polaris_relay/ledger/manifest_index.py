@@ -18,8 +18,8 @@ from polaris_relay.model.watchers import COMPLETE_LOOKUP_KEY, list_digest_keys, 
 from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
-_MIN_ENTRIES_PER_MANIFEST = 2048
-"""At most 32 manifests are cached. An acquisition or a share query holds its own manifest."""
+_MIN_ENTRIES_PER_MANIFEST = 256
+"""At most 256 manifests are cached. An acquisition or a share query holds its own manifest."""
 _LOOKUP_PREFIX = "lookup/"
 _DIGEST_KEY_COUNT = 5
 

@@ -23,6 +23,7 @@ from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import ShareQuery, ShareReply, Urgency
 
 QUERY_INTERVAL_S = 1.0
+"""A query is repeated when its relay has answered none for this long, or one sent this much later."""
 MAX_RUNNING_QUERIES = {Urgency.UNPROCESSED: 4, Urgency.REFERENCE: 2, Urgency.BACKLOG: 1, Urgency.REFILL: 1}
 """After the loss of its catalog a relay reads every file, and the last two must leave threads for alerts."""
 MAX_RUNNING_QUERIES_WITHOUT_ALERTS = 8
@@ -69,7 +70,7 @@ class _Query:
     urgency: Urgency | None
     callback: ShareQueryCallback
     replies: dict[str, ShareReply] = field(default_factory=dict)
-    next_send_times: dict[tuple[str, bytes], float] = field(default_factory=dict)
+    send_times: dict[tuple[str, bytes], float] = field(default_factory=dict)
     """By relay and incarnation, so that a restarted relay is asked again at once."""
     read_deadlines: dict[tuple[str, bytes], float] = field(default_factory=dict)
 
@@ -80,6 +81,8 @@ class ShareQueryTracker:
         self._holdings = holdings
         self._queries: dict[int, _Query] = {}
         self._queued: dict[Urgency, deque[_Query]] = {urgency: deque() for urgency in MAX_RUNNING_QUERIES}
+        self._reply_times: dict[str, tuple[float, float]] = {}
+        """By relay, when its last reply arrived, and when the query of that reply was sent."""
         self._admission_times = dict.fromkeys(MAX_RUNNING_QUERIES, -math.inf)
 
     def start_query(
@@ -101,6 +104,7 @@ class ShareQueryTracker:
         self._holdings.handle_report(relay, reply.report, now)
         if (query := self._queries.get(reply.query_id)) and not self._has_reply(query, relay):
             query.replies[relay] = reply
+            self._reply_times[relay] = now, query.send_times.get((relay, reply.report.incarnation), -math.inf)
             if query.verify and self._has_reply(query, relay):
                 self._holdings.record_verification(relay, query.manifest.sequence)
 
@@ -139,12 +143,18 @@ class ShareQueryTracker:
         for query_id, query in self._queries.items():
             for relay, report in reports.items():
                 process = (relay, report.incarnation)
-                if not self._has_reply(query, relay) and query.next_send_times.get(process, now) <= now:
-                    interval_s = scale_retry_interval(QUERY_INTERVAL_S, len(query.manifest.entries))
-                    query.next_send_times[process] = now + interval_s
+                if not self._has_reply(query, relay) and self._is_send_due(query, process, now):
+                    query.send_times[process] = now
                     acknowledged, absent = (report.incarnation, report.version), self._holdings.absent_relays
                     message = ShareQuery(query_id, query.manifest, acknowledged, query.verify, absent)
                     self._context.outbox.send(relay, message)
+
+    def _is_send_due(self, query: _Query, process: tuple[str, bytes], now: float) -> bool:
+        if (send_time := query.send_times.get(process)) is None:
+            return True
+        interval_s = scale_retry_interval(QUERY_INTERVAL_S, len(query.manifest.entries))
+        reply_time, answered_send_time = self._reply_times.get(process[0], (-math.inf, -math.inf))
+        return max(now - max(reply_time - send_time, 0.0), answered_send_time) >= send_time + interval_s
 
     def _record_unlisted_files(self, result: ShareQueryResult) -> None:
         sets, sequence = self._context.sets, result.manifest.sequence

@@ -20,7 +20,7 @@ class ImageState(enum.StrEnum):
     LATE = "late"
     """The image has no batch here and is past its deadline. It is open."""
     QUEUED = "queued"
-    """The image has no batch here and is past its deadline. It waits for its files, or in the queue."""
+    """The image has no batch here and is not open. It waits for a credit or, if late, for its files."""
     COMMITTED = "committed"
     """This ledger has stored the batch of this manifest."""
     SUPERSEDED = "superseded"
@@ -46,9 +46,9 @@ class OpenImage:
     readout_monotonic: float = 0.0
     results: ImageResults = field(init=False)
     request_time: float = -math.inf
-    arrival_request_time: float = -math.inf
-    """The earliest time to which the arrival of a file may bring `request_time` forward."""
-    is_expedited: bool = False
+    """When the missing results were last requested."""
+    has_new_inputs: bool = False
+    """Whether a file of the reference has arrived since then."""
     failover_reason: FailoverReason | None = None
     """At the standby site, why it no longer waits for the primary."""
     is_offered: bool = False

@@ -8,6 +8,7 @@ Invariants:
 """
 
 import logging
+import math
 import random
 from collections import Counter
 from collections.abc import Callable, Collection
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import Stage
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.identifiers import NodeRole, ObjectKey
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, scale_retry_interval
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.sequence import SequenceSet
@@ -26,7 +27,6 @@ from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import ResultProgress
-from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, encode_batch
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
@@ -41,11 +41,14 @@ from polaris_relay.storage.register_store import RegisterStore
 
 logger = logging.getLogger(__name__)
 
-_EXPEDITED_REQUEST_INTERVAL_S = 0.05
 _FRESH_REQUEST_INTERVAL_S = 0.5
 _LATE_REQUEST_INTERVAL_S = 6.0
-"""The arrival of a file brings the next request forward, so this covers lost messages and failed runs."""
-_ARRIVAL_REQUEST_INTERVAL_S = 1.0
+"""A relay remembers a request until the files arrive, so these cover lost messages and failed runs."""
+_REFERENCE_REQUEST_INTERVAL_S = 1.0
+"""Between the requests that the arrival of a reference's files brings forward."""
+_MAX_REQUEST_INTERVAL_S = 16.0
+_TASKS_PER_REQUEST = 24
+"""The messages of a request cost as much as this many tasks, so that many open images repeat no faster."""
 
 
 class PublicationEvent(NamedTuple):
@@ -84,7 +87,10 @@ class Publisher:
         """By image ID, the open image whose results are collected. Of rivals, it is the first."""
         self.is_catalog_writable = True
         """Set by the driver, so that a sibling becomes active while the catalog cannot be committed."""
-        self._reschedule_time = 0.0
+        self._result_time = -math.inf
+        """When a relay last reported a result."""
+        self._finished_request_time = -math.inf
+        """When the image that last got all its results had been requested."""
         self._events: list[PublicationEvent] = []
         self.counters: Counter[str] = self._replicator.counters
         self.counters.update(differing_results=0, conflicting_batches=0)
@@ -152,9 +158,6 @@ class Publisher:
         self._replicator.handle_tick(now)
         self._policy.send_reports()
         self._resolve_images(now)
-        if now >= self._reschedule_time:
-            self._reschedule_time = now + _ARRIVAL_REQUEST_INTERVAL_S
-            self._reschedule_requests(now)
         for image in self._images.values():
             self._advance_image(image, now)
 
@@ -163,7 +166,7 @@ class Publisher:
         if live_relays != self._live_relays:
             self._live_relays = live_relays
             for image in self._images.values():
-                image.request_time = now
+                image.request_time = -math.inf
         if self._voter and view.exclude_stalled_links().has_new_route(self.replicas.peers.view):
             self._voter.reset_backoffs()
         self._replicator.monitor.update_view(view)
@@ -184,7 +187,7 @@ class Publisher:
             image.results.expect_tasks(resolved.list_tasks())
             image.resolution_time, self._images[image_id] = now, image
         elif self._images[image_id] is image and resolved != previous:
-            image.request_time, image.is_offered = now, False
+            image.request_time, image.is_offered = -math.inf, False
             image.results.expect_tasks(resolved.list_tasks())
             self._voter.offer_result(resolved, None, now)
         self._images[image_id].readout_monotonic = readout_monotonic
@@ -241,18 +244,14 @@ class Publisher:
         return self._images[image_id].results if image_id in self._images else None
 
     def handle_backup_tasks(self, image_id: str, now: float) -> None:
-        """Request results as the image's files arrive, because a pulled file starts no task itself."""
-        if (image := self._images.get(image_id)) and not image.is_expedited:
-            image.is_expedited, image.request_time = True, now
+        if image_id in self._images:
             self._policy.record_backups(image_id, now)
 
     def handle_files_stored(self, keys: Collection[ObjectKey]) -> None:
-        """Request the results that may need files of `keys`, because a pulled file starts no task itself."""
-        for image in self._images.values():
-            manifest = image.batch_manifest
-            object_ids = manifest.object_id, manifest.parent_image_id, manifest.reference_id
-            if any(key.object_id in object_ids for key in keys):
-                image.request_time = min(image.request_time, image.arrival_request_time)
+        """Request the results again whose runs may have failed for lack of a reference among `keys`."""
+        reference_ids = {key.object_id for key in keys if key.kind is ObjectKind.REFERENCE}
+        for image in self._images.values() if reference_ids else ():
+            image.has_new_inputs |= image.batch_manifest.reference_id in reference_ids
 
     def restore_batch(self, batch: CommittedBatch, now: float, commit_time: float | None = None) -> None:
         """Store a committed `batch` that was recomputed, or that the site's object store has kept."""
@@ -275,7 +274,9 @@ class Publisher:
                 results_by_image[image_id] = self._early_results.add_result(image_id, task, result, now)
         for image_id, results in results_by_image.items():
             self._policy.record_results(image_id, len(results.by_task), now)
+            self._result_time = now
             if image_id in self._images and not results.missing_tasks:
+                self._finished_request_time = self._images[image_id].request_time
                 self._advance_image(self._images[image_id], now)
 
     def _is_waiting_for_primary(self, image: OpenImage) -> bool:
@@ -317,38 +318,29 @@ class Publisher:
                 logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
 
     def _request_results(self, image: OpenImage, now: float) -> None:
-        if now < image.request_time:
-            return
         age_s = now - image.readout_monotonic
-        is_fresh = is_within_deadline(age_s, self._config.settings)
-        interval_s = _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S
-        is_expedited = is_fresh and image.is_expedited
-        arrival_interval_s = _EXPEDITED_REQUEST_INTERVAL_S if is_expedited else _ARRIVAL_REQUEST_INTERVAL_S
-        task_count = self._count_queued_tasks(image, now)
-        image.request_time = now + scale_retry_interval(interval_s, task_count)
-        image.arrival_request_time = now + scale_retry_interval(arrival_interval_s, task_count)
-        request = ProcessRequest(list(image.results.missing_tasks), age_s)
-        for relay in self._live_relays:
-            self._outbox.send(relay, request)
+        if self._is_request_due(image, age_s, now):
+            image.request_time, image.has_new_inputs = now, False
+            request = ProcessRequest(list(image.results.missing_tasks), age_s)
+            for relay in self._live_relays:
+                self._outbox.send(relay, request)
 
-    def _get_queue_order(self, image: OpenImage, now: float) -> tuple[bool, float]:
-        readout = image.readout_monotonic
-        return not is_within_deadline(now - readout, self._config.settings), readout
-
-    def _count_queued_tasks(self, image: OpenImage, now: float) -> int:
-        """Count the missing results of `image` and of the images that the relays process before it."""
-        order = self._get_queue_order(image, now)
-        preceding = (other for other in self._images.values() if self._get_queue_order(other, now) <= order)
-        return sum(len(other.results.missing_tasks) for other in preceding)
-
-    def _reschedule_requests(self, now: float) -> None:
-        """Shorten each image's request intervals as the tasks before it finish."""
-        task_count = 0
-        for image in sorted(self._images.values(), key=lambda image: self._get_queue_order(image, now)):
-            task_count += len(image.results.missing_tasks)
-            interval_s = scale_retry_interval(_ARRIVAL_REQUEST_INTERVAL_S, task_count)
-            image.arrival_request_time = min(image.arrival_request_time, now + interval_s)
-            image.request_time = min(image.request_time, now + max(interval_s, _LATE_REQUEST_INTERVAL_S))
+    def _is_request_due(self, image: OpenImage, age_s: float, now: float) -> bool:
+        """Repeat a request if the relays have fallen silent, or have finished an image requested later."""
+        task_count, waited_s = len(image.results.missing_tasks), now - image.request_time
+        if image.has_new_inputs and waited_s >= scale_retry_interval(
+            _REFERENCE_REQUEST_INTERVAL_S, task_count
+        ):
+            return True
+        is_fresh = age_s < self._config.get_deadline_s(image.manifest.exposure.instrument)
+        interval_s = scale_retry_interval(
+            _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S,
+            task_count + _TASKS_PER_REQUEST * (len(self._images) - 1),
+        )
+        if waited_s < interval_s:
+            return False
+        is_overtaken = self._finished_request_time >= image.request_time + interval_s
+        return is_overtaken or now >= self._result_time + interval_s or waited_s >= _MAX_REQUEST_INTERVAL_S
 
     def _find_own_batch(self, image_id: str) -> CommittedBatch | None:
         image = self._images.get(image_id)
