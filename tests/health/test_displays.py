@@ -54,6 +54,9 @@ async def shared_observatory(tmp_path_factory):
 async def test_healthy_cluster_is_healthy_everywhere(observatory):
     status = await observatory.compare_displays()
     assert status["publishing"]["site"] is not None
+    (row,) = (await observatory.read_json("report"))["instruments"]
+    assert row["latency_s"]["max"] > 0 and "INSTRUMENT" in await observatory.read_output("report")
+    assert (await observatory.read_json("report", "--instrument", "absent"))["image_count"] == 0
 
 
 async def test_broken_workers_are_named_with_their_import_error(observatory):

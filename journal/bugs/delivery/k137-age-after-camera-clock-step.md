@@ -20,3 +20,5 @@ because nothing shows which of the two clocks has stepped.
 
 **Remaining.** No monotonic clock spans a reboot of the host that has the batch, and a sender without a sample of the camera's clock states no age below the deadline. For up to 60 s after the gateway's start, a replay can then lack the flag. That is an expected failure in
 the second test. The batch file's modification time would cover it, but would give a false flag after a step of the gateway's clock, and the gateway cannot tell which of the two clocks has stepped.
+
+**Closed** by [a later design](../../decisions/delivery-records.md), which replaces this fix.

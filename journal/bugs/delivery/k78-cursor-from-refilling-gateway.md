@@ -22,3 +22,5 @@ and `test_cursor_of_a_partly_refilled_gateway_resumes_after_over_1800_restarts`.
 
 **Considered, not built.** A membership filter over the issuer's epochs fits in 4 KB, with about 5 bits for each of 1,000. The issuer cannot
 know how many epochs it lacks, so over 16 false positives remain possible, and such a cursor would fail for good. A long cursor works.
+
+**Closed** by [a later design](../../decisions/cursor.md#a-cursor-of-constant-size-k78), which replaces this fix.

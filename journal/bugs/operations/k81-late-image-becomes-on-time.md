@@ -27,3 +27,5 @@ would make a delivered image late whenever this gateway was emptied or behind, w
 
 The other processing site could also record an outage for a site that falls silent together with its gateways. An ocean cut looks the same to it,
 so images that `base` delivered on time would become late after a restart of `base`.
+
+**Closed** by [a later design](../../decisions/delivery-records.md), which replaces this fix.

@@ -2,13 +2,13 @@
 
 import time
 from datetime import timedelta
-from typing import Annotated
 
 import typer
 
 from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, format_cell, print_json, print_table
+from polaris_relay.cli.selection_options import InstrumentsOption
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.client.report import REPORTED_PERCENTILES, NightReport, fetch_report
 from polaris_relay.config.file import load_config
@@ -114,13 +114,13 @@ def show_report(
     night: NightOption = None,
     since: SinceOption = None,
     until: UntilOption = None,
-    instrument: Annotated[str | None, typer.Option(metavar="NAME", help="Only this instrument.")] = None,
+    instruments: InstrumentsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Summarize a night: images, the on-time share, link outages and the completeness of each site."""
     time_range = parse_time_range(night, since, until)
     report = run_operator_query(
-        load_config(config_path), lambda client: fetch_report(client, *time_range, instrument)
+        load_config(config_path), lambda client: fetch_report(client, *time_range, instruments)
     )
     warn_of_unreachable_sites(report.unreachable_sites)
     if as_json:

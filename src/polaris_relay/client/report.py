@@ -3,7 +3,7 @@
 import math
 import time
 from collections import Counter, defaultdict
-from collections.abc import Collection, Container
+from collections.abc import Collection, Container, Sequence
 
 import msgspec
 
@@ -70,11 +70,12 @@ class NightReport(msgspec.Struct, kw_only=True):
 
 
 async def fetch_report(
-    client: AsyncOperatorClient, since: float, until: float, instrument: str | None = None
+    client: AsyncOperatorClient, since: float, until: float, instrument: str | Sequence[str] | None = None
 ) -> NightReport:
     listing = await list_cluster_objects(client, ObjectKind.IMAGE, since, until)
-    if instrument is not None:
-        listing.objects = [item for item in listing.objects if item.exposure.instrument == instrument]
+    if instrument:
+        names = [instrument] if isinstance(instrument, str) else instrument
+        listing.objects = [item for item in listing.objects if item.exposure.instrument in names]
     reachable_sites = [site for site in client.config.sites if site not in listing.unreachable_sites]
     outages = await client.list_cluster_outages(
         name for site in reachable_sites for name in client.config.list_ledgers(site)
