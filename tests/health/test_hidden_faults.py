@@ -109,7 +109,7 @@ async def test_incomplete_reference_is_listed_as_partial(observatory):
 
     async def check_listing():
         rows = map(str.split, (await observatory.read_output("reference", "list")).splitlines())
-        assert [row[-1] for row in rows if row[0] == "incomplete"] == ["partial"]
+        assert [row[-2] for row in rows if row[0] == "incomplete"] == ["partial"]
 
     try:
         await retry_assertions(check_listing)
