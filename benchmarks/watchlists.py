@@ -21,9 +21,14 @@ import uvloop
 from fanout import measure_process_group
 from scipy.spatial import KDTree
 
-from polaris_relay.gateway_api.stream import BINARY_QUERY, SCHEMA_VERSION_HEADER, STREAM_PATH, BatchDelivery
+from polaris_relay.gateway_api.stream import (
+    BINARY_QUERY,
+    SCHEMA_VERSION_HEADER,
+    STREAM_PATH,
+    STREAM_VERSION,
+    BatchDelivery,
+)
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
-from polaris_relay.model.alert_fields import SCHEMA_VERSION
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.host import raise_open_file_limit
@@ -66,7 +71,7 @@ class Reader:
 
     def __init__(self, session: aiohttp.ClientSession, token: str) -> None:
         self._session = session
-        self._headers = {"Authorization": f"Bearer {token}", SCHEMA_VERSION_HEADER: str(SCHEMA_VERSION)}
+        self._headers = {"Authorization": f"Bearer {token}", SCHEMA_VERSION_HEADER: str(STREAM_VERSION)}
         self._decoder = StreamDecoder()
         self._chunks: list[tuple[float, bytes]] = []
 

@@ -72,7 +72,7 @@ def test_python_subscriber_gets_extra_fields_only_on_request(cluster):
         ]
     with Subscriber(*get_access(cluster), filter="extras.isStar", **options) as subscriber:
         (plain,) = subscriber
-    assert (plain.batch_digest, plain.schema_version) == (batch.batch_digest, 2)
+    assert (plain.batch_digest, plain.schema_version) == (batch.batch_digest, 4)
     assert [(alert.snr, hasattr(alert, "extras")) for alert in plain.alerts] == [(20, False)]
 
 

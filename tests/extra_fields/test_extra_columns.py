@@ -164,15 +164,18 @@ def test_invalid_declaration(types):
 
 
 def test_oversized_extra_fields_cost_no_alert(result, tmp_path, monkeypatch):
-    large = replace(result, detector="large", columns=(Column("extras.a", "S1", bytes(47_999_800)),))
+    large = replace(
+        result, detector="large", columns=(Column("extras.a", "S1", bytes(assembly.MAX_BATCH_BYTES - 200)),)
+    )
     limited, small = assembly._limit_extra_fields([result, large], assembly.MAX_BATCH_BYTES)
     assert small == result
     assert [len(message.results) for message in ProcessResults.create_messages([(None, large)] * 2)] == [1, 1]
     monkeypatch.setattr(extra_columns, "MAX_DETECTOR_BYTES", 10)
-    for reduced in (limited, run_plugin(tmp_path, EXTRAS)):
+    flags = Column("flags", "<u2", bytes(2 * result.alert_count))
+    for reduced, expected_columns in (limited, ()), (run_plugin(tmp_path, EXTRAS), (flags,)):
         assert (reduced.status, reduced.detections, reduced.columns) == (
             DetectorStatus.OK,
             result.detections,
-            (),
+            expected_columns,
         )
         assert "extra fields are omitted" in reduced.problems[-1].reason

@@ -26,12 +26,12 @@ from polaris_relay.gateway_api.stream_codec import (
 from polaris_relay.model.alert_values import encode_alerts, list_alerts, pack_column
 from polaris_relay.model.alerts import ALERT_SCHEMA, decode_alerts, parse_alert_id
 from polaris_relay.model.avro import Codec
-from polaris_relay.model.batch import DETECTION_FIELDS, Batch, DetectorResult, DetectorStatus
+from polaris_relay.model.batch import DETECTION_FIELDS, Batch, Column, DetectorResult, DetectorStatus
 from polaris_relay.model.errors import CorruptDataError, ProtocolError
 from tests.gateway_api.blocks import encode_batch
 
 
-def create_batch(image_id="image", detector="D1", band="r", alert_count=3):
+def create_batch(image_id="image", detector="D1", band="r", alert_count=3, flag_step=3):
     detections = np.zeros(alert_count, DETECTION_FIELDS)
     for seed, (name, _) in enumerate(DETECTION_FIELDS):
         detections[name] = np.random.default_rng(seed).normal(size=alert_count)
@@ -39,6 +39,9 @@ def create_batch(image_id="image", detector="D1", band="r", alert_count=3):
     columns = tuple(
         pack_column(name, detections["ra"]) for name in ("magnitude", "magnitudeErr", "reliability")
     )
+    new_names = ("calibratedFlux", "calibratedFluxErr", "referenceDistance", "referenceMagnitude")
+    columns += tuple(pack_column(name, detections["dec"]) for name in new_names)
+    columns += (Column("flags", "<u2", (np.arange(alert_count, dtype="<u2") // 2 * flag_step).tobytes()),)
     result = DetectorResult(
         detector, DetectorStatus.OK, None, 61000.5, band, detections.tobytes(), (), ("e" * 20,), columns
     )
@@ -72,8 +75,8 @@ def test_encoded_alerts_equal_those_of_fastavro(id_length, detector, band, alert
     assert decode_alerts(expected.getvalue(), alert_count) == list_alerts(batch)
 
 
-def test_alert_with_the_longest_documented_names_fits_in_200_bytes():
-    assert max(map(len, encode_alerts(create_batch("i" * 48, "d" * 20, "b" * 16, 40_000)))) <= 200
+def test_unflagged_alert_with_the_longest_documented_names_fits_in_222_bytes():
+    assert max(map(len, encode_alerts(create_batch("i" * 48, "d" * 20, "b" * 16, 40_000, 0)))) <= 222
 
 
 @pytest.mark.parametrize("part_size", [1, 7, 100_000])

@@ -2,7 +2,6 @@
 
 import numpy as np
 import pytest
-from astropy.io import fits
 from scipy import ndimage
 
 from polaris_subtraction.stars import find_star_candidates
@@ -12,12 +11,9 @@ from tests.pipeline.frames import (
     assert_detections_match,
     create_stars,
     detect_in_arrays,
-    get_detections,
-    process_files,
     render_gaussians,
 )
 from tests.pipeline.test_difficult_stars import add_noise, create_faint_stars, integrate_gaussians
-from tests.pipeline.test_quantized_padding import read_masked_pixels
 
 SOURCES = [(30.3, 90.6, 2e4), (100.2, 200.7, 2e4), (160.5, 50.1, 2e4), (225, 150, 2e4)]
 
@@ -67,62 +63,6 @@ def test_constant_stars_among_the_knots_of_a_nebula_give_no_alert(tmp_path, sigm
     stars = create_faint_stars(0, 30, 1e5)
     frames = [ndimage.gaussian_filter(render_nebula(0), s) + render_gaussians(SIDE, stars, s) for s in sigmas]
     assert len(detect_in_arrays(tmp_path, *np.random.default_rng(0).poisson(frames).astype("f4"))) == 0
-
-
-@pytest.mark.parametrize("scale", [2.5, 16])
-@pytest.mark.parametrize(("dtype", "blank"), [("f4", np.nan), ("i4", -32768), ("i4", -(2**31))])
-def test_undefined_pixels_stay_undefined_with_an_hcompress_scale(tmp_path, dtype, blank, scale):
-    stars = create_distant_stars(0, 40, 3e4)
-    frames = add_noise([render_gaussians(SIDE, [*stars, TRANSIENT]), render_gaussians(SIDE, stars)], 0)
-    frames = frames.astype(dtype)
-    frames[np.random.default_rng(0).random(frames.shape) < 0.01] = blank
-    paths = tmp_path / "science.fits", tmp_path / "reference.fits"
-    for path, pixels in zip(paths, frames, strict=True):
-        header = fits.Header({} if dtype == "f4" else {"BLANK": blank})
-        fits.CompImageHDU(pixels, header, compression_type="HCOMPRESS_1", hcomp_scale=scale).writeto(path)
-    assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
-
-
-def test_saturated_stars_are_not_taken_for_undefined_pixels_with_an_hcompress_scale(tmp_path):
-    sky = render_gaussians(SIDE, [(60, 60, 5e6), (180, 200, 2e7)])
-    pixels = np.minimum(add_noise(sky, 0) - 32768, 32767).astype("i2")
-    pixels[100:110, 20:40] = -32768
-    header = fits.Header({"BLANK": -32768})
-    hdu = fits.CompImageHDU(pixels, header, compression_type="HCOMPRESS_1", hcomp_scale=16)
-    decoded = read_masked_pixels(tmp_path, hdu)
-    assert np.isnan(decoded[100:110, 20:40]).all()
-    assert np.mean(decoded[pixels == 32767] > 32700) > 0.4
-
-
-def read_hcompress_pixels(directory, pixels, blank):
-    header = fits.Header({"BLANK": blank})
-    hdu = fits.CompImageHDU(pixels, header, compression_type="HCOMPRESS_1", hcomp_scale=40)
-    return read_masked_pixels(directory, hdu)
-
-
-@pytest.mark.parametrize("sky", [30, 40])
-def test_sky_near_the_blank_value_stays_defined_with_an_hcompress_scale(tmp_path, sky):
-    pixels = add_noise(render_gaussians(SIDE, create_faint_stars(0, 40, 3e4)), 0) - 1000 + sky
-    assert np.isnan(read_hcompress_pixels(tmp_path, pixels.astype("i2"), 0)).mean() < 0.01
-
-
-NEAR_SKY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K322: the marker is near the sky")
-
-
-@pytest.mark.parametrize(("sky", "width"), [(200, 21), (200, 151), pytest.param(50, 21, marks=NEAR_SKY)])
-def test_block_of_blank_values_stays_undefined_with_an_hcompress_scale(tmp_path, sky, width):
-    pixels = (add_noise(np.zeros((SIDE, SIDE)), 0) - 1000 + sky).astype("i2")
-    pixels[:, 3:width] = 0
-    assert np.isnan(read_hcompress_pixels(tmp_path, pixels, 0)[:, 3:width]).all()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K375: the darker part is near the marker")
-def test_darker_part_of_a_floating_point_tile_stays_defined_with_an_hcompress_scale(tmp_path):
-    pixels = add_noise(np.zeros((SIDE, SIDE)), 0)
-    pixels[:, :75] -= 200
-    pixels[:, 160] = np.nan
-    hdu = fits.CompImageHDU(pixels, compression_type="HCOMPRESS_1", hcomp_scale=128, quantize_level=16)
-    assert np.isnan(read_masked_pixels(tmp_path, hdu)[:, :75]).mean() < 0.03
 
 
 @pytest.mark.parametrize("sky", [0.005, 0.02, 0.05])

@@ -1,14 +1,20 @@
-"""After coarse lossy compression, padding is masked, sky is searched, and an ambiguous region is named."""
+"""After coarse lossy compression, padding is masked, sky is searched, and an ambiguous region is flagged."""
 
 import io
+from pathlib import Path
 from unittest import mock
 
 import numpy as np
 import pytest
 from astropy.io import fits
+from scipy import ndimage
 
+from polaris_relay.model.alert_flags import AlertFlag
+from polaris_relay.model.alert_values import get_column
 from polaris_relay.pipeline import quantized_padding
 from polaris_relay.pipeline.inputs import open_file_pair
+from polaris_relay.pipeline.masks import mask_non_sky_pixels
+from polaris_relay.pipeline.plugin import Header, Image
 from tests.pipeline.frames import (
     SIDE,
     TRANSIENT,
@@ -33,13 +39,25 @@ def create_frames(stars, noise):
     ]
 
 
+def flag_lossy_alerts(reply):
+    assert reply.result is not None, reply.reason
+    return get_column(reply.result, "flags", 0) & AlertFlag.LOSSY_PIXELS > 0
+
+
+def assert_only_the_transient_is_unflagged(reply, is_transient_flagged=False):
+    detections, is_lossy = get_detections(reply), flag_lossy_alerts(reply)
+    is_transient = np.hypot(detections["x"] - TRANSIENT[0], detections["y"] - TRANSIENT[1]) < 1
+    assert_detections_match(detections[is_transient], [TRANSIENT])
+    assert is_lossy[~is_transient].all() and is_lossy[is_transient].tolist() == [is_transient_flagged]
+
+
 def process_with_compression(directory, frames, frame_index, step, method):
-    """Return the detections and the warnings about compression, with one of `frames` quantized by `step`."""
+    """Return the reply and the warnings about compression, with one of `frames` quantized by `step`."""
     paths = write_pair(directory, *frames)
     hdu = fits.CompImageHDU(frames[frame_index], quantize_level=-step, quantize_method=method, dither_seed=5)
     hdu.writeto(paths[frame_index], overwrite=True)
     reply = process_files(*paths)
-    return get_detections(reply), [item.reason for item in reply.result.problems if "lossy" in item.reason]
+    return reply, [item.reason for item in reply.result.problems if "lossy" in item.reason]
 
 
 @pytest.mark.parametrize("frame_index", [0, 1])
@@ -48,14 +66,10 @@ def process_with_compression(directory, frames, frame_index, step, method):
 def test_dithered_padding_at_the_sky_level_gives_no_alert(tmp_path, region, step, frame_index):
     frames = create_frames(STARS, 15)
     frames[frame_index][region] = 200.3
-    detections, warnings = process_with_compression(tmp_path, frames, frame_index, step, DITHER)
-    assert_detections_match(detections, [TRANSIENT])
+    reply, warnings = process_with_compression(tmp_path, frames, frame_index, step, DITHER)
+    assert_detections_match(get_detections(reply), [TRANSIENT])
     # At `step`, padding of 128 pixels would pass for sky anywhere in the image.
-    assert warnings == [
-        f"{['image file science.fits', 'reference file reference.fits'][frame_index]}: alerts in "
-        "x=0..255 y=0..255 may be stars behind padding: the region is searched as sky, but its lossy "
-        "compression is too coarse to show all padding at the sky's level"
-    ]
+    assert flag_lossy_alerts(reply).all() and warnings == []
     hdu = fits.CompImageHDU(frames[frame_index], quantize_level=-step, quantize_method=DITHER, dither_seed=5)
     is_masked = np.isnan(read_masked_pixels(tmp_path, hdu))
     assert is_masked[region].mean() > 0.98 and is_masked[~region].mean() < 0.01
@@ -65,17 +79,17 @@ def test_dithered_padding_at_the_sky_level_gives_no_alert(tmp_path, region, step
 def test_finely_dithered_padding_at_the_sky_level_has_no_warning(tmp_path, region):
     frames = create_frames(STARS, 15)
     frames[1][region] = 200.3
-    detections, warnings = process_with_compression(tmp_path, frames, 1, 4, DITHER)
-    assert_detections_match(detections, [TRANSIENT])
-    assert warnings == []
+    reply, warnings = process_with_compression(tmp_path, frames, 1, 4, DITHER)
+    assert_detections_match(get_detections(reply), [TRANSIENT])
+    assert warnings == [] and not flag_lossy_alerts(reply).any()
 
 
 @pytest.mark.parametrize("method", [DITHER, NO_DITHER])
 def test_transient_on_a_quiet_amplifier_of_the_reference_is_reported(tmp_path, method):
     frames = create_frames(STARS, QUIET_AMPLIFIER_NOISE)
-    detections, warnings = process_with_compression(tmp_path, frames, 1, 25, method)
-    assert_detections_match(detections, [TRANSIENT])
-    assert ["searched as sky" in warning for warning in warnings] == [True]
+    reply, warnings = process_with_compression(tmp_path, frames, 1, 25, method)
+    assert_detections_match(get_detections(reply), [TRANSIENT])
+    assert flag_lossy_alerts(reply).all() and warnings == []
 
 
 def test_region_without_noise_or_sources_is_named(tmp_path):
@@ -89,30 +103,23 @@ def test_region_without_noise_or_sources_is_named(tmp_path):
 def test_zero_padding_below_the_sky_has_no_warning(tmp_path, method):
     frames = create_frames(STARS, 15)
     frames[1][X < 70] = 0
-    detections, warnings = process_with_compression(tmp_path, frames, 1, 4, method)
-    assert_detections_match(detections, [TRANSIENT])
-    assert warnings == []
+    reply, warnings = process_with_compression(tmp_path, frames, 1, 4, method)
+    assert_detections_match(get_detections(reply), [TRANSIENT])
+    assert warnings == [] and not flag_lossy_alerts(reply).any()
 
 
 def test_sky_between_two_padded_strips_is_not_taken_for_their_noise(tmp_path):
     frames = create_frames(STARS, 15)
     frames[1][(X < 40) | ((X > 43) & (X < 70))] = 200.3
-    assert_detections_match(process_with_compression(tmp_path, frames, 1, 4, DITHER)[0], [TRANSIENT])
+    reply, _ = process_with_compression(tmp_path, frames, 1, 4, DITHER)
+    assert_detections_match(get_detections(reply), [TRANSIENT])
 
 
-def process_padding_within_quiet_sky(directory):
+def test_padding_that_equals_the_sky_around_it_gives_only_flagged_alerts(tmp_path):
     frames = create_frames(STARS, QUIET_AMPLIFIER_NOISE)
     frames[1][X < 50] = 200
-    return process_with_compression(directory, frames, 1, 25, NO_DITHER)
-
-
-def test_padding_that_equals_the_sky_around_it_is_named(tmp_path):
-    assert any("stars behind padding" in text for text in process_padding_within_quiet_sky(tmp_path)[1])
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K95: sky with new sources has the same pixels")
-def test_padding_that_equals_the_sky_around_it_gives_no_alert(tmp_path):
-    assert_detections_match(process_padding_within_quiet_sky(tmp_path)[0], [TRANSIENT])
+    reply, _ = process_with_compression(tmp_path, frames, 1, 25, NO_DITHER)
+    assert_only_the_transient_is_unflagged(reply, is_transient_flagged=True)
 
 
 @pytest.mark.parametrize(
@@ -138,19 +145,6 @@ def test_chance_runs_of_coarse_sky_cause_no_search_of_the_whole_image(tmp_path):
     assert max(call.args[0].size for call in spy.call_args_list) < pixels.size / 10
 
 
-@pytest.mark.parametrize("is_decompressed", [True, False])
-def test_padding_with_an_unknown_compression_error_gives_no_alert(tmp_path, is_decompressed):
-    frames = np.array(create_frames(STARS, 15)) + (-200 if is_decompressed else 800)
-    frames[1][X + X.T < 190] = 0
-    paths = write_pair(tmp_path, *frames)
-    options = {} if is_decompressed else {"compression_type": "HCOMPRESS_1", "hcomp_scale": 2.5}
-    hdu = fits.CompImageHDU(frames[1], quantize_level=4, quantize_method=DITHER, dither_seed=5, **options)
-    hdu.writeto(paths[1], overwrite=True)
-    if is_decompressed:
-        fits.writeto(paths[1], fits.getdata(paths[1]), overwrite=True)
-    assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
-
-
 def compress_pixels(pixels, is_decompressed=False, **options):
     hdu = fits.CompImageHDU(pixels, quantize_level=4, quantize_method=DITHER, dither_seed=5, **options)
     if not is_decompressed:
@@ -163,6 +157,7 @@ INEXACT_REGIONS = {
     "strip": X < 70,
     "gap": (X > 170) & (X < 178),
     "corners": PADDED_REGIONS["rotated corners"],
+    "diagonal": X + X.T < 190,
 }
 HCOMPRESS = {"compression_type": "HCOMPRESS_1", "hcomp_scale": 10}
 
@@ -177,15 +172,39 @@ HCOMPRESS = {"compression_type": "HCOMPRESS_1", "hcomp_scale": 10}
         (0, "i4", HCOMPRESS | {"hcomp_scale": 40}),
     ],
 )
-def test_padding_with_an_unknown_compression_error_is_masked(
-    request, tmp_path, region, fill_value, data_type, options
+@pytest.mark.parametrize("frame_index", [0, 1])
+def test_padding_with_an_unknown_compression_error_gives_only_flagged_alerts(
+    tmp_path, region, fill_value, data_type, options, frame_index
 ):
-    if (region, options) == ("gap", HCOMPRESS):
-        request.applymarker(pytest.mark.xfail(strict=True, reason="K239: a dark lane has the same pixels"))
+    frames = np.array(create_frames(STARS, 15))
+    frames[frame_index][INEXACT_REGIONS[region]] = fill_value
+    paths = write_pair(tmp_path, *frames)
+    compress_pixels(frames[frame_index].astype(data_type), **options).writeto(
+        paths[frame_index], overwrite=True
+    )
+    assert_only_the_transient_is_unflagged(process_files(*paths), "hcomp_scale" in options)
+
+
+@pytest.mark.parametrize("region", INEXACT_REGIONS)
+@pytest.mark.parametrize("tile_shape", [(1, SIDE), (100, 100)])
+def test_decompressed_zero_padding_far_below_the_sky_is_masked(tmp_path, region, tile_shape):
     is_padding = INEXACT_REGIONS[region]
-    pixels = np.where(is_padding, fill_value, create_frames(STARS, 15)[1]).astype(data_type)
-    is_masked = np.isnan(read_masked_pixels(tmp_path, compress_pixels(pixels, **options)))
+    hdu = compress_pixels(
+        create_frames(STARS, 15)[1] * ~is_padding, is_decompressed=True, tile_shape=tile_shape
+    )
+    is_masked = np.isnan(read_masked_pixels(tmp_path, hdu))
     assert is_masked[is_padding].mean() > 0.995 and is_masked[~is_padding].mean() < 0.003
+
+
+@pytest.mark.parametrize("sky", [0, 200])
+@pytest.mark.parametrize("peak", [1000, 15_000])
+def test_quiet_sky_between_the_knots_of_a_nebula_is_not_masked_and_rarely_flagged(sky, peak):
+    field = ndimage.gaussian_filter(np.random.default_rng(1).standard_normal((SIDE, SIDE)), 4)
+    pixels = np.random.default_rng(0).poisson(200 + peak * np.maximum(field / field.std(), 0)) - 200 + sky
+    image = Image(pixels.astype("f4"), np.inf, Header({}), Path(), 0)
+    regions = mask_non_sky_pixels(image).lossy_regions
+    assert np.isfinite(image.pixels).all()
+    assert regions.flag_positions(X.ravel(), X.T.ravel()).mean() < 0.05
 
 
 UNPADDED_SKIES = {
@@ -210,31 +229,62 @@ def test_sky_near_the_value_of_adjacent_padding_is_not_its_fringe(tmp_path, leve
     assert np.array_equal(np.isnan(read_masked_pixels(tmp_path, fits.PrimaryHDU(pixels))), X < 50)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K239: HCOMPRESS mixes padding with sky")
 @pytest.mark.parametrize(("fill_value", "sky_change"), [(0, -200), (-99.7, 0)])
-def test_padding_that_hcompress_mixes_with_sky_or_dither_gives_no_alert(tmp_path, fill_value, sky_change):
+def test_padding_that_hcompress_mixes_with_sky_or_dither_gives_only_flagged_alerts(
+    tmp_path, fill_value, sky_change
+):
     frames = np.array(create_frames(STARS, 15)) + sky_change
     frames[1][(X < 70) | INEXACT_REGIONS["gap"]] = fill_value
     paths = write_pair(tmp_path, *frames)
     compress_pixels(frames[1], **HCOMPRESS).writeto(paths[1], overwrite=True)
-    assert_detections_match(get_detections(process_files(*paths)), [TRANSIENT])
+    assert_only_the_transient_is_unflagged(process_files(*paths), is_transient_flagged=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K95: quiet sky has such patches too")
-def test_small_patch_of_padding_at_the_sky_level_is_masked(tmp_path):
-    pixels = create_frames(STARS, 15)[1]
-    pixels[60:80, 160:164] = 200.3
-    assert np.isnan(read_masked_pixels(tmp_path, compress_pixels(pixels))[60:80, 160:164]).all()
+@pytest.mark.parametrize("method", [DITHER, NO_DITHER])
+def test_star_behind_a_small_patch_of_padding_at_the_sky_level_is_flagged(tmp_path, method):
+    frames = create_frames([*STARS, (161.5, 70, 4000)], 15)
+    frames[1][60:80, 160:164] = 200.3
+    reply, _ = process_with_compression(tmp_path, frames, 1, 4, method)
+    assert reply.result.alert_count > 1
+    assert_only_the_transient_is_unflagged(reply)
+
+
+@pytest.mark.parametrize("scale", [2.5, 128])
+@pytest.mark.parametrize(
+    ("dtype", "blank", "marker"), [("f4", np.nan, "ZBLANK"), ("i2", 0, "BLANK"), ("i4", -32768, "BLANK")]
+)
+@pytest.mark.parametrize("frame_index", [0, 1])
+def test_undefined_pixels_with_an_hcompress_scale_are_refused(
+    tmp_path, dtype, blank, marker, scale, frame_index
+):
+    frames = np.array(create_frames(STARS, 15)).clip(max=32_000).astype(dtype)
+    paths = write_pair(tmp_path, *frames)
+    frames[frame_index][:, 160] = blank
+    header = fits.Header({} if dtype == "f4" else {"BLANK": blank})
+
+    def process_with_scale(hcomp_scale):
+        hdu = fits.CompImageHDU(
+            frames[frame_index], header, compression_type="HCOMPRESS_1", hcomp_scale=hcomp_scale
+        )
+        hdu.writeto(paths[frame_index], overwrite=True)
+        return process_files(*paths)
+
+    reply = process_with_scale(scale)
+    assert reply.result is None
+    assert (
+        f"{paths[frame_index].name}: HDU 1 has an HCOMPRESS scale" in reply.reason and marker in reply.reason
+    )
+    assert_only_the_transient_is_unflagged(process_with_scale(0))
 
 
 def test_sky_that_hcompress_has_flattened_is_not_masked_silently(tmp_path):
     frames = create_frames(STARS, np.where(np.hypot(X - 128, X.T - 128) < 110, 1, 10))
     paths = write_pair(tmp_path, *np.subtract(frames, 200))
     compress_pixels(frames[1] - 200, **HCOMPRESS).writeto(paths[1], overwrite=True)
-    warnings = []
+    doubts = []
     with open_file_pair(create_task(*paths), *paths) as files:
-        pixels = files.read_images(0, warnings.append)[1].pixels
-    assert np.isfinite(pixels).all() or any("no sensitivity" in warning for warning in warnings)
+        pixels = files.read_images(0, doubts)[1].pixels
+    assert np.isfinite(pixels).all() or "no sensitivity" in doubts[1].warning
 
 
 @pytest.mark.parametrize(

@@ -50,7 +50,7 @@ def test_plugin_columns_follow_their_detections_and_default_to_null(tmp_path):
     result = run_plugin(tmp_path, reliability=[0.25, 1], warning="no flat field")
     assert get_column(result, "reliability").tolist() == [1, 0.25]
     assert result.problems[0].reason == "no flat field"
-    assert run_plugin(tmp_path).columns == ()
+    assert [column.name for column in run_plugin(tmp_path).columns] == ["flags"]
 
 
 @pytest.mark.parametrize(

@@ -90,6 +90,8 @@ async def assert_search_equals_stream(gateway, **options):
         "band IS NULL OR band IN ('g', 'z') AND detector LIKE '%1'",
         "alertId = 'image-3:D001:7' OR alertId > 'image-9:D002:90'",
         "magnitude IS NULL AND psfFlux / psfFluxErr BETWEEN 6 AND 9",
+        "flags = '' AND referenceDistance < 2 OR flags.near_mask AND calibratedFlux > 0",
+        "flags IS NULL",
         "extras.score >= 0.9",
         "extras.SourceId = '9007199254740993' OR extras.label = 'é' AND extras.is_real",
         "extras.score = 'high'",

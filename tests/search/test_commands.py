@@ -1,5 +1,6 @@
 """Listings and searches on a running cluster, through the commands, HTTP and Python."""
 
+import math
 import re
 import shutil
 import time
@@ -7,12 +8,14 @@ from pathlib import Path
 
 import duckdb
 import pytest
+from astropy.io import fits
 from astropy.table import Table
 
 from polaris_relay.model.times import format_time
 from tests.end_to_end.cli_cluster import read_files
 
 ROOT = Path(__file__).parents[2]
+TRANSPARENCY = 0.35
 
 
 def test_reprocessed_exposure_of_three_days_ago(cluster, tmp_path):
@@ -53,6 +56,8 @@ def test_alerts_command_gives_the_alerts_of_the_batch(cluster, tmp_path):
     assert duckdb.read_parquet(str(tmp_path / "alerts.parquet"))["alertId"].fetchall() == list(
         zip(expected_ids)
     )
+    footprints = cluster.read_json("fetch", "first", "--batch", "--footprints")["footprints"]
+    assert footprints and all(len(item["corners"]) == 4 for item in footprints)
     (found,) = cluster.read_json("alerts", expected_ids[0])["alerts"]
     assert found.items() > alerts[0].items()
     assert "has no alert" in cluster.read_error("alerts", "first:D000:99999")
@@ -60,8 +65,17 @@ def test_alerts_command_gives_the_alerts_of_the_batch(cluster, tmp_path):
 
 
 def test_documented_example_plots_a_light_curve(cluster, tmp_path, monkeypatch):
-    cluster.read_output("ingest", cluster.frames_directory / "0", "--image-id", "revisit")
-    target = max(cluster.wait_for_archive("revisit")["alerts"], key=lambda alert: alert["snr"])
+    """The second visit shows the same sky through cloud, with a correct zero point."""
+    for image_id, transparency in ("clear", 1), ("cloudy", TRANSPARENCY):
+        (directory := tmp_path / image_id).mkdir()
+        for path in (cluster.frames_directory / "0").iterdir():
+            pixels, header = fits.getdata(path, header=True)
+            header.extend(fits.getheader(path, 0))
+            header["MAGZP"] = 28.9 + 2.5 * math.log10(transparency)
+            fits.writeto(directory / path.stem, (transparency * pixels).astype("f4"), header)
+        cluster.read_output("ingest", directory, "--image-id", image_id)
+    cluster.wait_for_archive("cloudy")
+    target = max(cluster.wait_for_archive("clear")["alerts"], key=lambda alert: alert["snr"])
     monkeypatch.chdir(tmp_path)
     monkeypatch.setenv("MPLBACKEND", "agg")
     Path("targets.csv").write_text(
@@ -71,8 +85,9 @@ def test_documented_example_plots_a_light_curve(cluster, tmp_path, monkeypatch):
     example = re.search(r"```python\n(.*?)```", (ROOT / "docs/search.md").read_text(), re.DOTALL)[1]
     names = dict(zip(("URL", "TOKEN"), get_access(cluster), strict=True))
     exec(example, names)
-    assert {"first", "revisit"} <= set(names["alerts"]["imageId"])
+    assert names["alerts"]["imageId"].tolist() == ["clear", "cloudy"]
     (curve,) = names["plt"].gca().containers
     assert curve.get_label() == "SN 2027a (r)"
-    assert curve[0].get_ydata().tolist() == pytest.approx([target["psfFlux"]] * len(names["alerts"]))
+    assert curve[0].get_ydata().tolist() == pytest.approx([10 * target["psfFlux"]] * 2, rel=0.02)
+    assert names["alerts"]["psfFlux"][1] == pytest.approx(TRANSPARENCY * target["psfFlux"], rel=0.02)
     assert Path("light-curves.png").read_bytes().startswith(b"\x89PNG")

@@ -12,7 +12,8 @@ from typing import TYPE_CHECKING, Any, BinaryIO
 import msgspec
 
 from polaris_relay.cli.output import format_cell, format_table
-from polaris_relay.gateway_api.stream import DetectorProblem
+from polaris_relay.gateway_api.stream import DetectorFootprint, DetectorProblem
+from polaris_relay.model import alert_fields
 from polaris_relay.model.alert_fields import ALERT_FIELDS, EXTRAS_SCHEMA_VERSION, SCHEMA_VERSION, Alert
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.errors import InvalidInputError
@@ -70,6 +71,8 @@ def _create_avro_writer(
     writer = Writer(output, schema, codec="deflate")
 
     def write_batch(batch: "AlertBatch") -> None:
+        if batch.footprints is not None:
+            raise InvalidInputError("--format avro has only alerts: --footprints needs table or jsonl")
         if batch.alert_count and not has_matches and batch.schema_version == version:
             # Decoding and encoding the largest batches again would take minutes.
             block: Any = SimpleNamespace(num_records=batch.alert_count, bytes_=io.BytesIO(batch.records))
@@ -86,8 +89,8 @@ def _create_avro_writer(
 
 
 def write_single_batch(batch: "AlertBatch", batch_format: BatchFormat, output: BinaryIO) -> None:
-    has_extras = batch.schema_version == EXTRAS_SCHEMA_VERSION
-    create_batch_writer(batch_format, output, sys.maxsize, batch.matches is not None, has_extras)(batch)
+    is_extended = alert_fields.has_extras(batch.schema_version)
+    create_batch_writer(batch_format, output, sys.maxsize, batch.matches is not None, is_extended)(batch)
 
 
 def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory: Path) -> Path:
@@ -107,11 +110,11 @@ def _format_problem(problem: DetectorProblem) -> str:
 
 
 def _format_alerts(batch: "AlertBatch", alerts: list[Alert]) -> list[str]:
-    """Return the lines of a table. It omits each field that is null in all of `alerts`."""
+    """Return the lines of a table. It omits each field that is null or empty in all of `alerts`."""
     columns = {}
     for field in ALERT_FIELDS:
-        values = [getattr(alert, field.attribute) for alert in alerts]
-        if field.table_format is not None and any(value is not None for value in values):
+        values = list(map(field.get_table_value, alerts))
+        if field.table_format is not None and any(value not in (None, "") for value in values):
             columns[field.name] = [
                 None if value is None else format(value, field.table_format) for value in values
             ]
@@ -128,6 +131,23 @@ def _format_alerts(batch: "AlertBatch", alerts: list[Alert]) -> list[str]:
             for matches in (batch.matches_by_alert[alert.alert_id] for alert in alerts)
         ]
     return list(format_table(list(columns), zip(*columns.values(), strict=True)))
+
+
+def _format_footprints(footprints: tuple[DetectorFootprint, ...]) -> list[str]:
+    rows = (
+        (
+            item.detector,
+            item.extension,
+            item.status.value,
+            *(
+                None if value is None else f"{value:.2f}"
+                for value in (item.zero_point, item.limiting_magnitude)
+            ),
+            item.corners and " ".join(f"{ra:.4f}{dec:+.4f}" for ra, dec in item.corners),
+        )
+        for item in footprints
+    )
+    return list(format_table(["detector", "extension", "status", "zero point", "limit", "corners"], rows))
 
 
 def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
@@ -147,6 +167,8 @@ def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
     lines = [_format_problem(problem) for problem in problems[:max_rows]]
     if len(problems) > max_rows:
         lines.append(f"detectors with problems: {len(problems)} in all")
+    if max_rows and batch.footprints:
+        lines += _format_footprints(batch.footprints)
     if max_rows and batch.alert_count:
         lines += _format_alerts(batch, sorted(batch.alerts, key=lambda alert: -alert.snr)[:max_rows])
         if batch.alert_count > max_rows:

@@ -8,7 +8,7 @@ import typer
 from polaris_relay.cli.batch_formats import format_batch_table
 from polaris_relay.cli.gateway_options import GatewayOptions, StartOption
 from polaris_relay.cli.options import create_app, expand_option_groups
-from polaris_relay.cli.selection_options import AlertOptions, InstrumentsOption
+from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption, InstrumentsOption
 from polaris_relay.client.kafka_messages import MessageFormat
 from polaris_relay.client.subscriber import Subscriber
 from polaris_relay.model.errors import InvalidInputError, PolarisError
@@ -47,6 +47,7 @@ def export_to_kafka(
     start: StartOption = "earliest",
     follow: Annotated[bool, typer.Option(help="Wait for new batches after the stored ones.")] = True,
     instruments: InstrumentsOption = None,
+    has_footprints: FootprintsOption = False,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
 ) -> None:
@@ -68,7 +69,12 @@ def export_to_kafka(
         start_cursor = subscriber.fetch_start_cursor()
     KafkaExporter(topic, properties, message_format).export_batches(
         lambda cursor: Subscriber(
-            *access, cursor=cursor, follow=follow, instrument=instruments, **selections
+            *access,
+            cursor=cursor,
+            follow=follow,
+            instrument=instruments,
+            footprints=has_footprints,
+            **selections,
         ),
         lambda batch: typer.echo(format_batch_table(batch, max_rows=0)),
         start_cursor,

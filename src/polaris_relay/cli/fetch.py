@@ -21,7 +21,7 @@ from polaris_relay.cli.image_selection import ImageOptions, list_exposure_ids
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
-from polaris_relay.cli.selection_options import AlertOptions
+from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption
 from polaris_relay.client.download import download_object
 from polaris_relay.config.file import load_config
 from polaris_relay.model.errors import (
@@ -205,6 +205,7 @@ def fetch_data(
     ] = None,
     as_json: JsonOption = False,
     allow_partial: AllowPartialOption = False,
+    has_footprints: FootprintsOption = False,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
     image_options: ImageOptions,
@@ -217,6 +218,8 @@ def fetch_data(
     for option in ("filter", "watchlist", "region", "extras"):
         if getattr(alert_options, option) is not None and not is_batch:
             raise InvalidInputError(f"--{option} applies only with --batch")
+    if has_footprints and not is_batch:
+        raise InvalidInputError("--footprints applies only with --batch")
     selections = alert_options.read_selections()
     if (identifier is None) != image_options.has_condition:
         raise InvalidInputError("expected either an ID, or options that select images, such as --night")
@@ -231,7 +234,7 @@ def fetch_data(
 
         if is_reference or site is not None:
             raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
-        with Subscriber(*gateway.resolve_access(), **selections) as subscriber:
+        with Subscriber(*gateway.resolve_access(), footprints=has_footprints, **selections) as subscriber:
             if is_batch:
                 format_name = "jsonl" if as_json else format_name or "table"
                 _fetch_batches(subscriber, identifiers, format_name, output_directory, alert_options)

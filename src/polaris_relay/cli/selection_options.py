@@ -23,6 +23,9 @@ InstrumentsOption = Annotated[
         "--instrument", metavar="NAME", callback=_split_instruments, help="Only this one. Repeatable."
     ),
 ]
+FootprintsOption = Annotated[
+    bool, typer.Option("--footprints", help="Add each detector's corners, zero point and 5-sigma limit.")
+]
 
 
 class Selections(TypedDict):

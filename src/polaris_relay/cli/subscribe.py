@@ -27,7 +27,7 @@ from polaris_relay.cli.batch_formats import (
 )
 from polaris_relay.cli.gateway_options import GatewayOptions, StartOption
 from polaris_relay.cli.options import create_app, expand_option_groups
-from polaris_relay.cli.selection_options import AlertOptions, InstrumentsOption
+from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption, InstrumentsOption
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.model.errors import RetryableError
@@ -138,6 +138,7 @@ def stream_batches(
         float | None, typer.Option("--timeout", min=0, metavar="SECONDS", help="Exit after this time.")
     ] = None,
     instruments: InstrumentsOption = None,
+    has_footprints: FootprintsOption = False,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
 ) -> None:
@@ -151,6 +152,7 @@ def stream_batches(
         cursor_file=cursor_file,
         follow=follow,
         instrument=instruments,
+        footprints=has_footprints,
         **selections,
     )
     batch_format = BatchFormat.JSONL if as_json else batch_format

@@ -31,7 +31,7 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     received_time: float
     """Unix time, on the subscriber's clock."""
     schema_version: int = SCHEMA_VERSION
-    """The version of `records`. It is higher if they have extra fields."""
+    """The version of `records`. It depends on the gateway's release, and on extra fields."""
 
     @classmethod
     def from_delivery(cls, delivery: BatchDelivery) -> Self:
@@ -103,7 +103,7 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         table = Table(meta={"image_id": self.image_id, "readout_time": self.readout_time, "late": self.late})
         table.meta |= self.provenance
         for field in ALERT_FIELDS:
-            values = [getattr(alert, field.attribute) for alert in self.alerts]
+            values = list(map(field.get_table_value, self.alerts))
             table[field.name] = create_column(
                 values, DTYPES[field.type], is_masked=field.is_nullable, unit=field.unit
             )

@@ -78,6 +78,8 @@ class StreamOptions(TypedDict, total=False):
     """Passes only alerts inside it: a MOC, a MOC or sky map file, or the result of `read_region`."""
     extras: str | Sequence[str] | None
     """The pipeline's extra fields to deliver as `alert.extras`: their names, or "*" for all."""
+    footprints: bool
+    """True adds `batch.footprints`: the corners, zero point and 5-sigma limit of each detector."""
     start: str | datetime
     """One of "latest" (the default), "earliest" or a readout time. A cursor overrides it."""
     cursor: str | None
@@ -151,6 +153,8 @@ class AsyncSubscriber(AsyncClient):
                     f"invalid filter of {len(expression)} characters: {stream.FILTER_LENGTH_MESSAGE}"
                 )
             self._query["filter"] = expression
+        if options.get("footprints"):
+            self._query[stream.FOOTPRINTS_PARAMETER] = "true"
         if extras := options.get("extras"):
             self._query["extras"] = ",".join(
                 parse_field_names(extras if isinstance(extras, str) else ",".join(extras))
@@ -360,6 +364,7 @@ class AsyncSubscriber(AsyncClient):
         allow_partial: bool,
     ) -> QueryResult:
         query = {name: value for name, value in self._query.items() if name not in stream.BINARY_QUERY}
+        query.pop(stream.FOOTPRINTS_PARAMETER, None)
         query |= _format_time_range(since, until) | {"format": str(result_format)}
         query |= {
             name: str(value)

@@ -27,12 +27,19 @@ from polaris_relay.gateway_api import stream_codec
 from polaris_relay.gateway_api.stream import (
     BatchEnvelope,
     Checkpoint,
+    DetectorFootprint,
     DetectorProblem,
     Heartbeat,
     StreamFailure,
+    list_footprints,
 )
 from polaris_relay.gateway_api.stream_codec import StreamSchema
-from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, LEGACY_SCHEMA_VERSION, SCHEMA_VERSION
+from polaris_relay.model.alert_fields import (
+    ALERT_FIELDS,
+    LEGACY_SCHEMA_VERSION,
+    MIN_SCHEMA_VERSION,
+    has_extras,
+)
 from polaris_relay.model.alert_values import AlertValues, collect_values, create_alerts, encode_records
 from polaris_relay.model.avro import Codec, encode_block, frame_block
 from polaris_relay.model.batch import Batch, DetectorStatus, TimeSource
@@ -47,7 +54,7 @@ _ALERTS_PER_STEP = 16_384
 _EXTRAS_PER_ALERT_SIZE = 4
 """About this many extra fields take as many bytes as the rest of an alert."""
 _ALL_DETECTORS = "*"
-_ALERT_MEMORY_BYTES = 1000
+_ALERT_MEMORY_BYTES = 1250
 """The memory of one alert's columns, Avro record and JSON object."""
 _OBJECT_STARTS = (b'{"alertId":', b'{"detector":', b'{"alert_id":')
 """The start of an alert, a DetectorProblem and a match. JSON escapes quotes, so no string contains one."""
@@ -122,11 +129,19 @@ class EncodedBatch:
         return selected
 
     @cached_property
-    def _is_legacy(self) -> bool:
-        """Whether the batch holds nothing that release 0.3.0 could not have committed."""
-        return not any(
-            result.time_source or result.columns or result.extension_names for result in self.batch.results
+    def _stored_version(self) -> int:
+        """The earliest schema version that has all values of the batch."""
+        results = self.batch.results
+        if not any(result.time_source or result.columns or result.extension_names for result in results):
+            return LEGACY_SCHEMA_VERSION
+        names = {column.name for result in results for column in result.columns}
+        return max(
+            [MIN_SCHEMA_VERSION, *(item.schema_version for item in ALERT_FIELDS if item.name in names)]
         )
+
+    @cached_property
+    def _footprints(self) -> tuple[DetectorFootprint, ...]:
+        return list_footprints(self.batch.results)
 
     @cached_property
     def _problems(self) -> list[DetectorProblem]:
@@ -165,12 +180,12 @@ class EncodedBatch:
 
     def list_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:
         """Return the Avro record of each selected alert."""
-        version = min(schema_version, SCHEMA_VERSION)
+        version = schema_version - has_extras(schema_version)
         encode = partial(encode_records, schema_version=version)
         records: list[bytes] = []
         for part in _split_selection(selected):
             items = yield from self._alert_encodings[version].select_items(part.indexes, encode)
-            if schema_version < EXTRAS_SCHEMA_VERSION:
+            if version == schema_version:
                 records += items
             else:
                 records += map(
@@ -194,14 +209,13 @@ class EncodedBatch:
             alert_count=len(selected.indexes),
             alerts_digest=digest.hexdigest(),
             detector_problems=warnings,
+            footprints=self._footprints if selected.has_footprints else None,
         )
         return envelope, chunks
 
     def encode_json(self, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
-        """Return one line: the envelope's fields and `alerts`. A legacy batch keeps its `alerts_digest`."""
-        envelope, _ = yield from self.select_records(
-            selected, is_late, LEGACY_SCHEMA_VERSION if self._is_legacy else SCHEMA_VERSION
-        )
+        """Return one line: the envelope's fields and `alerts`. A stored batch keeps its `alerts_digest`."""
+        envelope, _ = yield from self.select_records(selected, is_late, self._stored_version)
         alerts = bytearray(b"[")
         for part in _split_selection(selected):
             objects = yield from self._alert_encodings[None].select_items(part.indexes, _encode_json_alerts)

@@ -152,5 +152,10 @@ def match_cone(center: NDArray[np.float64], squared_chord: np.float64, columns: 
     return compare_values(np.less_equal, np.einsum("ij,ij->j", offsets, offsets), squared_chord)
 
 
+def match_flag(name: str, columns: AlertColumns) -> Steps[Truth]:
+    flags: TextColumn = columns.operands["flags"]
+    return flags.match_predicate(lambda text: name in text.split(","))
+
+
 def get_field(name: str, columns: AlertColumns) -> Any:
     return columns.operands[name]

@@ -6,6 +6,7 @@ from typing import NamedTuple, NoReturn
 
 from polaris_relay.gateway_api.stream import FILTER_LENGTH_MESSAGE, MAX_FILTER_LENGTH
 from polaris_relay.model.alert_fields import ALERT_FIELDS
+from polaris_relay.model.alert_flags import FLAG_NAMES, FLAG_PREFIX
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import PREFIX
 
@@ -34,7 +35,7 @@ _TOKEN_PATTERN = re.compile(
     r"""(?P<space> \s+ | --[^\n]* | /\*.*?\*/ )
     | (?P<number> (?> (?:[0-9]+\.?[0-9]* | \.[0-9]+) (?:[eE][-+]?[0-9]+)? ) (?![\w.]) )
     | (?P<text> '(?:[^']|'')*+' )
-    | (?P<name> (?i:extras\.)? [^\W\d]\w* | "[^"]*" )
+    | (?P<name> (?i:extras\.|flags\.)? [^\W\d]\w* | "[^"]*" )
     | (?P<unterminated> ['"] | /\* )
     | (?P<operator> [<>=!]= | <> | [-+*/<>=(),] )
     | (?P<unexpected> [\w.]+ | . )""",
@@ -162,11 +163,16 @@ class _Parser:
     def _parse_name(self, token: Token) -> None:
         name = token.value.lower()
         if not self._accept_operator("("):
-            if name not in FIELDS and not name.startswith(PREFIX):
+            if name.startswith(FLAG_PREFIX) and name.removeprefix(FLAG_PREFIX) not in FLAG_NAMES:
+                reject_filter(
+                    token.offset,
+                    f"unknown flag {token.value[:80]!r}: expected one of {', '.join(FLAG_NAMES)}",
+                )
+            if name not in FIELDS and not name.startswith((FLAG_PREFIX, PREFIX)):
                 reject_filter(
                     token.offset,
                     f"unknown field {token.value[:80]!r}: expected one of "
-                    f"{', '.join(field.name for field in ALERT_FIELDS)}, {PREFIX}NAME, "
+                    f"{', '.join(field.name for field in ALERT_FIELDS)}, {FLAG_PREFIX}NAME, {PREFIX}NAME, "
                     "or 'text' in single quotes",
                 )
             self._output.append(token._replace(value=name))

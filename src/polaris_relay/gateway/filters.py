@@ -22,6 +22,7 @@ from polaris_relay.gateway.extra_operands import ExtraOperand, Usage
 from polaris_relay.gateway.filter_syntax import FIELDS, Token, TokenKind, parse_filter, reject_filter
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import FieldType
+from polaris_relay.model.alert_flags import FLAG_PREFIX
 from polaris_relay.model.extra_fields import PREFIX
 
 
@@ -158,6 +159,10 @@ class _Compiler:
                 arguments = (ExtraOperand(name.removeprefix(PREFIX)),)
                 self._instructions.append(_Instruction(ExtraOperand.get_values, 0, arguments, True))
                 return _Operand(_Type.EXTRA, 0, extra_index=len(self._instructions) - 1)
+            case TokenKind.NAME, name if name.startswith(FLAG_PREFIX):
+                flag = name.removeprefix(FLAG_PREFIX)
+                self._instructions.append(_Instruction(operations.match_flag, 0, (flag,), True))
+                return _Operand(_CONDITION, 0)
             case TokenKind.NAME, _:
                 field = FIELDS[token.value]
                 self._instructions.append(_Instruction(operations.get_field, 0, (field.name,), True))

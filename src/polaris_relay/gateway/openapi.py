@@ -11,7 +11,7 @@ from polaris_relay.gateway_api.image_selection import ProblemKind
 from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, MAX_PARAMETER_LENGTH
 from polaris_relay.gateway_api.sky_selections import SelectionKind, UploadReply
 from polaris_relay.gateway_api.stream_codec import StreamSchema, define_stream_schema
-from polaris_relay.model.alert_fields import SCHEMA_VERSION
+from polaris_relay.model.alert_fields import MIN_SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, define_alert_schema, define_packet_schema
 from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.avro import Codec
@@ -78,7 +78,7 @@ _VERSION_PARAMETER = _describe_parameter(
     stream.SCHEMA_VERSION_HEADER,
     f"The latest schema version that the client reads. The default is {stream.STREAM_VERSION}.",
     type="integer",
-    minimum=SCHEMA_VERSION,
+    minimum=MIN_SCHEMA_VERSION,
 )
 _SELECTION_PARAMETERS = (
     _describe_parameter(
@@ -99,6 +99,9 @@ _BATCH_PARAMETERS = (
     _VERSION_PARAMETER,
     *_SELECTION_PARAMETERS,
     _EXTRAS_PARAMETER,
+    _describe_parameter(
+        "query", stream.FOOTPRINTS_PARAMETER, "Add each detector's corners and depth.", enum=("false", "true")
+    ),
     _describe_parameter("query", "codec", "Avro block codec.", enum=list(Codec), default=Codec.DEFLATE),
 )
 _TIME_PARAMETERS = (

@@ -31,7 +31,7 @@ from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
 from polaris_relay.gateway_api.instruments import parse_instruments
 from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.gateway_api.stream_codec import StreamSchema
-from polaris_relay.model.alert_fields import SCHEMA_VERSION
+from polaris_relay.model.alert_fields import MIN_SCHEMA_VERSION
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import (
     AuthenticationError,
@@ -112,7 +112,9 @@ def _check_choice(name: str, value: str, choices: Collection[str]) -> str:
 
 def _choose_schema(request: web.Request) -> StreamSchema:
     text = request.headers.get(stream.SCHEMA_VERSION_HEADER, str(stream.STREAM_VERSION))
-    version = parse_count(stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION, minimum=SCHEMA_VERSION)
+    version = parse_count(
+        stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION, minimum=MIN_SCHEMA_VERSION
+    )
     return StreamSchema(min(version, stream.STREAM_VERSION), has_extras="extras" in request.query)
 
 
@@ -122,7 +124,10 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
     alert_filter = await account.run_call(partial(compile_filter, query["filter"]))
     watchlist, region = await worker.selections.open_selections(claims, query)
     extra_names = parse_field_names(query["extras"]) if "extras" in query else ()
-    return AlertSelector(alert_filter, watchlist, region, extra_names, parse_instruments(query))
+    has_footprints = query.get(stream.FOOTPRINTS_PARAMETER) == "true"
+    return AlertSelector(
+        alert_filter, watchlist, region, extra_names, parse_instruments(query), has_footprints=has_footprints
+    )
 
 
 async def _parse_cursor(admission: _Admission, text: str) -> InternedCursor:

@@ -9,12 +9,14 @@ gateway_api.stream_codec encodes and decodes the binary form.
 """
 
 import enum
+import math
+from collections.abc import Iterable
 
 import msgspec
 
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.model.alert_fields import SCHEMA_VERSION
-from polaris_relay.model.batch import DetectorStatus, TimeSource
+from polaris_relay.model.batch import Corners, DetectorResult, DetectorStatus, Footprint, TimeSource
 from polaris_relay.model.batch_outcome import BatchOutcome
 
 STREAM_PATH = "/v1/batches/stream"
@@ -49,6 +51,8 @@ STREAM_VERSION = 5
 """The latest value of that header. Versions 2 to 4 lack the fields that `gateway_api.stream_codec` lists."""
 BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that gateway_api.stream_codec.StreamDecoder reads."""
+FOOTPRINTS_PARAMETER = "footprints"
+"""With the value "true", each envelope has `footprints`."""
 MAX_LISTED_IMAGES = 10_000
 MAX_FILTER_LENGTH = 4096
 FILTER_LENGTH_MESSAGE = (
@@ -71,6 +75,38 @@ class DetectorProblem(msgspec.Struct, frozen=True, omit_defaults=True):
     reason: str | None
     extension: str | None = None
     """Set if the problem concerns only this image extension."""
+
+
+class DetectorFootprint(msgspec.Struct, frozen=True):
+    """The sky that a detector or one of its extensions covers, and its depth. None is unknown."""
+
+    detector: str
+    extension: str | None
+    status: DetectorStatus
+    """Only with OK does the absence of an alert mean that nothing changed."""
+    corners: Corners | None
+    zero_point: float | None
+    """The magnitude of a `psfFlux` of 1."""
+    limiting_flux: float | None
+    """The `psfFlux` of a point source at 5 sigma."""
+    limiting_magnitude: float | None
+
+
+def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprint, ...]:
+    """Return an entry for each detector or extension, also if its result has no footprint."""
+    entries = []
+    for result in results:
+        losses = {
+            item.extension: item.status for item in result.problems if item.status is not DetectorStatus.OK
+        }
+        footprints = result.footprints or (Footprint(), *map(Footprint, filter(None, losses)))
+        for extension, corners, zero_point, flux in map(msgspec.structs.astuple, footprints):
+            magnitude = None if zero_point is None or flux is None else zero_point - 2.5 * math.log10(flux)
+            status = losses.get(extension, result.status)
+            entries.append(
+                DetectorFootprint(result.detector, extension, status, corners, zero_point, flux, magnitude)
+            )
+    return tuple(entries)
 
 
 class BatchEnvelope(msgspec.Struct, frozen=True):
@@ -104,6 +140,8 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     """The sky field that the camera reported."""
     instrument: str | None = None
     """The camera. None if neither its operator nor `INSTRUME` has named it."""
+    footprints: tuple[DetectorFootprint, ...] | None = None
+    """None unless the request asks for them."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):

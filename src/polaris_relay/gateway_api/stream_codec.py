@@ -24,9 +24,10 @@ from polaris_relay.gateway_api.stream import (
     StreamFailure,
 )
 from polaris_relay.model.alert_fields import (
-    EXTRAS_SCHEMA_VERSION,
+    MIN_SCHEMA_VERSION,
     SCHEMA_VERSION,
     SCHEMA_VERSIONS,
+    has_extras,
 )
 from polaris_relay.model.alerts import (
     SCHEMA_NAMESPACE,
@@ -59,6 +60,18 @@ _MATCH_SCHEMA = {
     "name": f"{SCHEMA_NAMESPACE}.WatchlistMatch",
     "fields": [{"name": name, "type": field_type} for name, field_type in _MATCH_FIELDS.items()],
 }
+_FOOTPRINT_FIELDS = {
+    "detector": "string",
+    "extension": ["null", "string"],
+    "status": "string",
+    "corners": ["null", {"type": "array", "items": {"type": "array", "items": "double"}}],
+    **{name: ["null", "double"] for name in ("zero_point", "limiting_flux", "limiting_magnitude")},
+}
+_FOOTPRINT_SCHEMA = {
+    "type": "record",
+    "name": f"{SCHEMA_NAMESPACE}.DetectorFootprint",
+    "fields": [{"name": name, "type": field_type} for name, field_type in _FOOTPRINT_FIELDS.items()],
+}
 _NULL = _ARRAY_END = encode_long(0)
 _DOUBLE = struct.Struct("<d")
 _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
@@ -76,7 +89,9 @@ _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
         "BatchEnvelope": {"reference_id": "string", "pipeline_id": "string", "field": "string"},
         "Heartbeat": {"load": "long", "gateway_loads": {"type": "array", "items": ["null", "long"]}},
     },
-    5: {"BatchEnvelope": {"instrument": "string"}},
+    5: {
+        "BatchEnvelope": {"instrument": "string", "footprints": {"type": "array", "items": _FOOTPRINT_SCHEMA}}
+    },
 }
 """By stream version and record name, the nullable fields that the version appends."""
 _CONSTANT_FIELDS = (
@@ -87,6 +102,7 @@ _CONSTANT_FIELDS = (
     "pipeline_id",
     "field",
     "instrument",
+    "footprints",
 )
 """The envelope's fields after `detector_problems`, except `matches`. No filter changes them."""
 _get_constant_fields = operator.attrgetter(*_CONSTANT_FIELDS)
@@ -98,7 +114,7 @@ class StreamSchema(NamedTuple):
 
     @property
     def alert_version(self) -> int:
-        return EXTRAS_SCHEMA_VERSION if self.has_extras else SCHEMA_VERSION
+        return (SCHEMA_VERSION if self.version >= 5 else MIN_SCHEMA_VERSION) + self.has_extras
 
 
 LATEST_SCHEMA = StreamSchema()
@@ -171,7 +187,9 @@ StreamRecord = tuple[BatchEnvelope, bytes] | Checkpoint | Heartbeat | StreamFail
 
 def _write_value(parsed_schema: Any, value: object) -> bytes:
     output = io.BytesIO()
-    fastavro.schemaless_writer(output, parsed_schema, msgspec.to_builtins(value, builtin_types=[bytes]))
+    fastavro.schemaless_writer(
+        output, parsed_schema, msgspec.to_builtins(value, builtin_types=[bytes]), disable_tuple_notation=True
+    )
     return output.getvalue()
 
 
@@ -301,9 +319,9 @@ class BlockDecoder:
         source.seek(offset)
         if branch != _BATCH_BRANCH:
             fields = fastavro.schemaless_reader(source, self._schemas[branch], None)
-            has_extras = _EVENT_TYPES[branch] is Packet and self.alert_version == EXTRAS_SCHEMA_VERSION
+            is_extended = _EVENT_TYPES[branch] is Packet and has_extras(self.alert_version)
             event: StreamRecord = msgspec.convert(
-                fields, ExtendedPacket if has_extras else _EVENT_TYPES[branch]
+                fields, ExtendedPacket if is_extended else _EVENT_TYPES[branch]
             )
             return event
         envelope = self._decode_envelope(data, source)

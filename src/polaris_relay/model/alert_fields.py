@@ -9,11 +9,17 @@ from polaris_relay.model import extra_fields
 
 LEGACY_SCHEMA_VERSION = 1
 """The records of release 0.3.0. In JSON, the `alerts_digest` of a batch that it committed covers these."""
-SCHEMA_VERSION = 2
+SCHEMA_VERSION = 4
 """A version only appends nullable fields, so the reader of an earlier one can decode a prefix of a record."""
-EXTRAS_SCHEMA_VERSION = 3
+EXTRAS_SCHEMA_VERSION = 5
 """Appends the map `extras`. Only a request for extra fields gets it."""
-SCHEMA_VERSIONS = (SCHEMA_VERSION, EXTRAS_SCHEMA_VERSION)
+MIN_SCHEMA_VERSION = 2
+"""The records of releases 0.4.0 to 0.6.0. Version 3 is this one with `extras`."""
+SCHEMA_VERSIONS = range(MIN_SCHEMA_VERSION, EXTRAS_SCHEMA_VERSION + 1)
+
+
+def has_extras(schema_version: int) -> bool:
+    return schema_version in (MIN_SCHEMA_VERSION + 1, EXTRAS_SCHEMA_VERSION)
 
 
 class FieldType(enum.StrEnum):
@@ -37,10 +43,16 @@ class AlertField(NamedTuple):
     """The format specification in the table of `polaris subscribe`. None omits the field there."""
     schema_version: int = LEGACY_SCHEMA_VERSION
     """The first version that has the field."""
+    is_list: bool = False
+    """Whether the string is a list of names in records. Tables and filters join them with commas."""
     name: str = ""
     """The name in Avro, JSON and filters. Like the next two attributes, it derives from Alert."""
     attribute: str = ""
     is_nullable: bool = False
+
+    def get_table_value(self, alert: "Alert") -> Any:
+        value = getattr(alert, self.attribute)
+        return ",".join(value) if self.is_list and value is not None else value
 
 
 _STRING, _FLOAT, _DOUBLE, _BOOLEAN = FieldType
@@ -74,6 +86,24 @@ class Alert(msgspec.Struct, frozen=True, rename="camel", gc=False):
     reliability: Annotated[
         float | None, AlertField(_FLOAT, "From 0 (artifact) to 1 (point source), or null.", None, ".2f", 2)
     ] = None
+    calibrated_flux: Annotated[
+        float | None, AlertField(_FLOAT, "Signed difference flux. Null without a zero point.", "nJy", None, 4)
+    ] = None
+    calibrated_flux_err: Annotated[
+        float | None, AlertField(_FLOAT, "Standard error of calibratedFlux.", "nJy", None, 4)
+    ] = None
+    reference_distance: Annotated[
+        float | None, AlertField(_FLOAT, "To the nearest source of the reference.", "arcsec", ".1f", 4)
+    ] = None
+    reference_magnitude: Annotated[
+        float | None, AlertField(_FLOAT, "Magnitude of that source.", "mag", None, 4)
+    ] = None
+    flags: Annotated[
+        list[str] | None, AlertField(_STRING, "The names of the doubts about the alert.", None, "", 4, True)
+    ] = None
+
+    def __hash__(self) -> int:
+        return hash(self.alert_id)  # `flags` is not hashable.
 
 
 def _describe_field(field: msgspec.structs.FieldInfo) -> AlertField:
@@ -90,9 +120,12 @@ def list_fields(schema_version: int) -> list[AlertField]:
     return [field for field in ALERT_FIELDS if field.schema_version <= schema_version]
 
 
+def _define_avro_field(field: AlertField) -> dict[str, Any]:
+    avro_type = {"type": "array", "items": field.type.value} if field.is_list else field.type.value
+    nullable = {"type": ["null", avro_type], "default": None} if field.is_nullable else {}
+    return {"name": field.name, "type": avro_type, "doc": field.doc} | nullable
+
+
 def define_avro_fields(schema_version: int) -> list[dict[str, Any]]:
-    return [
-        {"name": field.name, "type": field.type.value, "doc": field.doc}
-        | ({"type": ["null", field.type.value], "default": None} if field.is_nullable else {})
-        for field in list_fields(schema_version)
-    ] + [extra_fields.AVRO_FIELD] * (schema_version >= EXTRAS_SCHEMA_VERSION)
+    fields = list(map(_define_avro_field, list_fields(schema_version)))
+    return fields + [extra_fields.AVRO_FIELD] * has_extras(schema_version)

@@ -1,5 +1,6 @@
 """The alerts of a batch as one array for each field, and their conversion to objects and Avro records."""
 
+import functools
 import itertools
 from collections.abc import Iterator
 from typing import Any, NamedTuple
@@ -15,6 +16,7 @@ from polaris_relay.model.alert_fields import (
     FieldType,
     list_fields,
 )
+from polaris_relay.model.alert_flags import format_flags, split_flags
 from polaris_relay.model.alerts import Alert, format_alert_id
 from polaris_relay.model.avro import encode_long, encode_optional_bytes, encode_string
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch, Column, DetectorResult
@@ -75,6 +77,14 @@ def _collect_extensions(results: list[DetectorResult]) -> TextValues:
     return TextValues(names, counts)
 
 
+def _collect_flags(results: list[DetectorResult]) -> TextValues:
+    bits = np.concatenate([np.empty(0, np.int64), *(get_column(result, "flags", -1) for result in results)])
+    starts = np.flatnonzero(np.diff(bits, prepend=-2))
+    run_bits = bits[starts].tolist()
+    texts = {value: None if value < 0 else format_flags(value) for value in set(run_bits)}
+    return TextValues([texts[value] for value in run_bits], np.diff(starts, append=len(bits)).tolist())
+
+
 def collect_values(batch: Batch) -> AlertValues:
     """Return the values of every field of ALERT_FIELDS."""
     results = [result for result in batch.results if result.detections]
@@ -94,6 +104,7 @@ def collect_values(batch: Batch) -> AlertValues:
         "band": TextValues([result.band for result in results], counts),
         "isNegative": detections["psfFlux"] < 0,
         "extension": _collect_extensions(results),
+        "flags": _collect_flags(results),
     }
     for field in ALERT_FIELDS:
         if field.name not in values:
@@ -109,15 +120,26 @@ def _expand_runs(items: list[Any], counts: list[int]) -> list[Any]:
 
 def _list_field(field: AlertField, values: TextValues | NDArray[Any]) -> list[Any]:
     if isinstance(values, TextValues):
-        return values.list_values()
+        return list(map(split_flags, values.list_values())) if field.is_list else values.list_values()
     items: list[Any] = values.tolist()
     for index in np.flatnonzero(np.isnan(values)).tolist() if field.is_nullable else ():
         items[index] = None
     return items
 
 
+@functools.lru_cache(maxsize=256)
+def _encode_flags(text: str | None) -> bytes:
+    if (names := split_flags(text)) is None:
+        return _NULL_BRANCH
+    block = [encode_long(len(names)), *map(encode_string, names)] if names else []
+    return b"".join([_VALUE_BRANCH, *block, encode_long(0)])
+
+
 def _encode_texts(field: AlertField, values: TextValues) -> Iterator[list[bytes]]:
     """Yield the parts of the Avro encoding of a string field, each with one item for each alert."""
+    if field.is_list:
+        yield _expand_runs(list(map(_encode_flags, values.texts)), values.counts)
+        return
     texts = [None if text is None else text.encode() for text in values.texts]
     if not values.is_numbered:
         encoded = map(encode_optional_bytes, texts) if field.is_nullable else map(encode_string, values.texts)

@@ -1,6 +1,6 @@
 """Alert IDs, the Avro schemas of alerts, and the decoding of their records. Subscribers need no numpy.
 
-A record takes at most 76 bytes plus the image ID, the band, the extension name and twice the detector name.
+A record takes at most 98 bytes plus the image ID, band, extension, flags and twice the detector name.
 """
 
 import io
@@ -10,15 +10,17 @@ import fastavro
 import msgspec
 
 from polaris_relay.model.alert_fields import (
-    EXTRAS_SCHEMA_VERSION,
+    ALERT_FIELDS,
     SCHEMA_VERSION,
     SCHEMA_VERSIONS,
     define_avro_fields,
+    has_extras,
+    list_fields,
 )
 from polaris_relay.model.alert_fields import Alert as Alert
 from polaris_relay.model.avro import encode_long
 from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.extra_fields import ExtraValues
+from polaris_relay.model.extra_fields import AVRO_FIELD, ExtraValues
 
 SCHEMA_NAMESPACE = "polaris.v1"
 """Only a change that Avro's schema resolution cannot bridge gets a new namespace."""
@@ -43,6 +45,7 @@ ALERT_SCHEMA = define_alert_schema(SCHEMA_VERSION)
 _PARSED_SCHEMAS = {
     version: fastavro.parse_schema(define_alert_schema(version)) for version in SCHEMA_VERSIONS
 }
+_EXTRAS_SCHEMA = fastavro.parse_schema({"type": "record", "name": "Extras", "fields": [AVRO_FIELD]})
 _ARRAY_SCHEMAS = {
     version: fastavro.parse_schema({"type": "array", "items": define_alert_schema(version)})
     for version in SCHEMA_VERSIONS
@@ -85,17 +88,23 @@ def decode_alerts(records: bytes, alert_count: int, schema_version: int = SCHEMA
     array = io.BytesIO(encode_long(alert_count) + records + encode_long(0))
     alerts: list[Alert] = msgspec.convert(
         fastavro.schemaless_reader(array, _ARRAY_SCHEMAS[schema_version], None),
-        list[ExtendedAlert] if schema_version == EXTRAS_SCHEMA_VERSION else list[Alert],
+        list[ExtendedAlert] if has_extras(schema_version) else list[Alert],
     )
     return alerts
 
 
 def split_records(records: bytes, alert_count: int, schema_version: int) -> list[tuple[str, bytes]]:
-    """Return the alert ID and the record of each of `records`."""
+    """Return the alert ID and the record of each of `records`, in the latest schema."""
     source, pairs = io.BytesIO(records), []
+    # The map `extras` follows the fields that an earlier version lacks, each of which is one null byte.
+    nulls = encode_long(0) * (len(ALERT_FIELDS) - len(list_fields(schema_version)))
+    fields_schema = _PARSED_SCHEMAS[schema_version - has_extras(schema_version)]
     for _ in range(alert_count):
-        offset = source.tell()
-        fields = fastavro.schemaless_reader(source, _PARSED_SCHEMAS[schema_version], None)
+        start = source.tell()
+        fields = fastavro.schemaless_reader(source, fields_schema, None)
         assert isinstance(fields, dict)
-        pairs.append((fields["alertId"], records[offset : source.tell()]))
+        middle = source.tell()
+        if has_extras(schema_version):
+            fastavro.schemaless_reader(source, _EXTRAS_SCHEMA, None)
+        pairs.append((fields["alertId"], records[start:middle] + nulls + records[middle : source.tell()]))
     return pairs

@@ -1,6 +1,6 @@
 """Alert batches and their delivery envelope. This module does not import numpy; see model.alerts.
 
-Invariant: a node of release 0.3.0 can decode every batch. It skips trailing fields of a DetectorResult and
+Invariant: a node of release 0.6.0 can decode every batch. It skips trailing fields of a DetectorResult and
 unknown fields of a Batch, and it rejects another DetectorStatus or `format_version`.
 """
 
@@ -81,6 +81,22 @@ class Column(msgspec.Struct, frozen=True, array_like=True):
     data: bytes
 
 
+Corners = tuple[tuple[float, float], ...]
+"""ICRS (ra, dec) in degrees of an image's four outer corners, from pixel (0, 0) and first along x."""
+
+
+class Footprint(msgspec.Struct, frozen=True, array_like=True):
+    """Where one image extension lies, and how deep it was searched. None is unknown."""
+
+    extension: str | None = None
+    """None for a file with one image, or for a whole file whose extensions are unknown."""
+    corners: Corners | None = None
+    zero_point: float | None = None
+    """The magnitude of a `psfFlux` of 1."""
+    limiting_flux: float | None = None
+    """The `psfFlux` of a point source at 5 sigma."""
+
+
 class DetectorResult(msgspec.Struct, frozen=True, array_like=True):
     detector: str
     status: DetectorStatus
@@ -98,6 +114,8 @@ class DetectorResult(msgspec.Struct, frozen=True, array_like=True):
     problems: tuple[Problem, ...] = ()
     time_source: TimeSource | None = None
     """The origin of `midpoint_mjd_tai`. None without a pipeline run, and in batches of release 0.3.0."""
+    footprints: tuple[Footprint, ...] = ()
+    """One for each extension, also without a result. Empty if no file was read, and before release 0.7.0."""
 
     @property
     def alert_count(self) -> int:

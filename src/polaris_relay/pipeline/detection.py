@@ -4,22 +4,34 @@ import dataclasses
 import logging
 from collections.abc import Callable, Mapping
 from functools import cache, partial
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.fits.keywords import find_band, find_instrument
 from polaris_relay.fits.time_cards import ExposureTime
-from polaris_relay.model.alert_values import pack_column
-from polaris_relay.model.batch import DETECTION_FIELDS, Column, DetectorResult, DetectorStatus, Problem
+from polaris_relay.model.alert_flags import AlertFlag
+from polaris_relay.model.batch import (
+    DETECTION_FIELDS,
+    Column,
+    DetectorResult,
+    DetectorStatus,
+    Footprint,
+    Problem,
+)
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.builtin import register_reference
+from polaris_relay.pipeline.columns import Columns, ValidDetections, validate_detections
 from polaris_relay.pipeline.extensions import find_copied_wcs
-from polaris_relay.pipeline.extra_columns import Declaration, convert_extras, list_row_fields, pack_extras
+from polaris_relay.pipeline.extra_columns import Declaration, list_row_fields, pack_extras
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
-from polaris_relay.pipeline.fits.calibration import calibrate_sources
+from polaris_relay.pipeline.fits.calibration import calibrate_sources, find_typical_zero_point
 from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
+from polaris_relay.pipeline.fits.footprints import SkyMapping, find_stated_corners
 from polaris_relay.pipeline.inputs import FilePair, NoReferenceExtensionError
+from polaris_relay.pipeline.masks import MaskDoubts
+from polaris_relay.pipeline.morphology import Mask
 from polaris_relay.pipeline.private_copies import PrivateCopyError
 from polaris_relay.plugin.interface import Detections, Image, Parameters, Pipeline
 
@@ -27,12 +39,31 @@ MAX_ALERTS_PER_DETECTOR = 50_000
 _MAX_EXTENSION_ATTEMPTS = 3
 MAX_REASON_LENGTH = 600
 _MAX_TIME_DIFFERENCE_DAYS = 1 / 86_400
-_COLUMN_NAMES = ("magnitude", "magnitudeErr", "reliability")
-_ROW_FIELDS = [*DETECTION_FIELDS, *((name, "<f4") for name in _COLUMN_NAMES), ("extension_index", "<i4")]
+_COLUMN_TYPES = {
+    **dict.fromkeys(("magnitude", "magnitudeErr", "reliability"), "<f4"),
+    "flags": "<u2",
+    **dict.fromkeys(
+        ("calibratedFlux", "calibratedFluxErr", "referenceDistance", "referenceMagnitude"), "<f4"
+    ),
+}
+_ROW_FIELDS = [*DETECTION_FIELDS, *_COLUMN_TYPES.items(), ("extension_index", "<i4")]
+_REFERENCE_FIELDS = (
+    "reference_x",
+    "reference_y",
+    "reference_corners",
+    "flux_scale",
+    "flux_scale_error",
+    "typical_flux_scale",
+)
 
 Rows = NDArray[np.void]
-Columns = dict[str, NDArray[np.float64]]
-"""The columns of `Detections` that are not None."""
+
+
+class _ExtensionResult(NamedTuple):
+    rows: Rows
+    warnings: tuple[str, ...]
+    footprint: Footprint
+
 
 logger = logging.getLogger(__name__)
 
@@ -45,31 +76,6 @@ def _create_rows(pipeline: Pipeline, row_count: int) -> Rows:
     return np.zeros(row_count, [*_ROW_FIELDS, *list_row_fields(_get_declaration(pipeline))])
 
 
-def _validate_detections(detections: Detections, declaration: Declaration) -> Columns:
-    """Return the columns of `detections` and its extra fields, most significant row first."""
-    columns = {
-        name: np.asarray(np.where(np.ma.getmask(values), np.nan, np.asarray(values, np.float64)))
-        for name, values in vars(detections).items()
-        if values is not None and name not in ("warning", "extras")
-    }
-    if any(column.shape != (columns["x"].size,) for column in columns.values()):
-        shapes = [column.shape for column in columns.values()]
-        raise InvalidInputError(f"the pipeline returned columns of unequal length: {shapes=}")
-    x, y, flux, flux_error = (columns[name].astype(np.float32) for name in ("x", "y", "flux", "flux_error"))
-    snr = columns["snr"] = np.abs(flux) / flux_error
-    if not (np.isfinite(np.array(list(columns.values()), np.float32)).all() and (flux_error > 0).all()):
-        raise InvalidInputError(
-            "the pipeline returned a value that is masked or not finite, or flux_error <= 0"
-        )
-    if np.any(np.abs(columns.get("reliability", 0) - 0.5) > 0.5) or np.any(columns.get("flux_scale", 1) <= 0):
-        raise InvalidInputError("the pipeline returned a reliability outside 0 to 1, or flux_scale <= 0")
-    if ("reference_x" in columns) != ("reference_y" in columns):
-        raise InvalidInputError("the pipeline returned only one of reference_x and reference_y")
-    columns |= convert_extras(declaration, detections.extras, len(x))
-    order = np.lexsort((flux_error, flux, x, y, -snr))
-    return {name: column[order] for name, column in columns.items()}
-
-
 def _call_pipeline(
     pipeline: Pipeline, science: Image, reference: Image, parameters: Parameters
 ) -> Detections:
@@ -77,31 +83,65 @@ def _call_pipeline(
         return pipeline(science, reference, parameters)
     detections = pipeline(science, register_reference(science, reference), parameters)
     # These columns describe the resampled reference, to which the file's WCS and zero point do not apply.
-    return dataclasses.replace(detections, reference_x=None, reference_y=None, flux_scale=None)
+    unknown_fields: dict[str, Any] = dict.fromkeys(_REFERENCE_FIELDS)
+    return dataclasses.replace(detections, **unknown_fields)
 
 
-def _calibrate_detections(files: FilePair, index: int, columns: Columns, rows: Rows) -> tuple[str, ...]:
-    """Set the sky positions and magnitudes of `rows`. Return the reasons for values that are NaN."""
+def _calibrate_detections(
+    files: FilePair, index: int, detections: ValidDetections, rows: Rows
+) -> tuple[tuple[str, ...], Footprint]:
+    """Set the calibrated values of `rows`. Return the reasons for values that are NaN, and the footprint."""
+    images, (columns, image_values) = files.get_file_images(index), detections
+    positions = np.column_stack([rows["x"], rows["y"]]).astype(np.float64)
     calibration = calibrate_sources(
-        *files.get_file_images(index),
-        np.column_stack([rows["x"], rows["y"]]).astype(np.float64),
+        *images,
+        positions,
         columns["flux"],
         columns["flux_error"],
         reference_positions=np.column_stack([columns["reference_x"], columns["reference_y"]])
         if "reference_x" in columns
         else None,
         flux_scales=columns.get("flux_scale"),
+        flux_scale_errors=columns.get("flux_scale_error"),
     )
     rows["ra"], rows["dec"] = calibration.ra, calibration.dec
     rows["magnitude"], rows["magnitudeErr"] = calibration.magnitude, calibration.magnitude_error
-    return calibration.problems
+    rows["calibratedFlux"], rows["calibratedFluxErr"] = calibration.flux_njy, calibration.flux_error_njy
+    reference_flux = columns.get("reference_flux", np.nan)
+    rows["referenceMagnitude"] = calibration.zero_point - 2.5 * np.log10(
+        np.where(reference_flux > 0, reference_flux, np.nan)
+    )
+    mapping = SkyMapping(*images, image_values.get("reference_corners"))
+    rows["referenceDistance"] = (
+        mapping.convert_to_arcseconds(positions, columns["reference_distance"])
+        if len(rows) and "reference_distance" in columns
+        else np.nan
+    )
+    if len(rows) and "typical_flux_scale" not in image_values:
+        zero_point = float(np.median(calibration.zero_point))
+    else:
+        zero_point = find_typical_zero_point(*images, image_values.get("typical_flux_scale"))
+    depth = (zero_point, float(image_values.get("limiting_flux", np.nan)))
+    name = files.extension_names[index] if files.is_mosaic else None
+    return calibration.problems, Footprint(
+        name, mapping.find_corners(), *(None if np.isnan(value) else value for value in depth)
+    )
+
+
+def _flag_lossy_alerts(columns: Columns, doubts: list[MaskDoubts], has_one_shape: bool) -> Mask:
+    science, reference = (doubt.lossy_regions for doubt in doubts)
+    x, y = columns["x"], columns["y"]
+    if "reference_x" not in columns and not has_one_shape:  # The alerts may be anywhere in the reference.
+        return science.flag_positions(x, y) | bool(reference)
+    reference_position = columns.get("reference_x", x), columns.get("reference_y", y)
+    return science.flag_positions(x, y) | reference.flag_positions(*reference_position)
 
 
 def _process_extension(
     files: FilePair, index: int, pipeline: Pipeline, parameters: Parameters
-) -> tuple[Rows, tuple[str, ...]]:
-    mask_warnings: list[str] = []
-    science, reference = files.read_images(index, mask_warnings.append)
+) -> _ExtensionResult:
+    doubts: list[MaskDoubts] = []
+    science, reference = files.read_images(index, doubts)
     try:
         detections = _call_pipeline(pipeline, science, reference, parameters)
     except PrivateCopyError:
@@ -109,7 +149,8 @@ def _process_extension(
     except RetryableError as error:
         # As a fault of the relay, it would be retried without a limit and delay the whole batch.
         raise RuntimeError(error) from error
-    columns = _validate_detections(detections, _get_declaration(pipeline))
+    valid = validate_detections(detections, _get_declaration(pipeline))
+    columns = valid.columns
     rows = _create_rows(pipeline, len(columns["x"]))
     for field, name in (
         ("x", "x"),
@@ -121,11 +162,16 @@ def _process_extension(
     ):
         rows[field] = columns[name]
     rows["reliability"], rows["extension_index"] = columns.get("reliability", np.nan), index
-    warnings = (str(detections.warning)[:MAX_REASON_LENGTH],) if detections.warning else ()
-    return rows, (*mask_warnings, *warnings, *_calibrate_detections(files, index, columns, rows))
+    rows["flags"] = columns.get("flags", 0)
+    is_lossy = _flag_lossy_alerts(columns, doubts, science.pixels.shape == reference.pixels.shape)
+    rows["flags"][is_lossy] |= AlertFlag.LOSSY_PIXELS.value
+    warning = detections.warning and str(detections.warning)[:MAX_REASON_LENGTH]
+    problems, footprint = _calibrate_detections(files, index, valid, rows)
+    warnings = *(doubt.warning for doubt in doubts), warning, *problems
+    return _ExtensionResult(rows, tuple(filter(None, warnings)), footprint)
 
 
-def _isolate_exceptions(process: Callable[[], tuple[Rows, tuple[str, ...]]]) -> tuple[Rows, tuple[str, ...]]:
+def _isolate_exceptions(process: Callable[[], _ExtensionResult]) -> _ExtensionResult:
     """Retry one extension of a mosaic. The pool's retries would end in a failure of the whole file."""
     for attempt in range(1, _MAX_EXTENSION_ATTEMPTS + 1):
         try:
@@ -144,27 +190,33 @@ def _process_extensions(
     parameters: Parameters,
     failed_extensions: Mapping[int, str],
     report_extension: Callable[[int], None] | None,
-) -> tuple[Rows, int, list[Problem]]:
-    """Return the most significant rows, the count of all rows, and the problems. Raises if all fail."""
+) -> tuple[Rows, int, list[Problem], list[Footprint]]:
+    """Return the most significant rows, the count of all, problems and footprints. Raises if all fail."""
     rows, total_count = _create_rows(pipeline, 0), 0
     problems: list[Problem] = []
+    footprints: list[Footprint] = []
     for index, name in enumerate(files.extension_names):
         if index in failed_extensions:
             problems.append(Problem(DetectorStatus.FAILED, failed_extensions[index], name))
+            footprints.append(files.find_stated_footprint(index))
             continue
         if report_extension and files.extension_count > 1:
             report_extension(index)
         process = partial(_process_extension, files, index, pipeline, parameters)
         try:
-            added, reasons = _isolate_exceptions(process) if files.extension_count > 1 else process()
+            added, reasons, footprint = (
+                _isolate_exceptions(process) if files.extension_count > 1 else process()
+            )
         except InvalidInputError as error:
             if files.extension_count == 1:
                 raise
             is_unpaired = isinstance(error, NoReferenceExtensionError)
             status = DetectorStatus.NO_REFERENCE if is_unpaired else DetectorStatus.FAILED
             problems.append(Problem(status, str(error)[:MAX_REASON_LENGTH], name))
+            footprints.append(files.find_stated_footprint(index))
             continue
         problems += [Problem(DetectorStatus.OK, text, name if files.is_mosaic else None) for text in reasons]
+        footprints.append(footprint)
         total_count += len(added)
         rows = np.concatenate([rows, added]) if len(rows) else added
         if len(rows) > MAX_ALERTS_PER_DETECTOR:
@@ -174,14 +226,16 @@ def _process_extensions(
             f"all {files.extension_count} extensions failed; {problems[0].extension}: {problems[0].reason}"
         )
     reason = f"{files.task.science.name} lacks this extension of reference {files.task.reference.name}"
-    problems += [Problem(DetectorStatus.MISSING, reason, name) for name in files.list_absent_extensions()]
+    for name, hdu in files.find_absent_extensions().items():
+        problems.append(Problem(DetectorStatus.MISSING, reason, name))
+        footprints.append(Footprint(name, find_stated_corners((files.reference, hdu))))
     if names := files.list_overlapping_extensions():
         reason = (
             f"no sensitivity where extension {', '.join(names):.200} of the reference covers the image: "
             "one image pairs with one extension, so merge the reference's extensions"
         )
         problems.append(Problem(DetectorStatus.OK, reason))
-    return rows, total_count, problems
+    return rows, total_count, problems, footprints
 
 
 def _read_file_time(files: FilePair, rows: Rows) -> tuple[ExposureTime, list[Column], list[Problem]]:
@@ -271,7 +325,7 @@ def run_pipeline(
     report_extension: Callable[[int], None] | None = None,
 ) -> DetectorResult:
     """`failed_extensions` are skipped with their reasons. `report_extension` precedes each of a mosaic."""
-    rows, total_count, problems = _process_extensions(
+    rows, total_count, problems, footprints = _process_extensions(
         files, pipeline, parameters, failed_extensions, report_extension
     )
     is_truncated = total_count > len(rows)
@@ -281,7 +335,11 @@ def run_pipeline(
     problems += time_problems + band_problems + _check_instruments(files) + _list_skipped_hdus(files)
     problems += _list_copied_wcs(files, rows) if files.is_mosaic else []
     extra_columns, extra_problems = pack_extras(_get_declaration(pipeline), rows)
-    columns = [pack_column(name, rows[name]) for name in _COLUMN_NAMES if not np.isnan(rows[name]).all()]
+    columns = [
+        Column(name, dtype, rows[name].tobytes())
+        for name, dtype in _COLUMN_TYPES.items()
+        if not np.isnan(rows[name]).all()
+    ]
     return DetectorResult(
         detector=files.task.detector,
         status=DetectorStatus.TRUNCATED if is_truncated else DetectorStatus.OK,
@@ -294,4 +352,5 @@ def run_pipeline(
         columns=(*columns, *time_columns, *extra_columns),
         problems=(*problems, *extra_problems),
         time_source=time.source,
+        footprints=tuple(footprints),
     )

@@ -5,7 +5,7 @@ import errno
 import io
 import mmap
 import os
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
 from pathlib import Path
@@ -16,14 +16,16 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
+from polaris_relay.model.batch import Footprint
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.extensions import list_extension_names, pair_by_label
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
+from polaris_relay.pipeline.fits.footprints import find_stated_corners
 from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
-from polaris_relay.pipeline.masks import mask_non_sky_pixels
+from polaris_relay.pipeline.masks import MaskDoubts, mask_non_sky_pixels
 from polaris_relay.pipeline.private_copies import PrivateCopy
 from polaris_relay.plugin.interface import Image
 
@@ -105,14 +107,12 @@ def _open_verified(
         )
 
 
-def _read_image(
-    key: FileKey, file: FitsFile, hdu: Hdu, report_warning: Callable[[str], None] | None = None
-) -> Image:
+def _read_image(key: FileKey, file: FitsFile, hdu: Hdu, doubts: list[MaskDoubts] | None = None) -> Image:
     with _name_file_in_errors(key):
         image = file.read_image(hdu)
-    for warning in mask_non_sky_pixels(image, file.read_quantization_errors(hdu, image.pixels)):
-        if report_warning:
-            report_warning(f"{_describe_file(key)}: {warning}")
+    warning, regions = mask_non_sky_pixels(image, file.read_quantization_errors(hdu, image.pixels))
+    if doubts is not None:
+        doubts.append(MaskDoubts(warning and f"{_describe_file(key)}: {warning}", regions))
     return dataclasses.replace(image, compute_sky_positions=partial(compute_sky_positions, file, hdu))
 
 
@@ -165,13 +165,21 @@ class FilePair:
         self.is_mosaic = self.extension_count > 1 or len(reference.science_hdus) > 1
         self._reference_hdus = _pair_extensions(science, reference)
 
-    def list_absent_extensions(self) -> list[str]:
-        """Return the names of the reference's extensions that a science file with several lacks."""
+    def find_absent_extensions(self) -> dict[str, Hdu]:
+        """Return by name the reference's extensions that a science file with several lacks."""
         if self.extension_count == 1:
-            return []
+            return {}
         hdus, paired_indexes = self.reference.science_hdus, {hdu.index for hdu in self._reference_hdus if hdu}
         names = zip(list_extension_names(hdus), hdus, strict=True)
-        return [name for name, hdu in names if hdu.index not in paired_indexes]
+        return {name: hdu for name, hdu in names if hdu.index not in paired_indexes}
+
+    def find_stated_footprint(self, extension_index: int) -> Footprint:
+        """Return the corners of an extension without a result: by its own WCS, else by its reference's."""
+        images = [(self.science, self.science.science_hdus[extension_index])]
+        if reference_hdu := self._reference_hdus[extension_index]:
+            images.append((self.reference, reference_hdu))
+        name = self.extension_names[extension_index] if self.is_mosaic else None
+        return Footprint(name, find_stated_corners(*images))
 
     def list_overlapping_extensions(self) -> list[str]:
         """Name the reference's unpaired extensions whose centers lie in a lone science image."""
@@ -206,12 +214,15 @@ class FilePair:
         return (self.science, self.science.science_hdus[extension_index]), (self.reference, reference_hdu)
 
     def read_images(
-        self, extension_index: int, report_warning: Callable[[str], None] | None = None
+        self, extension_index: int, doubts: list[MaskDoubts] | None = None
     ) -> tuple[Image, Image]:
-        """Return the science image and the reference image, with NaN in the pixels that are not sky."""
+        """Return the science image and the reference image, with NaN in the pixels that are not sky.
+
+        The doubts about the two masks are appended to `doubts`.
+        """
         science, reference = self.get_file_images(extension_index)
-        science_image = _read_image(self.task.science, *science, report_warning)
-        reference_image = _read_image(self.task.reference, *reference, report_warning)
+        science_image = _read_image(self.task.science, *science, doubts)
+        reference_image = _read_image(self.task.reference, *reference, doubts)
         if self.is_mosaic and _is_constant(reference_image) and not self._is_reference_blank:
             raise NoReferenceExtensionError(
                 f"this extension of reference {self.task.reference.name} is dead: every pixel is "
@@ -256,3 +267,17 @@ def open_file_pair(
     with ExitStack() as stack:
         science = _open_verified(task.science, science_path, keywords, stack, science_copy_path)
         yield FilePair(task, science, _open_verified(task.reference, reference_path, keywords, stack))
+
+
+def read_stated_footprints(
+    task: DetectorTask, science_path: Path, reference_path: Path, keywords: KeywordMap
+) -> tuple[Footprint, ...]:
+    """Return the corners of a failed detector from the first of its two files that states any."""
+    for key, path in (task.science, science_path), (task.reference, reference_path):
+        with suppress(InvalidInputError), ExitStack() as stack:
+            file = _open_verified(key, path, keywords, stack)
+            hdus = file.science_hdus
+            corners = [find_stated_corners((file, hdu)) for hdu in hdus]
+            if any(corners):
+                return tuple(map(Footprint, list_extension_names(hdus) if len(hdus) > 1 else [None], corners))
+    return ()

@@ -11,7 +11,7 @@ import struct
 import msgspec
 
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
-from polaris_relay.model.batch import DetectorResult
+from polaris_relay.model.batch import DetectorResult, Footprint
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
@@ -45,6 +45,12 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     """The relay's verified copy of the science file in memory, which the worker uses without hashing it."""
     is_comparison: bool = False
     """Compares the pixels of the two files, and runs no pipeline."""
+    is_footprint_only: bool = False
+    """The detector has failed, so the reply has only `footprints`."""
+
+    @property
+    def runs_pipeline(self) -> bool:
+        return self.cutout_positions is None and not (self.is_comparison or self.is_footprint_only)
 
 
 class FailureKind(enum.Enum):
@@ -67,6 +73,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     extension_index: int | None = None
     """With a failure, the extension of a mosaic that the worker had started last."""
     comparison: Comparison | None = None
+    footprints: tuple[Footprint, ...] = ()
 
 
 def encode_frame(message: Job | Reply | int | ImportRequest) -> bytearray:

@@ -5,17 +5,20 @@ See journal/decisions/pixels-that-are-not-sky.md.
 
 import math
 import re
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.fits.header import Header
-from polaris_relay.pipeline.inexact_padding import find_dithered_values, mask_padding_fringe
+from polaris_relay.pipeline.fits.reader import has_hcompress_scale
+from polaris_relay.pipeline.lossy_pixels import LossyRegions
 from polaris_relay.pipeline.quantized_padding import (
     DISJOINT_ERROR_FACTOR,
     NEAR_ERROR_FACTOR,
     RUN_ERROR_FACTOR,
     QuantizedImage,
+    describe_masked_boxes,
 )
 from polaris_relay.plugin.interface import Image, Pixels
 from polaris_relay.plugin.jit import compile_loop
@@ -185,43 +188,18 @@ def _lines_border(border: Pixels, errors: Pixels, low: float, high: float, shape
     return bool(np.count_nonzero((border >= low - errors) & (border <= high + errors)) >= min(shape) / 2)
 
 
-def _mask_decompressed_padding(pixels: Pixels) -> list[str]:
-    """Mask padding that has the dither of an earlier compression."""
-    warnings, fill_values = [], []
-    for value, row_errors, starts in find_dithered_values(pixels):
-        errors, triples = np.broadcast_to(row_errors[:, None], pixels.shape), _sample_triples(pixels)
-        if (sample := _sample_noise(triples)) is None:
-            break
-        is_bright = value + row_errors.min() > np.percentile(sample, _BRIGHT_PERCENTILE)
-        if is_bright and not _lines_border(
-            _get_border(pixels), _get_border(errors), value, value, pixels.shape
-        ):
-            continue
-        if _is_low_count_sky(triples, _sample_triples(errors), value):
-            continue
-        # `errors` is only a bound, so a region without outliers may still have noise, as without dithering.
-        quantized = QuantizedImage(pixels, errors, is_dithered=False)
-        quantized.mask_padding(value, value, starts)
-        warnings += quantized.list_warnings()
-        fill_values.append(value)
-    # In a row with hardly any sky, the quantization step follows the padding's edge and not the noise.
-    mask_padding_fringe(pixels, fill_values, max_error_sigma=math.inf)
-    return list(dict.fromkeys(warnings))
-
-
-def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool, is_smoothed: bool) -> list[str]:
+def _mask_padding(pixels: Pixels, errors: Pixels, quantized: QuantizedImage | None) -> bool:
     """Mask each connected region of one value that contains a run, in an image that otherwise has noise.
 
-    `errors` has the shape of `pixels`, or one row that applies to all rows.
+    `errors` has the shape of `pixels`, or one row that applies to all rows. Return whether a value fit.
     """
     runs = _list_longest_runs(pixels, DISJOINT_ERROR_FACTOR * errors)
     if runs.size == 0 or (sample := _sample_noise(triples := _sample_triples(pixels))) is None:
-        return []
+        return False
     bright_level = np.percentile(sample, _BRIGHT_PERCENTILE)
     triple_errors = _sample_triples(np.broadcast_to(errors, pixels.shape))
     border, border_errors = _get_border(pixels), _get_border(np.broadcast_to(errors, pixels.shape))
-    fill_values = []
-    quantized = QuantizedImage(pixels, errors, is_dithered) if errors.any() else None
+    has_fill_value = False
     for _ in range(_MAX_FILL_VALUE_COUNT):
         if runs.size == 0:
             break
@@ -234,29 +212,38 @@ def _mask_padding(pixels: Pixels, errors: Pixels, is_dithered: bool, is_smoothed
             continue
         if _is_low_count_sky(triples, triple_errors, (low + high) / 2):
             continue
-        fill_values.append(float(low + high) / 2)
+        has_fill_value = True
         if quantized:
             quantized.mask_padding(float(low), float(high), starts[np.argsort(-lengths, kind="stable")])
         else:
             _fill_regions(pixels, starts, low)
-    if is_smoothed:
-        mask_padding_fringe(pixels, fill_values)
-    return quantized.list_warnings() if quantized else []
+    return has_fill_value
 
 
-def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None) -> list[str]:
-    """Return a warning for each region that may be either padding or sky.
+class MaskDoubts(NamedTuple):
+    warning: str | None
+    """Names the masked regions that may be sky."""
+    lossy_regions: LossyRegions
 
-    `quantization_errors` bounds how far lossy compression has moved each pixel's value.
-    """
-    _mask_overscan(image.pixels, image.header)
-    errors = np.zeros_like(image.pixels[:1]) if quantization_errors is None else quantization_errors
-    is_dithered = "SUBTRACTIVE" in (image.header.get_text("ZQUANTIZ") or "")
-    is_smoothed = image.header.get_text("ZCMPTYPE") == "HCOMPRESS_1" and bool(
-        image.header.get_number("ZVAL1")
-    )
+
+def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None) -> MaskDoubts:
+    """`quantization_errors` bounds how far lossy compression has moved each pixel's value."""
+    pixels, header = image.pixels, image.header
+    _mask_overscan(pixels, header)
+    errors = np.zeros_like(pixels[:1]) if quantization_errors is None else quantization_errors
+    is_smoothed = has_hcompress_scale(header)
     # HCOMPRESS with a scale removes the outliers by which dithered sky differs from padding.
-    warnings = _mask_padding(image.pixels, errors, is_dithered and not is_smoothed, is_smoothed)
-    if quantization_errors is None and not is_smoothed:
-        warnings += _mask_decompressed_padding(image.pixels)
-    return warnings
+    is_dithered = "SUBTRACTIVE" in (header.get_text("ZQUANTIZ") or "") and not is_smoothed
+    quantized = QuantizedImage(pixels, errors, is_dithered) if errors.any() else None
+    has_fill_value = _mask_padding(pixels, errors, quantized)
+    masked, searched = (quantized.masked_boxes, quantized.searched_boxes) if quantized else ([], [])
+    if is_smoothed:
+        searched = [(0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1)]
+        masked = searched if has_fill_value and not quantized else masked
+    regions = LossyRegions(pixels.shape, searched)
+    # Only floating-point pixels are ever quantized.
+    if (header.get_number("ZBITPIX") or header.get_number("BITPIX") or -32) < 0:
+        regions.add_dithered_regions(
+            pixels, quantized is not None, lambda: _sample_noise(_sample_triples(pixels)) is not None
+        )
+    return MaskDoubts(describe_masked_boxes(masked) if masked else None, regions)

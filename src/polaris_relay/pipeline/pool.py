@@ -155,7 +155,9 @@ class WorkerPool:
             science_copy_path=str(science_copy_path) if science_copy_path else None,
         )
         reply = await self._submit_job(job, order)
-        return reply.result or DetectorResult(task.detector, DetectorStatus.FAILED, reply.reason)
+        return reply.result or DetectorResult(
+            task.detector, DetectorStatus.FAILED, reply.reason, footprints=reply.footprints
+        )
 
     async def compute_cutouts(
         self,
@@ -201,7 +203,7 @@ class WorkerPool:
         if self._idle_workers:
             self._tasks.start_task(self._drain_queue(self._idle_workers.pop()))
         reply = await future
-        if job.cutout_positions is None and not job.is_comparison:
+        if job.runs_pipeline:
             is_unavailable = reply.failure is FailureKind.UNAVAILABLE
             self._record_error(job.task.pipeline_id, reply.reason if is_unavailable else None)
         if reply.corrupt_file is not None:
@@ -244,7 +246,7 @@ class WorkerPool:
             if future.cancelled():
                 continue
             try:
-                reply = await self._run_with_retries(worker, job)
+                reply = await _add_footprints(worker, job, await self._run_with_retries(worker, job))
             except RetryableError as error:
                 reply = Reply(failure=FailureKind.UNAVAILABLE, reason=str(error))
             except BaseException:
@@ -271,6 +273,17 @@ class WorkerPool:
             failed_extensions = job.failed_extensions | {reply.extension_index: reason}
             job = msgspec.structs.replace(job, failed_extensions=failed_extensions)
         return reply
+
+
+async def _add_footprints(worker: WorkerProcess, job: Job, reply: Reply) -> Reply:
+    """Locate a failed detector by its headers. If that fails too, its corners stay unknown."""
+    if not job.runs_pipeline or reply.failure not in (
+        FailureKind.INVALID_INPUT,
+        FailureKind.CRASH,
+    ):
+        return reply
+    located = await worker.run_job(msgspec.structs.replace(job, is_footprint_only=True), _BASE_TIMEOUT_S, 0)
+    return msgspec.structs.replace(reply, footprints=located.footprints)
 
 
 async def _run_attempt(worker: WorkerProcess, job: Job, timeout_s: float) -> Reply:

@@ -107,7 +107,7 @@ class WorkerProcess:
         Both limits start again with each extension of a mosaic, and exclude the import of the pipeline.
         """
         await self.connect()
-        if job.cutout_positions is None and job.task.pipeline_id not in self._imported_ids:
+        if job.runs_pipeline and job.task.pipeline_id not in self._imported_ids:
             reply = await self.import_pipeline(job.task.pipeline_id, job.parameters)
             if reply.failure:
                 return reply

@@ -2,12 +2,11 @@
 
 Invariant: every pixel of padding is within its quantization error of one value. Noise moves a share of the
 sky's pixels out of that range, so sky fills only small blocks, and has outliers between them. A region whose
-noise the quantization may have removed is ambiguous, and gets a warning.
+noise the quantization may have removed is ambiguous: it is masked with a warning, or searched with a flag.
 See journal/bugs/subtraction/k178-quiet-sky-masked.md.
 """
 
 import math
-from collections import defaultdict
 
 import numpy as np
 from numpy.typing import NDArray
@@ -44,7 +43,7 @@ _MIN_NOISE_SHARE = 1e-3
 _MIN_SOURCE_ASYMMETRY = 10
 """Outliers above the range for each one below it. Noisy sky between two padded regions has both."""
 _MAX_UNREPORTED_AREA = 128
-"""If padding of this many pixels would pass for sky, the result has a warning."""
+"""If padding of this many pixels would pass for sky, the alerts there are flagged."""
 _MAX_SKY_VALUE_COUNT = 4
 """Bounds the time for quiet sky with a gradient, which has cores at every level."""
 _SAMPLE_COUNT = 200_000
@@ -53,14 +52,6 @@ _PROBE_RADIUS = 128
 _MIN_PROBED_IMAGE_SIZE = _PROBED_RUN_COUNT * (2 * _PROBE_RADIUS) ** 2
 """A larger image is searched for a value only if one of its longest runs has a core nearby."""
 _MAX_NAMED_BOX_COUNT = 8
-_MASKED_WARNING = (
-    "no sensitivity in {}: a region without noise or sources is masked as padding, but may be sky whose "
-    "noise lossy compression has removed"
-)
-_SEARCHED_WARNING = (
-    "alerts in {} may be stars behind padding: the region is searched as sky, but its lossy compression is "
-    "too coarse to show all padding at the sky's level"
-)
 
 
 def _find_blocks(is_in_range: Mask, area: int) -> Mask:
@@ -112,6 +103,13 @@ def _shows_source(region: Mask, offsets: Pixels, errors: Pixels) -> bool:
     return bool(above_count >= _MIN_OUTLIER_COUNT + _MIN_SOURCE_ASYMMETRY * below_count)
 
 
+def describe_masked_boxes(boxes: list[Box]) -> str:
+    return (
+        f"no sensitivity in {_describe_boxes(boxes)}: a region without noise or sources is masked as "
+        "padding, but may be sky whose noise lossy compression has removed"
+    )
+
+
 def _describe_boxes(boxes: list[Box]) -> str:
     if len(boxes := sorted(set(boxes))) > _MAX_NAMED_BOX_COUNT:
         tops, bottoms, lefts, rights = zip(*boxes, strict=True)
@@ -125,11 +123,11 @@ class QuantizedImage:
     def __init__(self, pixels: Pixels, errors: Pixels, is_dithered: bool) -> None:
         """`errors` has the largest quantization error of each of `pixels`."""
         self._pixels, self._errors, self._is_dithered = pixels, errors, is_dithered
-        self._boxes_by_warning: defaultdict[str, list[Box]] = defaultdict(list)
+        self.masked_boxes: list[Box] = []
+        """Regions that are masked, and may be sky."""
+        self.searched_boxes: list[Box] = []
+        """Regions that are not masked, and may hold padding."""
         self._sky_value_count = 0
-
-    def list_warnings(self) -> list[str]:
-        return [warning.format(_describe_boxes(boxes)) for warning, boxes in self._boxes_by_warning.items()]
 
     def mask_padding(self, low: float, high: float, run_starts: NDArray[np.int64]) -> None:
         """Set the padding whose value is between about `low` and `high` to NaN.
@@ -160,7 +158,7 @@ class QuantizedImage:
         is_in_range, area = _compare_with_range(pixels, errors, low, high)
         box = 0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1
         if area > _MIN_BLOCK_AREA and self._sky_value_count >= _MAX_SKY_VALUE_COUNT:
-            self._boxes_by_warning[_SEARCHED_WARNING].append(box)
+            self.searched_boxes.append(box)
             return None
         self._report_coarse_sky(box, area)
         if not (cores := _find_cores(is_in_range, area)).any():
@@ -173,7 +171,7 @@ class QuantizedImage:
 
     def _report_coarse_sky(self, box: Box, block_area: int) -> None:
         if _CORE_AREA_RATIO * block_area > _MAX_UNREPORTED_AREA:
-            self._boxes_by_warning[_SEARCHED_WARNING].append(box)
+            self.searched_boxes.append(box)
 
     def _mask_regions(self, offsets: Pixels, top: int, left: int, min_area: int) -> None:
         """`offsets` are pixels from (`left`, `top`) less the padding's value; NaN where not to be tested."""
@@ -206,7 +204,7 @@ class QuantizedImage:
             )
             if outlier_count >= _MIN_OUTLIER_COUNT or not (self._is_dithered or is_zero_fill):
                 is_sky = has_noise or _shows_source(region, offsets[window], errors[window])
-                self._boxes_by_warning[_SEARCHED_WARNING if is_sky else _MASKED_WARNING].append(box)
+                (self.searched_boxes if is_sky else self.masked_boxes).append(box)
                 if is_sky:
                     continue
             pixels[window][region] = np.nan

@@ -17,7 +17,7 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError, Retryable
 from polaris_relay.pipeline.comparison import compare_files
 from polaris_relay.pipeline.cutouts import compute_cutouts
 from polaris_relay.pipeline.detection import MAX_REASON_LENGTH, run_pipeline
-from polaris_relay.pipeline.inputs import open_file_pair
+from polaris_relay.pipeline.inputs import open_file_pair, read_stated_footprints
 from polaris_relay.pipeline.jobs import (
     FRAME_LENGTH,
     CorruptInputError,
@@ -46,6 +46,9 @@ def _describe_failure(failure: FailureKind, reason: str) -> Reply:
 def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> Reply:
     try:
         paths = Path(job.science_path), Path(job.reference_path)
+        if job.is_footprint_only:
+            with np.errstate(all="ignore"):
+                return Reply(footprints=read_stated_footprints(job.task, *paths, job.keywords))
         with (
             open_file_pair(job.task, *paths, job.keywords, job.science_copy_path) as files,
             np.errstate(all="ignore"),

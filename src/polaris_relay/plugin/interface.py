@@ -48,7 +48,7 @@ class Image:
 
 @dataclass(frozen=True)
 class Detections:
-    """Columns of equal length, in any row order. Every value is finite."""
+    """Columns of equal length, in any row order. Every value is finite unless its field says otherwise."""
 
     x: ArrayLike
     """Zero-based column in the science image; the center of the first pixel is 0."""
@@ -79,6 +79,15 @@ class Detections:
     """The flux of that source, in the units of the science image. NaN where the reference has none."""
     limiting_flux: float | None = None
     """The flux of a point source that the image's typical pixel detects at 5 sigma. None if unknown."""
+    flux_scale_error: ArrayLike | None = None
+    """The standard deviation of `flux_scale` over its value. It adds to the errors of calibrated values."""
+    typical_flux_scale: float | None = None
+    """`flux_scale` for the image as a whole, which calibrates `limiting_flux`. None unless measured."""
+    reference_corners: ArrayLike | None = None
+    """The science image's outer corners as four (x, y) rows in the reference, if sources confirm them.
+
+    Their order in the science image is (-0.5, -0.5), (width - 0.5, -0.5), and on around the image.
+    """
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]

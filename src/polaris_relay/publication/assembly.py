@@ -17,7 +17,7 @@ from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
 
 MAX_ALERTS_PER_BATCH = 1_000_000
 """36 MB of detections, which fits in one message. A crowded field has 40,000 alerts."""
-MAX_BATCH_BYTES = 48_000_000
+MAX_BATCH_BYTES = 66_000_000
 """The size of MAX_ALERTS_PER_BATCH alerts without extra fields, which those fields may not exceed either."""
 MAX_VALUE_BYTES = MAX_MESSAGE_BYTES - 64 * 1024
 """For a manifest and its encoded batch together. The rest is for the other fields of a message."""

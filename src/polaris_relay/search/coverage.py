@@ -5,7 +5,7 @@ selector decides each alert.
 """
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -45,25 +45,38 @@ def _cover_neighbors(cells: Integers, order: int) -> Integers:
     return np.array([cells, cells + 1]) << 2 * (MAX_ORDER - order)
 
 
+def convert_cone(center: NDArray[np.float64], squared_chord: float) -> tuple[float, float, float]:
+    """Return the ra, dec and radius in degrees of the arguments of `match_cone`."""
+    x, y, z = center.ravel()
+    radius = 2 * np.arcsin(min(1.0, np.sqrt(squared_chord) / 2))
+    ra, dec, radius = np.degrees([np.arctan2(y, x), np.arctan2(z, np.hypot(x, y)), radius]).tolist()
+    return ra, dec, radius
+
+
+def find_cone_order(radius: Any) -> Any:
+    """Return the finest order at which a cell and its neighbors contain a cone of up to MAX_RADII[-1]."""
+    # The largest radius that an order admits halves from each order to the next.
+    return np.minimum(ORDERS[0], ORDERS[-1] + np.log2(MAX_RADII[-1] / radius)).astype(int)
+
+
 def _cover_cone(center: NDArray[np.float64], squared_chord: float) -> Integers | None:
-    radius = np.degrees(2 * np.arcsin(min(1.0, np.sqrt(squared_chord) / 2)))
+    ra, dec, radius = convert_cone(center, squared_chord)
     if radius > MAX_RADII[-1]:
         return None
-    # The largest radius that an order admits halves from each order to the next.
-    order = int(min(ORDERS[0], ORDERS[-1] + np.log2(MAX_RADII[-1] / radius)))
-    x, y, z = center
-    cells = compute_cells(np.degrees(np.arctan2(y, x)), np.degrees(np.arctan2(z, np.hypot(x, y))))
+    order, cells = int(find_cone_order(radius)), compute_cells(np.array([ra]), np.array([dec]))
     return _cover_neighbors(cells >> 2 * (MAX_ORDER - order), order)
 
 
-def cover_filter(alert_filter: AlertFilter) -> Coverage | None:
+def cover_filter(
+    alert_filter: AlertFilter, cover_cone: Callable[..., Integers | None] = _cover_cone
+) -> Coverage | None:
     """Return where the filter can be true, or None if its cones do not confine it."""
     stack: list[Any] = []
     for function, operand_count, arguments, _ in alert_filter.instructions:
         operands = [stack.pop() for _ in range(operand_count)]
         confined = [ranges for ranges in operands if ranges is not None]
         if function is match_cone:
-            stack.append(_cover_cone(*arguments))
+            stack.append(cover_cone(*arguments))
         elif function is np.minimum:  # AND
             stack.append(
                 min(confined, key=lambda ranges: np.sum(ranges[1] - ranges[0], dtype=float), default=None)

@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 
 from polaris_relay.gateway_api.alert_search import ResultField, ResultFormat
 from polaris_relay.model.alert_fields import ALERT_FIELDS
+from polaris_relay.model.alert_flags import split_flags
 from polaris_relay.model.extra_fields import PREFIX, ExtraType, convert_to_json
 from polaris_relay.model.times import format_time
 from polaris_relay.search.results import MATCHES, ResultSet
@@ -121,6 +122,7 @@ def _encode_json(table: pa.Table, fields: list[ResultField], results: ResultSet)
     )
     for rows in _split_table(table, names + extra_names + match_names):
         columns = {name: _list_values(rows[name]) for name in names}
+        columns["flags"] = list(map(split_flags, columns["flags"]))
         if extra_names:
             keys = [name.removeprefix(PREFIX) for name in extra_names]
             values = zip(*(_list_values(rows[name]) for name in extra_names), strict=True)
@@ -187,6 +189,9 @@ def _format_cells(array: pa.Array) -> pa.Array:
 def _encode_votable(table: pa.Table, fields: list[ResultField], results: ResultSet) -> Iterator[bytes]:
     """astropy's writer would need the whole table in one step."""
     status = f'<INFO name="QUERY_STATUS" value="{"OVERFLOW" if results.is_truncated else "OK"}"/>'
+    status += "".join(
+        f'<INFO name="warning" value={quoteattr(ascii(text)[1:-1])}/>' for text in results.warnings
+    )
     yield (
         f'{_VOTABLE_START}<RESOURCE type="results">{status}<COOSYS ID="icrs" system="ICRS"/>'
         '<TABLE name="alerts">\n'

@@ -28,6 +28,7 @@ from polaris_relay.search.index_files import (
     ROW_GROUP_SIZE,
     SUFFIX,
     IndexFile,
+    OutdatedIndexError,
     detect_corruption,
     write_index_file,
 )
@@ -70,9 +71,8 @@ class AlertIndex:
             try:
                 files.append(IndexFile(path))
             except CorruptDataError as error:
-                logger.log(
-                    logging.ERROR if path.suffix == SUFFIX else logging.DEBUG, "deleting %s", str(error)
-                )
+                is_expected = path.suffix != SUFFIX or isinstance(error, OutdatedIndexError)
+                logger.log(logging.INFO if is_expected else logging.ERROR, "deleting %s", str(error))
                 path.unlink()
         for file in sorted(files, key=lambda file: -len(file.sequences)):
             if file.sequences & indexed:

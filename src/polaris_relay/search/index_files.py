@@ -25,9 +25,14 @@ from polaris_relay.search.tables import CELL, READOUT_TIME
 
 SUFFIX = ".parquet"
 ROW_GROUP_SIZE = 16_384
-_SUMMARY_KEY = b"polaris-relay search index v1"
+_SUMMARY_KEY = b"polaris-relay search index v2"
+"""A file of another version is deleted, and its batches are indexed again."""
 _TRAILER_BYTES = 8
 """A Parquet file ends with the length of its footer and a signature."""
+
+
+class OutdatedIndexError(CorruptDataError):
+    """Another release has written the file."""
 
 
 class _Summary(msgspec.Struct, array_like=True):
@@ -61,6 +66,8 @@ class IndexFile:
             if _compute_name(path) != path.name:
                 raise ValueError("the footer does not match its checksum")
             metadata = pq.read_metadata(path)
+            if _SUMMARY_KEY not in metadata.metadata:
+                raise OutdatedIndexError(f"index file {path.name} of another release")
             summary = msgspec.json.decode(metadata.metadata[_SUMMARY_KEY], type=_Summary)
             self.schema = metadata.schema.to_arrow_schema().remove_metadata()
             self.size_bytes = path.stat().st_size

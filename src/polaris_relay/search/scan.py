@@ -22,6 +22,7 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.sky_selections.store import OpenSelection
 from polaris_relay.model.alerts import parse_alert_id
+from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
 from polaris_relay.model.extra_fields import ALL_FIELDS, PREFIX
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -29,10 +30,20 @@ from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.search import coverage
 from polaris_relay.search.alert_query import AlertQuery
+from polaris_relay.search.gap_warnings import GAP_SCHEMA, GapCollector
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.index_files import IndexFile, detect_corruption
 from polaris_relay.search.results import ResultSet
-from polaris_relay.search.tables import CELL, IMAGE_ID, INDEX, READOUT_TIME, TableColumns
+from polaris_relay.search.tables import (
+    CELL,
+    GAP,
+    GAP_CELL,
+    GAP_RADIUS,
+    IMAGE_ID,
+    INDEX,
+    READOUT_TIME,
+    TableColumns,
+)
 from polaris_relay.storage.readers import BatchReader
 
 MAX_UNINDEXED_BATCHES = 2000
@@ -46,6 +57,7 @@ class _Rows(NamedTuple):
 
     names: list[str]
     read_columns: Callable[[list[str]], pa.Table]
+    may_have_gaps: bool = True
 
 
 class _Source(NamedTuple):
@@ -79,11 +91,13 @@ class AlertScanner:
         if query.alert_id is not None:
             yield from self._select_rows(self._find_alert(query.alert_id), query, selector, [], results)
             return
-        coverages = list(filter(None, [coverage.cover_filter(alert_filter)]))
+        coverages = []
         if watchlist is not None:
             coverages.append((yield from coverage.cover_watchlist(watchlist.segments)))
         if region is not None:
             coverages.append(coverage.cover_region(region.segments))
+        gaps = GapCollector(alert_filter, coverages)
+        coverages = [*filter(None, [coverage.cover_filter(alert_filter)]), *coverages]
         files = self._index.files
         unindexed = stored - join_sequences([file.sequences for file in files])
         sources = [
@@ -99,7 +113,29 @@ class AlertScanner:
                 break
             for rows in source.list_rows():
                 yield from self._select_rows(rows, query, selector, coverages, results)
+                if rows.may_have_gaps:
+                    self._collect_gaps(rows, query, gaps)
             results.discard_surplus()
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+
+            def get_outcome(image_id: str) -> BatchOutcome | None:
+                header = batches.find_listed_header(image_id)
+                return header.summary.outcome if header else None
+
+            results.warnings += yield from gaps.list_warnings(results.earliest_time, get_outcome)
+
+    def _collect_gaps(self, rows: _Rows, query: AlertQuery, gaps: GapCollector) -> None:
+        keys = rows.read_columns([READOUT_TIME, CELL])
+        times = keys[READOUT_TIME].to_numpy()
+        is_gap = (keys[CELL].to_numpy() == GAP_CELL) & (times >= query.since) & (times < query.until)
+        if is_gap.any() and gaps.coverages:
+            table = rows.read_columns(GAP_SCHEMA.names).filter(is_gap).cast(GAP_SCHEMA)
+            table = gaps.select_near_rows(table)
+            if query.instruments is not None:
+                table = table.filter(
+                    self._match_instruments(table[IMAGE_ID].combine_chunks(), query.instruments)
+                )
+            gaps.add_rows(table)
 
     def _list_headers(self, sequences: SequenceSet, query: AlertQuery) -> list[BatchHeader]:
         with contextlib.closing(BatchReader(self._directory)) as batches:
@@ -144,11 +180,12 @@ class AlertScanner:
         self, file: IndexFile, query: AlertQuery, coverages: list[coverage.Coverage]
     ) -> Iterator[_Rows]:
         is_needed = (file.latest_times >= query.since) & (file.earliest_times < query.until)
+        has_gaps = file.first_cells == GAP_CELL
         for part in coverages:
-            is_needed &= part.intersects(file.first_cells, file.last_cells)
+            is_needed &= has_gaps | part.intersects(file.first_cells, file.last_cells)
         names = file.schema.names
         for group in np.flatnonzero(is_needed).tolist():
-            yield _Rows(names, functools.partial(self._read_group, file, group))
+            yield _Rows(names, functools.partial(self._read_group, file, group), has_gaps[group])
 
     def _read_group(self, file: IndexFile, group: int, names: list[str]) -> pa.Table:
         try:
@@ -175,9 +212,11 @@ class AlertScanner:
         results: ResultSet,
     ) -> Steps[None]:
         yield
-        keys = rows.read_columns([READOUT_TIME, CELL] if coverages else [READOUT_TIME])
+        keys = rows.read_columns([READOUT_TIME, CELL] if coverages or rows.may_have_gaps else [READOUT_TIME])
         times = keys[READOUT_TIME].to_numpy()
         is_candidate = (times >= max(query.since, results.earliest_time)) & (times < query.until)
+        if rows.may_have_gaps:
+            is_candidate &= keys[CELL].to_numpy() != GAP_CELL
         for part in coverages:
             is_candidate &= part.intersects(cells := keys[CELL].to_numpy(), cells)
         if query.instruments is not None and is_candidate.any():
@@ -197,7 +236,7 @@ class AlertScanner:
             names = [
                 name
                 for name in rows.names
-                if name != CELL
+                if name not in (CELL, GAP_RADIUS, GAP)
                 and (
                     not name.startswith(PREFIX)
                     or {ALL_FIELDS, name.removeprefix(PREFIX).lower()} & {*query.extra_names}

@@ -7,6 +7,7 @@ Its alerts all come from batches with the same extra fields, so a field has the 
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -17,9 +18,10 @@ from polaris_relay.gateway.extras import ExtraColumn, ExtraColumns
 from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
 from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.alert_values import TextValues, collect_values
-from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.batch import Batch, CommittedBatch
 from polaris_relay.model.extra_fields import PREFIX, ExtraType
 from polaris_relay.model.extra_values import DTYPES, NULLS, find_nulls, get_extra_type
+from polaris_relay.search.gaps import list_gaps
 
 CELL = "cell"
 """The nested HEALPix index at order 29, or -1 without a position."""
@@ -27,6 +29,10 @@ READOUT_TIME = "readoutTime"
 IMAGE_ID = "imageId"
 INDEX = "index"
 """The last part of the alert ID."""
+GAP_CELL = -2
+"""Marks a row that is no alert. It has a readout time, an image ID, and the circle and record of a Gap."""
+GAP_RADIUS = "gapRadius"
+GAP = "gap"
 ALERT_ID = "alertId"
 ID_PARTS = [IMAGE_ID, "detector", INDEX]
 ARROW_TYPES = {
@@ -61,7 +67,25 @@ def create_table(committed: CommittedBatch) -> pa.Table:
     extras = ExtraColumns(batch)
     for name, data in filter(None, map(extras.get_column, extras.list_names())):
         columns[PREFIX + name] = pa.array(data, mask=find_nulls(data)).cast(ARROW_TYPES[get_extra_type(data)])
-    return pa.table(columns)
+    return pa.concat_tables(
+        [pa.table(columns), _create_gap_table(committed, batch)], promote_options="default"
+    )
+
+
+def _create_gap_table(committed: CommittedBatch, batch: Batch) -> pa.Table:
+    gaps = list(list_gaps(committed.manifest, batch))
+    ra, dec, radii = np.array([gap.compute_circle() for gap in gaps], np.float64).reshape(-1, 3).T.copy()
+    return pa.table(
+        {
+            CELL: np.full(len(gaps), GAP_CELL, np.int64),
+            READOUT_TIME: np.full(len(gaps), committed.manifest.exposure.readout_time, np.float64),
+            IMAGE_ID: pa.array([batch.image_id] * len(gaps), pa.string()),
+            "ra": ra,
+            "dec": dec,
+            GAP_RADIUS: radii,
+            GAP: pa.array(map(msgspec.msgpack.encode, gaps), pa.binary()),
+        }
+    )
 
 
 def _expand_texts(values: TextValues) -> pa.Array:

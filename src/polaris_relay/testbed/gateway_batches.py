@@ -4,10 +4,12 @@ import time
 
 import numpy as np
 
+from polaris_relay.model.alert_flags import AlertFlag
 from polaris_relay.model.alert_values import pack_column
 from polaris_relay.model.batch import (
     DETECTION_FIELDS,
     Batch,
+    Column,
     CommittedBatch,
     DetectorResult,
     DetectorStatus,
@@ -18,6 +20,9 @@ from polaris_relay.model.manifest import Exposure, ImageManifest
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.testbed.subscriber_load.mix import FIELD_CENTER, FIELD_SIDE_DEGREES, SNR_RANGE
+
+_NJY_PER_COUNT = 3.63
+"""At a zero point of 30."""
 
 
 def create_random_batch(image_id: str, alert_count: int, seed: int, detector_count: int = 189) -> Batch:
@@ -35,6 +40,10 @@ def create_random_batch(image_id: str, alert_count: int, seed: int, detector_cou
         "magnitudeErr": 2.5 / np.log(10) / detections["snr"],
         "reliability": rng.uniform(0, 1, alert_count),
     }
+    for name, source_name in ("calibratedFlux", "psfFlux"), ("calibratedFluxErr", "psfFluxErr"):
+        columns[name] = _NJY_PER_COUNT * detections[source_name]
+    columns["referenceDistance"], columns["referenceMagnitude"] = rng.uniform((0, 14), 24, (alert_count, 2)).T
+    flags = (rng.integers(0, sum(AlertFlag) + 1, alert_count) * (rng.random(alert_count) < 0.1)).astype("<u2")
     results = (
         DetectorResult(
             f"D{index:03}",
@@ -42,7 +51,10 @@ def create_random_batch(image_id: str, alert_count: int, seed: int, detector_cou
             midpoint_mjd_tai=61_000 + seed / 2500,
             band="r",
             detections=detections[rows].tobytes(),
-            columns=tuple(pack_column(name, values[rows]) for name, values in columns.items()),
+            columns=(
+                *(pack_column(name, values[rows]) for name, values in columns.items()),
+                Column("flags", "<u2", flags[rows].tobytes()),
+            ),
             time_source=TimeSource.HEADER,
         )
         for index, rows in enumerate(np.array_split(np.arange(alert_count), detector_count))

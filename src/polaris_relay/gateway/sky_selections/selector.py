@@ -51,6 +51,8 @@ class SelectedAlerts(NamedTuple):
     """None unless the request asks for extra fields."""
     warnings: list[str]
     """The extra fields that the request names and the batch cannot supply."""
+    has_footprints: bool = False
+    """Whether the request asks for the footprints of the batch's detectors."""
 
 
 class AlertSelector:
@@ -61,6 +63,8 @@ class AlertSelector:
         region: OpenSelection | None = None,
         extra_names: tuple[str, ...] = (),
         instruments: InstrumentSelection = None,
+        *,
+        has_footprints: bool = False,
     ) -> None:
         self.instruments = instruments
         """The caller omits the batches of other instruments, so this is no part of `key`."""
@@ -68,11 +72,13 @@ class AlertSelector:
         self._watchlist = watchlist
         self._region = region
         self._extra_names = extra_names
+        self._has_footprints = has_footprints
         requested = [ExtraOperand(name) for name in extra_names if name != ALL_FIELDS]
         self._extra_operands = list(dict.fromkeys(alert_filter.extra_operands + requested))
         self.key = (
             alert_filter.text,
             *(part.digest if part else "" for part in (watchlist, region)),
+            "footprints" * has_footprints,
             *extra_names,
         )
         """Selectors with equal keys give equal results."""
@@ -86,7 +92,9 @@ class AlertSelector:
         indexes, matches = yield from self._match_alerts(columns)
         extras = (yield from columns.extras.select_columns(self._extra_names)) if self._extra_names else None
         problems = (operand.describe_problem(columns) for operand in self._extra_operands)
-        return SelectedAlerts(indexes, matches, extras, list(dict.fromkeys(filter(None, problems))))
+        return SelectedAlerts(
+            indexes, matches, extras, list(dict.fromkeys(filter(None, problems))), self._has_footprints
+        )
 
     def _match_alerts(self, columns: AlertColumns) -> Steps[tuple[NDArray[np.intp], MatchReport | None]]:
         """Return the indexes of the alerts that pass, and their matches if there is a watch list."""

@@ -17,6 +17,7 @@ FileImage = tuple[FitsFile, Hdu]
 
 _MAX_ZERO_POINT_DISAGREEMENT = 0.1
 MAX_WCS_DISAGREEMENT_ARCSECONDS = 5.0
+_AB_MAGNITUDE_OF_NANOJANSKY = 31.4
 _MAGNITUDE_PER_RELATIVE_FLUX = 2.5 / math.log(10)
 
 
@@ -29,6 +30,9 @@ class Calibration:
     magnitude: Column
     """Of the absolute difference flux."""
     magnitude_error: Column
+    zero_point: Column
+    flux_njy: Column
+    flux_error_njy: Column
     problems: tuple[str, ...]
     """Why values are NaN or doubtful. A pair without any zero point is no problem."""
 
@@ -105,7 +109,10 @@ def _combine_zero_points(
 def _find_zero_points(
     science: FileImage, reference: FileImage, flux_scales: Column | None
 ) -> tuple[Column | float, list[str | None]]:
-    """Return the zero point of the science image at each detection, and the problems."""
+    """Return the zero point of the science image at each detection, and the problems.
+
+    It is an array only if it derives from `flux_scales`.
+    """
     zero_points, assumptions, errors = {}, {}, []
     for role, (file, hdu) in [("science", science), ("reference", reference)][
         : 1 + (flux_scales is not None)
@@ -132,6 +139,11 @@ def _find_zero_points(
     return values, [disagreement]
 
 
+def find_typical_zero_point(science: FileImage, reference: FileImage, flux_scale: Column | None) -> float:
+    """Return the zero point of the science image where its flux scale is `flux_scale`, or NaN."""
+    return float(_find_zero_points(science, reference, flux_scale)[0])
+
+
 def calibrate_sources(
     science: FileImage,
     reference: FileImage,
@@ -141,20 +153,35 @@ def calibrate_sources(
     *,
     reference_positions: Coordinates | None = None,
     flux_scales: Column | None = None,
+    flux_scale_errors: Column | None = None,
 ) -> Calibration:
     """Calibrate the detections at the science pixels `positions`.
 
     `reference_positions` are the same points in the reference's pixels, if sources confirm the registration.
     `flux_scales` are the science counts for one reference count at each point, if stars measured them.
+    `flux_scale_errors` are relative.
     """
     if len(positions) == 0:
-        return Calibration(flux, flux, flux, flux, ())
+        return Calibration(flux, flux, flux, flux, flux, flux, flux, ())
     world, position_problem = _locate_sources(science, reference, positions, reference_positions)
     zero_points, magnitude_problems = _find_zero_points(science, reference, flux_scales)
+    if flux_scale_errors is not None and isinstance(zero_points, np.ndarray):
+        flux_error = np.hypot(flux_error, flux * flux_scale_errors)
+    zero_points = np.broadcast_to(zero_points, len(positions))
+    njy_per_count = 10 ** (0.4 * (_AB_MAGNITUDE_OF_NANOJANSKY - zero_points))
     absolute_flux = np.where(flux == 0, np.nan, np.abs(flux)).astype(np.float64)
     magnitude = zero_points - 2.5 * np.log10(absolute_flux)
     error = np.where(
         np.isfinite(magnitude), _MAGNITUDE_PER_RELATIVE_FLUX * flux_error / absolute_flux, np.nan
     )
     problems = tuple(filter(None, (position_problem, *magnitude_problems)))
-    return Calibration(world[:, 0], world[:, 1], magnitude, error, problems)
+    return Calibration(
+        world[:, 0],
+        world[:, 1],
+        magnitude,
+        error,
+        zero_points,
+        njy_per_count * flux,
+        njy_per_count * flux_error,
+        problems,
+    )

@@ -22,7 +22,6 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.pipeline.extensions import list_numbered_hdus, select_science_hdus
 from polaris_relay.pipeline.fits import rice
 from polaris_relay.pipeline.fits.gain import read_gain
-from polaris_relay.pipeline.fits.hcompress import flag_altered_blanks
 from polaris_relay.pipeline.fits.world_coordinates import CelestialWcs, read_celestial_wcs
 from polaris_relay.pipeline.planes import PixelSummary, summarize_pixels
 from polaris_relay.plugin.interface import Image, Pixels
@@ -122,6 +121,21 @@ def _has_integer_rice_rows(hdu: Hdu) -> bool:
     )
 
 
+def has_hcompress_scale(header: Header) -> bool:
+    """Return whether the compression has moved pixels by more than the file states."""
+    return header.get_text("ZCMPTYPE") == "HCOMPRESS_1" and bool(header.get_number("ZVAL1"))
+
+
+def _find_undefined_marker(hdu: Hdu) -> str | None:
+    """Return the card or column by which the compressed `hdu` marks undefined pixels."""
+    columns = {
+        hdu.header.get_text(f"TTYPE{index + 1}") for index in range(hdu.header.get_count("TFIELDS", 0))
+    }
+    if "ZBLANK" in columns or hdu.header.get_text("ZBLANK"):
+        return "ZBLANK"
+    return None if _read_blank(hdu) is None else "BLANK"
+
+
 def _get_saturation(hdu: Hdu, header: Header) -> float:
     """Return SATURATE, or the largest value of an integer pixel type if that is lower."""
     limit = math.inf
@@ -219,6 +233,11 @@ class FitsFile:
             raise InvalidInputError(
                 f"HDU {hdu.index} has {height} x {width} pixels, above the limit of {MAX_IMAGE_PIXELS}"
             )
+        if has_hcompress_scale(hdu.header) and (marker := _find_undefined_marker(hdu)):
+            raise InvalidInputError(
+                f"HDU {hdu.index} has an HCOMPRESS scale, which alters the {marker} value of undefined "
+                "pixels like any other: compress it with Rice, or with a scale of 0"
+            )
         for keyword in _SCALING_KEYWORDS:
             hdu.header.get_checked_number(keyword)
         pixels = self._decode_rice(hdu) if _has_integer_rice_rows(hdu) else self._decode_with_astropy(hdu)
@@ -265,11 +284,6 @@ class FitsFile:
                 astropy_hdu = fits.CompImageHDU(bintable=astropy_hdu, do_not_scale_image_data=True)
                 blank = astropy_hdu.header.get("BLANK")  # ZBLANK may supply it.
             pixels = _scale_pixels(astropy_hdu.data, hdu.header, blank).reshape(math.prod(hdu.axes))
-            if hdu.is_compressed and hdu.header.get_text("ZCMPTYPE") == "HCOMPRESS_1":
-                stored, table = astropy_hdu.data.reshape(hdu.axes[1::-1]), self.astropy_hdus[hdu.index].data
-                heap_offset = hdu.header.get_count("THEAP", math.prod(hdu.header.get_axes("NAXIS")))
-                heap = np.frombuffer(self._data, np.uint8)[hdu.data_offset + heap_offset :]
-                pixels[flag_altered_blanks(stored, hdu.header, table, heap, blank).ravel()] = np.nan
             del astropy_hdu.data
         except MemoryError:
             raise

@@ -1,0 +1,81 @@
+"""Validates the `Detections` of a pipeline, and sorts their columns into a canonical order."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.alert_flags import AlertFlag
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.pipeline.extra_columns import Declaration, convert_extras
+from polaris_relay.plugin.interface import Detections
+
+Columns = dict[str, NDArray[np.float64]]
+
+_IMAGE_SHAPES = {"limiting_flux": (), "typical_flux_scale": (), "reference_corners": (4, 2)}
+"""The fields that describe the image, and are no columns."""
+_NULLABLE_NAMES = ("reference_distance", "reference_flux", "limiting_flux")
+_POSITIVE_NAMES = ("flux_scale", "typical_flux_scale", "limiting_flux")
+_NON_NEGATIVE_NAMES = ("flux_scale_error", "reference_distance")
+
+
+class ValidDetections(NamedTuple):
+    """By name, the fields of `Detections` that are not None."""
+
+    columns: Columns
+    """Also `snr` and the extra fields. The most significant row is first."""
+    image_values: Columns
+
+
+def _convert_values(name: str, values: Any) -> NDArray[np.float64]:
+    """Return `values` with NaN for each that is masked or that float32 cannot hold."""
+    try:
+        array = np.asarray(values, np.float64)
+    except (TypeError, ValueError) as error:
+        raise InvalidInputError(f"the pipeline returned {name} that is not numeric: {error}") from error
+    return np.where(np.ma.getmask(values) | ~np.isfinite(array.astype(np.float32)), np.nan, array)
+
+
+def _check_ranges(values: Columns) -> None:
+    if np.any(np.abs(values.get("reliability", 0) - 0.5) > 0.5):
+        raise InvalidInputError("the pipeline returned a reliability outside 0 to 1")
+    for name in _POSITIVE_NAMES:
+        if np.any(values.get(name, 1) <= 0):
+            raise InvalidInputError(f"the pipeline returned {name} <= 0")
+    for name in _NON_NEGATIVE_NAMES:
+        if np.any(values.get(name, 0) < 0):
+            raise InvalidInputError(f"the pipeline returned {name} < 0")
+    if not np.isin(values.get("flags", 0), np.arange(sum(AlertFlag) + 1)).all():
+        raise InvalidInputError("the pipeline returned flags that are no combination of AlertFlag")
+    if ("reference_x" in values) != ("reference_y" in values):
+        raise InvalidInputError("the pipeline returned only one of reference_x and reference_y")
+
+
+def validate_detections(detections: Detections, declaration: Declaration) -> ValidDetections:
+    """Raises InvalidInputError, which names the field."""
+    values = {
+        name: _convert_values(name, field)
+        for name, field in vars(detections).items()
+        if field is not None and name not in ("warning", "extras")
+    }
+    columns = {name: column for name, column in values.items() if name not in _IMAGE_SHAPES}
+    if any(column.shape != (columns["x"].size,) for column in columns.values()):
+        shapes = {name: column.shape for name, column in columns.items()}
+        raise InvalidInputError(f"the pipeline returned columns of unequal length: {shapes=}")
+    image_values = {name: values[name] for name in _IMAGE_SHAPES if name in values}
+    for name, value in image_values.items():
+        if value.shape != _IMAGE_SHAPES[name]:
+            raise InvalidInputError(
+                f"the pipeline returned {name} of shape {value.shape}: expected {_IMAGE_SHAPES[name]}"
+            )
+    x, y, flux, flux_error = (columns[name].astype(np.float32) for name in ("x", "y", "flux", "flux_error"))
+    snr = values["snr"] = columns["snr"] = np.where(flux_error > 0, np.abs(flux) / flux_error, np.nan)
+    for name, value in values.items():
+        if name not in _NULLABLE_NAMES and not np.isfinite(value).all():
+            raise InvalidInputError(
+                f"the pipeline returned a value that is masked or not finite, or flux_error <= 0: {name=}"
+            )
+    _check_ranges(values)
+    columns |= convert_extras(declaration, detections.extras, len(x))
+    order = np.lexsort((flux_error, flux, x, y, -snr))
+    return ValidDetections({name: column[order] for name, column in columns.items()}, image_values)

@@ -1,0 +1,163 @@
+"""Where lossy compression has left it unknown whether pixels are sky. Alerts there get LOSSY_PIXELS.
+
+A decompressed file does not state its quantization step, so its padding differs from sky only by its noise,
+which is low and uniform. Such pixels are searched, unless they are zeros far below the sky.
+See journal/decisions/lossy-input.md.
+"""
+
+from collections.abc import Callable, Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.pipeline.morphology import Box, Mask, dilate_mask, label_components
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
+
+_CELL_PIXELS = 4
+_ALERT_RADIUS_CELLS = 2
+_MAX_DITHER_SIGMA = 1.3
+_QUIET_WINDOWS = ((4, 4, 0.55), (1, 32, 0.55), (32, 1, 0.55), (8, 8, _MAX_DITHER_SIGMA))
+"""The height and width of a window, and a range of values in sigma that the sky never stays within there.
+
+The default dither of fpack spans 0.25 sigma.
+"""
+_MAX_DITHER_KURTOSIS = 2.3
+"""That of dither is 1.8. That of quiet sky, as beside a nebula, is 3."""
+_POOL_PIXELS = 64
+"""The side of the squares in which the majority of the windows decides whether they are uniform."""
+_CHUNK_PIXELS = 32
+_MIN_SKY_DISTANCE_SIGMA = 5
+_SAMPLE_ROW_COUNT = 32
+_SEGMENT_PIXELS = 128
+_SKY_PERCENTILE = 90
+"""Of the noise of the sampled segments, most of which may be padding."""
+
+
+@compile_loop
+def _flag_quiet_windows(pixels: Pixels, height: int, width: int, max_range: float) -> Mask:
+    """Divide `pixels` into windows, and return whether the values of each span less than `max_range`."""
+    is_quiet = np.empty((pixels.shape[0] // height, pixels.shape[1] // width), np.bool_)
+    for row in range(len(is_quiet)):
+        top, flags = row * height, is_quiet[row]
+        # Four pixels reject nearly every window of sky, in a loop without branches.
+        first, second = pixels[top], pixels[top + min(height - 1, 1), width // 4 :]
+        third, fourth = pixels[top + height // 2, width // 2 :], pixels[top + height - 1, width - 1 :]
+        for index in range(len(flags)):
+            left = np.uint64(index * width)
+            a, b, c, d = first[left], second[left], third[left], fourth[left]
+            flags[index] = max(max(a, b), max(c, d)) - min(min(a, b), min(c, d)) < max_range
+        for column in np.flatnonzero(flags):
+            low = high = first[column * width]
+            for offset in range(height * width):
+                value = pixels[top + offset // width, column * width + offset % width]
+                low, high = min(low, value), max(high, value)
+                if np.isnan(value) or not high - low < max_range:
+                    flags[column] = False
+                    break
+    return is_quiet
+
+
+def _sample_rows(pixels: Pixels) -> Pixels:
+    return pixels[:: max(len(pixels) // _SAMPLE_ROW_COUNT, 1)]
+
+
+def _split_chunks(values: Pixels, size: int) -> Pixels:
+    return values[: len(values) - len(values) % size].reshape(-1, size)
+
+
+def _measure_sky_noise(pixels: Pixels) -> float:
+    steps = np.abs(np.diff(_sample_rows(pixels)))
+    segments = np.sort(_split_chunks(steps[np.isfinite(steps)], _SEGMENT_PIXELS))
+    # The median difference of two Gaussian pixels is 0.95 sigma.
+    return float(np.percentile(segments[:, _SEGMENT_PIXELS // 2], _SKY_PERCENTILE)) if segments.size else 0
+
+
+def _measure_kurtosis(rows: Pixels) -> Pixels:
+    """Return that of each of `rows`, or NaN for a constant one."""
+    offsets = rows - rows[:, :1]
+    offsets /= np.abs(offsets).max(axis=1, keepdims=True)
+    squares = np.square(offsets - offsets.mean(axis=1, keepdims=True))
+    return np.asarray(np.square(squares).mean(axis=1) / squares.mean(axis=1) ** 2)
+
+
+def _find_dither(pixels: Pixels, noise: float, is_quantized: bool) -> Iterable[tuple[NDArray[np.intp], ...]]:
+    """Yield the rows and the columns of the cells whose pixels may be one value with dither."""
+    for height, width, max_sigma in _QUIET_WINDOWS:
+        is_quiet = _flag_quiet_windows(pixels, height, width, max_sigma * noise)
+        if not is_quiet.any():
+            continue
+        # A tight limit on the range would select the windows of quiet sky that happen to look uniform.
+        rows, columns = np.nonzero(_flag_quiet_windows(pixels, height, width, 2 * max_sigma * noise))
+        row_count, column_count = is_quiet.shape
+        windows = pixels[: row_count * height, : column_count * width].reshape(row_count, height, -1, width)
+        kurtosis = _measure_kurtosis(windows[rows, :, columns].reshape(len(rows), -1))
+        # Without quantization, equal values are the data's own, such as those of a saturated star.
+        votes = np.where(np.isnan(kurtosis), is_quantized, np.sign(_MAX_DITHER_KURTOSIS - kurtosis))
+        tops, lefts = rows * height, columns * width
+        pools = tops // _POOL_PIXELS * pixels.shape[1] + lefts // _POOL_PIXELS
+        is_uniform = is_quiet[rows, columns] & (votes != 0) & (np.bincount(pools, votes) > 0)[pools]
+        for dy in range(0, height, _CELL_PIXELS):
+            for dx in range(0, width, _CELL_PIXELS):
+                yield (tops[is_uniform] + dy) // _CELL_PIXELS, (lefts[is_uniform] + dx) // _CELL_PIXELS
+
+
+def _mask_dithered_zeros(pixels: Pixels, noise: float, cells: Mask) -> bool:
+    """Mask the dither around 0 that is connected to `cells`, if the sky is far from 0. Return whether any."""
+    is_zero, sample = np.abs(pixels) < _MAX_DITHER_SIGMA * noise, _sample_rows(pixels)
+    sky = sample[np.isfinite(sample) & (np.abs(sample) >= _MAX_DITHER_SIGMA * noise)]
+    if sky.size == 0 or np.median(sky) < _MIN_SKY_DISTANCE_SIGMA * noise:
+        return False
+    is_seed = (
+        is_zero & cells.repeat(_CELL_PIXELS, 0).repeat(_CELL_PIXELS, 1)[: len(pixels), : pixels.shape[1]]
+    )
+    labels, _ = label_components(is_zero)
+    is_padding = (np.bincount(labels[is_seed], minlength=labels.max() + 2) > 0)[labels]
+    chunks = _split_chunks(pixels[is_padding], _CHUNK_PIXELS)
+    if chunks.size == 0 or not np.median(_measure_kurtosis(chunks)) < _MAX_DITHER_KURTOSIS:
+        return False
+    if not 0.4 < np.mean(chunks < 0) < 0.6:
+        return False
+    pixels[is_padding] = np.nan
+    return True
+
+
+class LossyRegions:
+    """The doubtful pixels of one image, in cells of _CELL_PIXELS a side."""
+
+    def __init__(self, shape: tuple[int, ...], boxes: Iterable[Box] = ()) -> None:
+        self._cells = np.zeros([-(-length // _CELL_PIXELS) for length in shape], np.bool_)
+        for box in boxes:
+            top, bottom, left, right = (bound // _CELL_PIXELS for bound in box)
+            self._cells[top : bottom + 1, left : right + 1] = True
+
+    def __bool__(self) -> bool:
+        return bool(self._cells.any())
+
+    def add_dithered_regions(self, pixels: Pixels, is_quantized: bool, has_noise: Callable[[], bool]) -> None:
+        """Add the unmasked pixels that may be padding, and mask those that are.
+
+        `has_noise` tells noise from the gradients of a simulated image, and is called only if needed.
+        """
+        noise = _measure_sky_noise(pixels)
+        with np.errstate(all="ignore"):
+            if noise and (cells := self._flag_dither(pixels, noise, is_quantized)).any() and has_noise():
+                if not is_quantized and _mask_dithered_zeros(pixels, noise, cells):
+                    cells = self._flag_dither(pixels, noise, is_quantized)
+                self._cells |= cells
+
+    def _flag_dither(self, pixels: Pixels, noise: float, is_quantized: bool) -> Mask:
+        cells = np.zeros_like(self._cells)
+        for indexes in _find_dither(pixels, noise, is_quantized):
+            cells[indexes] = True
+        return cells
+
+    def flag_positions(self, x: NDArray[np.float64], y: NDArray[np.float64]) -> Mask:
+        """Return whether a source at each position overlaps a doubtful pixel."""
+        if not (len(x) and self):
+            return np.zeros(len(x), np.bool_)
+        rows, columns = (
+            np.clip(values // _CELL_PIXELS, 0, length - 1).astype(np.intp)
+            for values, length in zip((y, x), self._cells.shape, strict=True)
+        )
+        return np.asarray(dilate_mask(self._cells, _ALERT_RADIUS_CELLS)[rows, columns])

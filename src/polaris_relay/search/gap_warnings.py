@@ -1,0 +1,167 @@
+"""Tells a search of a position from which images the absence of an alert means nothing.
+
+The test is conservative: a gap within a few percent of its size, or of the search's radius, counts too.
+See journal/decisions/footprints.md.
+"""
+
+import math
+from collections.abc import Sequence
+from functools import cached_property
+from typing import Any
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+from astropy import units
+from astropy.coordinates import Latitude, Longitude
+from cdshealpix.nested import neighbours
+from mocpy import MOC
+from numpy.typing import NDArray
+
+from polaris_relay.gateway.filters import AlertFilter
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, Integers, compute_cells
+from polaris_relay.gateway_api.sky_selections import MAX_ORDER
+from polaris_relay.model.batch import Corners, DetectorStatus
+from polaris_relay.model.batch_outcome import get_status_label
+from polaris_relay.model.repairs import OutcomeLookup, find_repaired_statuses, list_later_outcomes
+from polaris_relay.search.coverage import Coverage, convert_cone, cover_filter, find_cone_order
+from polaris_relay.search.gaps import WHOLE_SKY_DEGREES, Gap, Loss, enclose_points
+from polaris_relay.search.tables import GAP, GAP_RADIUS, IMAGE_ID, READOUT_TIME
+
+GAP_SCHEMA = pa.schema(
+    {IMAGE_ID: pa.string(), GAP: pa.binary()}
+    | dict.fromkeys((READOUT_TIME, "ra", "dec", GAP_RADIUS), pa.float64())
+)
+MAX_EXAMINED_GAPS = 2000
+"""Bounds the time of a search. Each further gap near its position is reported as possible."""
+_MAX_NAMED_IMAGES = 3
+_CELLS_PER_RADIUS = 32
+
+
+def _choose_order(radius: float) -> int:
+    return int(np.clip(math.ceil(math.log2(_CELLS_PER_RADIUS / math.radians(max(radius, 1e-5)))), 0, 24))
+
+
+def _create_circle(ra: float, dec: float, radius: float, order: int) -> Any:
+    if radius >= WHOLE_SKY_DEGREES:
+        return MOC.new_empty(0).complement()
+    center = Longitude(ra, "deg"), Latitude(dec, "deg")
+    return MOC.from_cone(*center, radius=max(radius, 1e-5) * units.deg, max_depth=order)
+
+
+def _create_polygon(corners: Corners) -> Any:
+    ra, dec = np.array(corners).T
+    order = _choose_order(enclose_points(corners)[2])
+    return MOC.from_polygon(Longitude(ra, "deg"), Latitude(dec, "deg"), max_depth=order)
+
+
+def _get_ranges(area: Any) -> Integers:
+    return np.asarray(area.to_depth29_ranges, np.int64).reshape(-1, 2).T
+
+
+def _cover_cone_closely(center: NDArray[np.float64], squared_chord: float) -> Integers:
+    ra, dec, radius = convert_cone(center, squared_chord)
+    return _get_ranges(_create_circle(ra, dec, radius, _choose_order(radius)))
+
+
+def _describe_images(losses_by_image: dict[str, list[Loss]]) -> str:
+    names = []
+    for image_id, (loss, *others) in list(losses_by_image.items())[:_MAX_NAMED_IMAGES]:
+        extension = "" if loss.extension is None else f" extension {loss.extension}"
+        more = f", and {len(others)} more" if others else ""
+        names.append(
+            f"{image_id} (detector {loss.detector}{extension} {get_status_label(loss.status)}{more})"
+        )
+    return ", ".join(names) + ", ..." * (len(losses_by_image) > _MAX_NAMED_IMAGES)
+
+
+class GapCollector:
+    def __init__(self, alert_filter: AlertFilter, selection_coverages: Sequence[Coverage]) -> None:
+        self._filter, self._selection_coverages = alert_filter, selection_coverages
+        self._tables: list[pa.Table] = []
+
+    @cached_property
+    def coverages(self) -> list[Coverage]:
+        """Empty unless the search is confined to a part of the sky."""
+        return [*filter(None, [cover_filter(self._filter, _cover_cone_closely)]), *self._selection_coverages]
+
+    def _flag_near_circles(self, ra: Any, dec: Any, radii: Any) -> NDArray[np.bool_]:
+        is_near = np.ones(len(radii), np.bool_)
+        orders = np.where(radii <= MAX_RADII[-1], find_cone_order(radii), -1)
+        cells = compute_cells(ra, dec)
+        for order in np.unique(orders[orders >= ORDERS[-1]]).tolist():
+            shift, rows = 2 * (MAX_ORDER - order), orders == order
+            firsts = neighbours(cells[rows] >> shift, order, num_threads=1).astype(np.int64) << shift
+            for coverage in self.coverages:
+                is_near[rows] &= coverage.intersects(firsts, firsts + (1 << shift) - 1).any(axis=1)
+        return is_near
+
+    def select_near_rows(self, table: pa.Table) -> pa.Table:
+        """Return the rows of `table`, which has GAP_SCHEMA, that may overlap the search."""
+        return table.filter(
+            self._flag_near_circles(*(table[name].to_numpy() for name in ("ra", "dec", GAP_RADIUS)))
+        )
+
+    def add_rows(self, table: pa.Table) -> None:
+        self._tables.append(table)
+
+    def _overlaps_search(self, gap: Gap) -> Steps[bool]:
+        ra, dec, radius = gap.compute_circle()
+        if gap.corners:
+            area = _create_polygon(gap.corners)
+        else:
+            area = _create_circle(ra, dec, radius, _choose_order(radius))
+        if gap.other_corners:
+            circles = np.array(list(map(enclose_points, gap.other_corners)))
+            for index in np.flatnonzero(self._flag_near_circles(*circles.T)).tolist():
+                yield
+                area = area.intersection(_create_polygon(gap.other_corners[index]).complement())
+        starts, stops = _get_ranges(area)
+        return all(coverage.intersects(starts, stops - 1).any() for coverage in self.coverages)
+
+    def list_warnings(self, earliest_time: float, get_outcome: OutcomeLookup) -> Steps[list[str]]:
+        """Describe the gaps from `earliest_time` on that no supplementary image has filled."""
+        if not self._tables:
+            return []
+        table = pa.concat_tables(self._tables)
+        table = table.filter(table[READOUT_TIME].to_numpy() >= earliest_time)
+        times, radii = table[READOUT_TIME].to_numpy(), table[GAP_RADIUS].to_numpy()
+        table = table.take(np.lexsort((-times, radii == WHOLE_SKY_DEGREES)))
+        located: dict[str, list[Loss]] = {}
+        unlocated: dict[str, list[Loss]] = {}
+        for row in table.slice(0, MAX_EXAMINED_GAPS).select([IMAGE_ID, GAP]).to_pylist():
+            yield
+            gap = msgspec.msgpack.decode(row[GAP], type=Gap)
+            losses = _remove_repaired(row[IMAGE_ID], gap.losses, get_outcome)
+            if losses and (yield from self._overlaps_search(gap)):
+                (located if gap.corners else unlocated).setdefault(row[IMAGE_ID], []).extend(losses)
+        warnings = [
+            f"alerts {text} in {len(images):,} image{'s' * (len(images) > 1)}: {_describe_images(images)}"
+            for images, text in (
+                (located, "are absent where a detector covers the searched sky"),
+                (unlocated, "may be absent, because a detector without a result has unknown corners,"),
+            )
+            if images
+        ]
+        if (count := len(table) - MAX_EXAMINED_GAPS) > 0:
+            warnings.append(
+                f"{count:,} more detectors without a result are not examined: narrow the time range"
+            )
+        return warnings
+
+
+def _remove_repaired(image_id: str, losses: Sequence[Loss], get_outcome: OutcomeLookup) -> list[Loss]:
+    if not (later := list_later_outcomes(image_id, get_outcome)):
+        return list(losses)
+    completed = {name for outcome in later for name in outcome.completed_files}
+    statuses = find_repaired_statuses(image_id, get_outcome(image_id), get_outcome)
+
+    def is_repaired(loss: Loss) -> bool:
+        # No supplementary image supplies an absent extension, or the alerts of a truncated detector.
+        is_final = loss.status is DetectorStatus.TRUNCATED or (
+            loss.status is DetectorStatus.MISSING and loss.extension
+        )
+        return loss.status in statuses or (loss.file_name in completed and not is_final)
+
+    return [loss for loss in losses if not is_repaired(loss)]

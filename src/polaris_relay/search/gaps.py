@@ -1,0 +1,73 @@
+"""The parts of an image that lack alerts, because a detector is failed, missing, skipped or truncated.
+
+The index stores each gap as a row beside the alerts, so that a search reads only those of its time range.
+"""
+
+import math
+from collections.abc import Iterator, Sequence
+
+import msgspec
+import numpy as np
+
+from polaris_relay.gateway.columns import compute_unit_vectors
+from polaris_relay.gateway_api.stream import list_footprints
+from polaris_relay.model.batch import Batch, Corners, DetectorResult, DetectorStatus
+from polaris_relay.model.manifest import BatchManifest
+
+WHOLE_SKY_DEGREES = 180.0
+_MAX_SPACING_RADII = 3
+"""The centers of adjacent detectors are assumed to be at most 1.5 diagonals apart."""
+
+
+class Loss(msgspec.Struct, frozen=True, array_like=True):
+    detector: str
+    extension: str | None
+    status: DetectorStatus
+    file_name: str
+
+
+class Gap(msgspec.Struct, frozen=True, array_like=True):
+    losses: tuple[Loss, ...]
+    """One with `corners`, or else all of the image whose corners are unknown."""
+    corners: Corners | None
+    other_corners: tuple[Corners, ...] = ()
+    """Without `corners`, the detectors whose positions are known. The gap lies beside them."""
+
+    def compute_circle(self) -> tuple[float, float, float]:
+        """Return the ra, dec and radius in degrees of a circle that contains the gap."""
+        if self.corners:
+            return enclose_points(self.corners)
+        if not self.other_corners:
+            return 0.0, 0.0, WHOLE_SKY_DEGREES
+        ra, dec, radius = enclose_points([point for corners in self.other_corners for point in corners])
+        spacing = _MAX_SPACING_RADII * max(enclose_points(corners)[2] for corners in self.other_corners)
+        return ra, dec, min(radius + spacing * len(self.losses), WHOLE_SKY_DEGREES)
+
+
+def enclose_points(points: Sequence[tuple[float, float]]) -> tuple[float, float, float]:
+    """Return the ra, dec and radius in degrees of a circle that contains `points`."""
+    vectors = compute_unit_vectors(*np.array(points).T)
+    x, y, z = vectors.sum(axis=1)
+    ra, dec = math.degrees(math.atan2(y, x)) % 360, math.degrees(math.atan2(z, math.hypot(x, y)))
+    chord = np.linalg.norm(vectors - compute_unit_vectors(np.array([ra]), np.array([dec])), axis=0).max()
+    return ra, dec, math.degrees(2 * math.asin(min(chord / 2, 1)))
+
+
+def list_gaps(manifest: BatchManifest, batch: Batch) -> Iterator[Gap]:
+    file_names = {entry.detector: entry.file.name for entry in manifest.batch_entries if entry.detector}
+    skipped = file_names.keys() - {result.detector for result in batch.results}
+    results = [*batch.results]
+    if manifest.exposure.is_science:
+        results += (DetectorResult(detector, DetectorStatus.NO_REFERENCE) for detector in sorted(skipped))
+    footprints, unlocated = list_footprints(results), []
+    for item in footprints:
+        if item.status is not DetectorStatus.OK:
+            loss = Loss(
+                item.detector, item.extension, item.status, file_names.get(item.detector, item.detector)
+            )
+            if item.corners:
+                yield Gap((loss,), item.corners)
+            else:
+                unlocated.append(loss)
+    if unlocated:
+        yield Gap(tuple(unlocated), None, tuple(item.corners for item in footprints if item.corners))
