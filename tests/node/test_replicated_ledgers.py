@@ -10,6 +10,7 @@ from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.testbed.network.conditions import LinkChange
+from tests.deployment.loopback import run_polaris
 from tests.node.test_site_faults import TIMEOUT_S, run_survey
 
 pytestmark = pytest.mark.slow
@@ -35,6 +36,13 @@ async def wait_for_ledger(cluster, ledger, predicate):
         await cluster.wait_until_ready(ledger)
         while not predicate(await operator.get_ledger_status(ledger)):
             await asyncio.sleep(0.1)
+
+
+async def wait_for_attestation_hint(cluster, *image_ids):
+    def has_hints(status):
+        return all("`polaris attest --yes`" in status.commit_waits.get(item, "") for item in image_ids)
+
+    await wait_for_status(cluster, "summit", has_hints)
 
 
 async def receive_batches(survey, image_count):
@@ -63,6 +71,14 @@ async def test_images_commit_after_restarts_while_main_is_unreachable(tiny_clust
         await cluster.kill_nodes("summit-ledger")
         await cluster.start_nodes("summit-ledger")
         await change_links(cluster, ["summit-base"], "up")
+        await survey.observe_image()
+        await wait_for_attestation_hint(cluster, "image-1", "image-2")
+        output = await asyncio.to_thread(run_polaris, "status", "image-1", "--config", cluster.config_path)
+        assert "polaris attest --yes" in " ".join(output.split())
+        arguments = "attest", "--config", cluster.config_path
+        assert "two batches" in await asyncio.to_thread(run_polaris, *arguments, expected_status=2)
+        await wait_for_attestation_hint(cluster, "image-1", "image-2")
+        assert "summit-ledger: attested" in await asyncio.to_thread(run_polaris, *arguments, "--yes")
         assert await receive_batches(survey, 2) == {"image-1", "image-2"}
 
         await cluster.kill_nodes("base-ledger")
@@ -70,7 +86,7 @@ async def test_images_commit_after_restarts_while_main_is_unreachable(tiny_clust
             await survey.submit_image()
         shutil.rmtree(*cluster.list_data_directories("base-ledger"))
         await cluster.start_nodes("base-ledger")
-        assert await receive_batches(survey, 2) == {"image-3", "image-4"}
+        assert await receive_batches(survey, 2) == {"image-4", "image-5"}
         for site in ("summit", "base"):
             assert not (await wait_for_status(cluster, site, lambda status: True)).is_recovered
 
@@ -124,7 +140,16 @@ async def test_destroyed_summit_and_destroyed_base_are_rebuilt_in_an_ocean_outag
             for directory in cluster.list_data_directories(site):
                 shutil.rmtree(directory)
             await cluster.start_nodes(site)
-            await survey.receive_batch(image)
-            await survey.observe_image()
-            for ledger in cluster.config.list_ledgers(site):  # The loss must end before the next begins.
+            ledgers = cluster.config.list_ledgers(site)
+            if site == "base":
+                await survey.receive_batch(image)
+            for ledger in ledgers:
                 await wait_for_ledger(cluster, ledger, lambda status: status.unrecovered_sites == ["main"])
+            await survey.observe_image()
+            if site == "summit":  # It has lost its votes, so only main knows whether the image has a batch.
+                await wait_for_attestation_hint(cluster, image_id)
+                await change_links(cluster, OCEAN_LINKS, "up")
+                await survey.receive_batch(image)
+                for ledger in ledgers:
+                    await wait_for_ledger(cluster, ledger, lambda status: status.is_recovered)
+                await change_links(cluster, OCEAN_LINKS, "blackhole")

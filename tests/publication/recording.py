@@ -89,3 +89,12 @@ class RecordingCluster(ScriptedCluster):
         stores = [self.gateways[name].batches for name in gateways]
         self.wait_until(lambda: all(store.find_header(image_id) for store in stores), "the batch")
         return self.checker.published[image_id].summary.processing_site, self.scheduler.now - start_time
+
+    def wait_for_attestation(self):
+        """Check that no batch is committed for longer than a change of partner takes, and then attest."""
+        published = dict(self.checker.published)
+        self.scheduler.advance_clock(20.0)
+        assert self.checker.published == published
+        for ledger in self.camera.ledgers:
+            if ledger.is_responsive:
+                ledger.attest_disks()

@@ -113,7 +113,6 @@ def test_quarantined_batch_does_not_reopen_its_register(summit_loses_disk):
     assert {outgoing.destination for _, outgoing in cluster.list_messages(PrepareRequest)} == {
         SUMMIT,
         BASE,
-        MAIN,
     }
     assert not cluster.list_messages(AcceptRequest)
     cluster.network.filters.clear()

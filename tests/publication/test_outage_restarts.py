@@ -16,9 +16,7 @@ from polaris_relay.protocol.publication_messages import (
     CatchUpRequest,
     Register,
 )
-from polaris_relay.publication.membership import Membership
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
-from polaris_relay.testbed.simulation.counterexamples import _commit_under_old_release
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 
 
@@ -58,13 +56,14 @@ def test_images_read_out_while_base_is_down_commit_when_it_returns(loses_disk):
 
 
 @pytest.mark.parametrize("relay_count", [1, 2])
-def test_backlog_commits_after_a_restart_of_the_summit_ledger(relay_count):
+def test_backlog_commits_after_a_restart_of_the_summit_ledger_and_an_attestation(relay_count):
     cluster = RecordingCluster(Scope.SYSTEM, relay_count=relay_count)
     cluster.cut_links(*OCEAN_LINKS, "summit-base")
     cluster.advance_past_failover()
     submit_images(cluster)
     cluster.restart_ledger(SUMMIT)
     cluster.cut_links(*OCEAN_LINKS)
+    cluster.wait_for_attestation()
     wait_for_batches(cluster)
 
 
@@ -77,7 +76,9 @@ def test_backlog_commits_after_a_restart_of_the_summit_ledger(relay_count):
     ],
 )
 @pytest.mark.parametrize("has_dead_hosts", [False, True])
-def test_old_and_new_images_commit_after_a_power_cut_in_an_ocean_outage(late_ledgers, has_dead_hosts):
+def test_new_images_commit_after_a_power_cut_in_an_ocean_outage_and_old_ones_after_an_attestation(
+    late_ledgers, has_dead_hosts
+):
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3, relay_count=3)
     accepts = cluster.network.add_filter(AcceptRequest)
     submit_images(cluster)
@@ -91,8 +92,11 @@ def test_old_and_new_images_commit_after_a_power_cut_in_an_ocean_outage(late_led
     cluster.network.filters.remove(accepts)
     for process in processes:
         cluster.scheduler.call_later(8.0 if process.name in late_ledgers else 0.0, process.start_process)
-    cluster.scheduler.advance_clock(0.01)
-    cluster.submit_object()
+    cluster.scheduler.advance_clock(8.1)
+    image_id = cluster.submit_object().key.object_id
+    cluster.wait_until(lambda: cluster.gateways[BASE_GATEWAY].batches.find_header(image_id), "the batch", 7.0)
+    assert cluster.checker.published.keys() == {image_id}
+    cluster.wait_for_attestation()
     wait_for_batches(cluster, timeout_s=15.0)
 
 
@@ -123,7 +127,7 @@ def test_rebuilt_site_commits_a_waiting_image_while_each_other_site_has_a_dead_h
         cluster.replace_dead_hosts(*cluster.config.list_ledgers(site))
     for process in cluster.list_site_processes(site):
         process.start_process()
-    if site == "summit" and is_replaced:  # New hosts have no vote logs, and `main` may have committed the ID.
+    if site == "summit":  # It has lost its votes, and `main` may have committed the ID.
         cluster.scheduler.advance_clock(15.0)
         assert not cluster.checker.published
         cluster.cut_links()
@@ -195,14 +199,11 @@ def test_status_names_the_partner_the_cause_and_the_remedy():
     assert get_site_status(cluster.ledgers[SUMMIT].machine, cluster.scheduler.now).commit_waits == {}
 
 
-def test_image_without_a_token_waits_for_all_three_sites():
+def test_image_without_a_token_commits_at_once_with_base_in_an_ocean_outage():
     cluster = RecordingCluster(Scope.SYSTEM)
     cluster.cut_links(*OCEAN_LINKS)
-    cluster.camera.resubmit_object(submission := cluster.camera.create_submission())
-    cluster.advance_past_failover()
-    assert not cluster.checker.published
-    reason = get_waiting_reason(cluster, SUMMIT, submission)
-    assert "it has no partner" in reason and "it waits for a route to main" in reason
+    cluster.camera.resubmit_object(cluster.camera.create_submission())
+    wait_for_batches(cluster, timeout_s=5.0)
     cluster.cut_links()
     cluster.wait_for_convergence()
 
@@ -250,23 +251,6 @@ def test_other_site_finishes_the_ballot_of_a_dead_partner(partner, ledger, is_su
     assert cluster.checker.published == {image_id: expected_header}
 
 
-def test_no_site_replaces_the_partner_while_the_summit_runs_a_release_without_a_vote_log(monkeypatch):
-    create_origin = Membership.create_origin
-
-    def create_old_summit_origin(membership):
-        origin = create_origin(membership)
-        return msgspec.structs.replace(origin, supports_vote_log=origin.ledger != SUMMIT)
-
-    monkeypatch.setattr(Membership, "create_origin", create_old_summit_origin)
-    cluster = RecordingCluster()
-    cluster.ledgers[BASE].crash_process()
-    cluster.submit_image_once(Partner.STANDBY)
-    cluster.scheduler.advance_clock(30.0)
-    assert not cluster.checker.published
-    monkeypatch.undo()
-    cluster.wait_for_commit()
-
-
 @pytest.mark.parametrize("ledger_count", [1, 3])
 @pytest.mark.parametrize("absent_site", ["base", "main"])
 def test_resubmitted_image_commits_without_the_absent_site(absent_site, ledger_count):
@@ -274,26 +258,23 @@ def test_resubmitted_image_commits_without_the_absent_site(absent_site, ledger_c
     for process in cluster.list_site_processes(absent_site):
         process.crash_process()
     cluster.camera.resubmit_object(cluster.camera.create_submission())
-    cluster.scheduler.advance_clock(25.0)
-    assert not cluster.checker.published
     cluster.wait_until(lambda: cluster.checker.published, "the batch", timeout_s=15.0)
 
 
-@pytest.mark.parametrize(("emptied_ledger", "absent_ledger"), [(BASE, MAIN), (MAIN, BASE)])
-def test_image_that_release_0_4_committed_without_the_summit_gets_no_second_batch(
-    emptied_ledger, absent_ledger
+@pytest.mark.parametrize("is_replaced", [False, True])
+@pytest.mark.parametrize("ledger_count", [1, 3])
+def test_resubmitted_image_commits_after_base_has_lost_its_disks_in_an_ocean_outage(
+    ledger_count, is_replaced
 ):
-    cluster = RecordingCluster()
-    _commit_under_old_release(cluster)
-    cluster.ledgers[absent_ledger].crash_process()
-    cluster.scheduler.advance_clock(1.0)
-    cluster.lose_disk(emptied_ledger)
-    cluster.connect_only(SUMMIT, emptied_ledger)
-    cluster.scheduler.advance_clock(60.0)
-    assert not cluster.ledgers[emptied_ledger].batches.sequences
-    cluster.network.filters.clear()
-    cluster.ledgers[absent_ledger].start_process()
-    cluster.wait_until(lambda: cluster.ledgers[emptied_ledger].batches.sequences, "the committed batch")
+    cluster = RecordingCluster(ledger_count=ledger_count)
+    cluster.publish_image()
+    cluster.cut_links(*OCEAN_LINKS)
+    for name in cluster.config.list_ledgers("base"):
+        cluster.lose_disk(name)
+    if is_replaced:
+        cluster.replace_dead_hosts(*cluster.config.list_ledgers("base"))
+    cluster.camera.resubmit_object(cluster.camera.create_submission())
+    cluster.wait_until(lambda: len(cluster.checker.published) == 2, "the batch", 15.0)
 
 
 @pytest.mark.parametrize("is_inbound_cut", [False, True])

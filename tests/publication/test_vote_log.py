@@ -1,6 +1,5 @@
 """The summit's vote log: rivals with different partners, and the waits that it causes. Times are virtual."""
 
-import contextlib
 import copy
 from unittest.mock import Mock
 
@@ -18,7 +17,6 @@ from polaris_relay.protocol.publication_messages import (
 )
 from polaris_relay.publication import vote_log
 from polaris_relay.security.generations import MembershipRecords
-from polaris_relay.storage.register_store import REGISTER_FILE_NAME, FileRegisterStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
@@ -69,8 +67,10 @@ def test_rebuild_covers_every_page_of_decisions_before_the_batches_arrive(monkey
     cluster.advance_past_failover()
     cluster.cut_links(*OCEAN_LINKS)
     cluster.lose_disk(SUMMIT)
-    log = cluster.ledgers[SUMMIT].machine.publisher._voter.vote_log
-    assert [log.record_vote(Partner.STANDBY, f"image-{index}") for index in range(6)] == [False] * 5 + [True]
+    log = cluster.ledgers[SUMMIT].machine.publisher.vote_log
+    incarnations = [cluster.ledgers[SUMMIT].machine.incarnation]
+    votes = [log.record_vote(Partner.STANDBY, f"image-{index}", incarnations) for index in range(6)]
+    assert votes == [False] * 5 + [True]
     cluster.publish_image([BASE_GATEWAY])
 
 
@@ -96,7 +96,7 @@ def test_two_intact_siblings_commit_while_a_replacement_lacks_its_log():
     assert cluster.publish_image([BASE_GATEWAY])[1] < 5.0
 
 
-def test_rejected_ballot_of_the_absent_partner_causes_no_wait_after_a_restart():
+def test_rejected_ballot_of_the_absent_partner_causes_no_wait_after_an_attestation():
     cluster = RecordingCluster()
     prepares = cluster.network.add_filter(PrepareRequest, source=BASE, destination=SUMMIT)
     accepts = cluster.network.add_filter(AcceptRequest, destination=SUMMIT)
@@ -108,6 +108,7 @@ def test_rejected_ballot_of_the_absent_partner_causes_no_wait_after_a_restart():
     cluster.wait_until(lambda: cluster.list_messages(VoteRejection), "the rejection")
     cluster.restart_ledger(SUMMIT)
     cluster.network.filters.remove(accepts)
+    cluster.wait_for_attestation()
     cluster.wait_for_commit()
 
 
@@ -123,23 +124,20 @@ def test_ledger_abstains_until_it_can_write_its_log():
     cluster.wait_for_convergence()
 
 
-def test_vote_of_release_0_5_after_a_downgrade_invalidates_the_log_once(tmp_path):
+def test_log_of_release_0_6_stays_complete_and_keeps_its_entries(tmp_path):
     config = plan_cluster(ClusterOptions()).config
-    config = replace(config, settings=replace(config.settings, credentials_directory=str(tmp_path)))
-
-    def restart_and_vote(is_synchronized):
-        catch_ups = dict.fromkeys(config.processing_sites, Mock(is_synchronized=is_synchronized))
-        batches = Mock(list_decided_ids=lambda *arguments: [])
-        with contextlib.closing(FileRegisterStore(tmp_path, preallocated_bytes=65536)) as registers:
-            log = vote_log.VoteLog(config, SUMMIT, MembershipRecords(config), catch_ups, registers, batches)
-            log.advance_rebuild()
-            registers.commit()
-            return log.record_vote(Partner.STANDBY, "image")
-
-    for _ in range(2):
-        assert list(map(restart_and_vote, [False, False, True, False, False])) == [False] * 2 + [True] * 3
-        with (tmp_path / REGISTER_FILE_NAME).open("r+b") as stream:
-            stream.write(bytes(16))  # Release 0.5.0 does this with each vote.
+    records = MembershipRecords(
+        replace(config, settings=replace(config.settings, credentials_directory=str(tmp_path)))
+    )
+    entries = ["complete/standby", "complete/primary", "standby/first", "primary/second"]
+    assert records.open_log(SUMMIT, "votes-0").add_keys(entries)
+    replicas = Mock(node_name=SUMMIT, incarnation=b"new")
+    catch_ups = dict.fromkeys(config.processing_sites, Mock(is_synchronized=False))
+    for expected in ([False, False, True], [False, False, False]):
+        log = vote_log.VoteLog(config, replicas, records, catch_ups, Mock(), Mock())
+        for partner in Partner:
+            votes = [log.record_vote(partner, name, [b"new"]) for name in ("first", "second", "third")]
+            assert votes == expected
 
 
 def test_summit_host_that_is_restored_to_its_promise_gives_no_second_batch():

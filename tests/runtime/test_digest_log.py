@@ -93,3 +93,10 @@ def test_year_of_images_needs_about_eight_bytes_each(path):
     tracemalloc.stop()
     assert max(memory_bytes, path.stat().st_size) < 10 * len(keys)
     assert all(key in log and f"{key}x" not in log for key in keys[::100])
+
+
+def test_log_distinguishes_the_keys_that_it_had_when_it_was_opened(path):
+    assert FileDigestLog(path).add_keys(["old"])
+    log, new_keys = FileDigestLog(path), [f"new-{index}" for index in range(20_000)]
+    assert log.add_keys(new_keys)
+    assert log.had_key_when_opened("old") and not any(map(log.had_key_when_opened, new_keys))

@@ -2,9 +2,11 @@
 
 import pytest
 
-from polaris_relay.model.partner import Partner, encode_token
+from polaris_relay.model.partner import Partner
+from polaris_relay.protocol.custody_messages import ManifestDelivery
 from polaris_relay.testbed.simulation.checker import PromiseViolationError, SafetyChecker
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
+from polaris_relay.testbed.simulation.ledger_process import create_token
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 from tests.references.test_simulated_references import replace_disks
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links
@@ -13,7 +15,7 @@ from tests.simulation.test_rival_sidecar import create_exposures, empty_isolated
 
 def commit_exposure(cluster, submission, partner, ledger):
     cluster.connect_only(SUMMIT, ledger)
-    submission.token, submission.is_first = encode_token(bytes(16), partner), False
+    submission.token, submission.is_first = create_token(cluster.camera.ledgers, partner), False
     for _ in range(20):
         cluster.camera.submit_once(submission)
         cluster.scheduler.advance_clock(1.0)
@@ -25,7 +27,7 @@ def test_exposure_with_a_batch_at_another_site_gets_no_rival_image(monkeypatch, 
     """For `isolation_s`, `base` has both manifests and hears of no batch of `main`."""
     monkeypatch.setattr(SafetyChecker, "check_publication", lambda *arguments: None)
     cluster, first, second = create_exposures()
-    with inject_bug(SeededBug.NO_VOTE_LOG):
+    with inject_bug(SeededBug.NO_VOTE_LOG), inject_bug(SeededBug.NO_FRESHNESS):
         cluster.ledgers[BASE].crash_process()
         commit_exposure(cluster, first, Partner.PRIMARY, MAIN)
         cut_links(cluster, OCEAN_LINKS)
@@ -59,6 +61,12 @@ def test_rival_image_commits_after_a_restart_of_base_in_an_ocean_outage(partner)
     commit_exposure(cluster, first, Partner.STANDBY, BASE)
     empty_isolated_summit(cluster)
     commit_exposure(cluster, second, partner, BASE)
+    manifests = cluster.network.add_filter(ManifestDelivery)
+    cluster.connect_only(SUMMIT, BASE, MAIN)
+    cut_links(cluster, [])
+    cluster.wait_for_recovery(SUMMIT)
+    cluster.connect_only(SUMMIT, BASE)
     cluster.restart_ledger(BASE)
     cut_links(cluster, OCEAN_LINKS)
+    cluster.network.filters.remove(manifests)
     cluster.wait_until(lambda: len(cluster.checker.published) == 2, "the rival image", 20.0)

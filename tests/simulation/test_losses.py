@@ -64,6 +64,7 @@ def test_restart_in_an_outage_does_not_fail_a_detector_whose_file_main_holds(
 ):
     """The batch waits for half of `deadline_s`, and at least 30 s for the file of a saved image."""
     cluster, _ = restart_in_outage(is_catalog_lost, is_corrupted_early, deadline_s=deadline_s)
+    cluster.ledgers[SUMMIT].attest_disks()
     advance_without_losses(cluster, outage_s)
     cut_links(cluster, [])
     cluster.wait_for_commit()
@@ -79,6 +80,7 @@ def test_restart_in_an_outage_loses_no_alerts_of_a_file_that_main_holds(is_catal
     """The outage outlasts the deadline, which the other detector must meet."""
     cluster, submission = restart_in_outage(is_catalog_lost, is_corrupted_early)
     image_id = submission.key.object_id
+    cluster.ledgers[SUMMIT].attest_disks()
     advance_without_losses(cluster, 30.0)
     assert not cluster.checker.published
     cluster.checker.failing_files.add(submission.files["D0.fits"])

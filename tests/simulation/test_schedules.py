@@ -6,7 +6,7 @@ import sys
 import pytest
 
 from polaris_relay.testbed.simulation.cluster import Scope
-from polaris_relay.testbed.simulation.schedule import run_schedule
+from polaris_relay.testbed.simulation.schedule import run_rollback_schedule, run_schedule
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug
 
 
@@ -31,7 +31,6 @@ def test_random_fault_schedules_keep_every_promise(scope, schedule_count):
         (SeededBug.STORE_RECEIPTS, Scope.SYSTEM, "keeps a receipt"),
         (SeededBug.PUBLISH_BEFORE_COMMIT, Scope.SYSTEM, "P3"),
         (SeededBug.MERGE_WITHOUT_BYTES, Scope.COMMIT, "P3"),
-        (SeededBug.NO_VOTE_LOG, Scope.COMMIT, "P3"),
     ],
 )
 def test_random_schedules_detect_a_seeded_bug(bug, scope, expected):
@@ -39,6 +38,28 @@ def test_random_schedules_detect_a_seeded_bug(bug, scope, expected):
     failure = next(result for result in results if result.violation)
     assert expected in failure.violation
     assert run_schedule(failure.seed, scope).violation is None
+
+
+def test_schedules_with_a_restored_summit_host_keep_every_promise():
+    results = [run_rollback_schedule(seed) for seed in range(100)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert sum(bool(result.counts.get("summit_host_rollback")) for result in results) >= 95
+
+
+@pytest.mark.parametrize(
+    "bug",
+    [
+        SeededBug.NO_VOTE_LOG,
+        SeededBug.NO_FRESHNESS,
+        SeededBug.MISSING_TOKEN_IS_FRESH,
+        SeededBug.FRESHNESS_ONLY_FOR_MAIN,
+    ],
+)
+def test_schedules_with_a_restored_summit_host_detect_a_seeded_bug(bug):
+    results = (run_rollback_schedule(seed, bug) for seed in range(300))
+    failure = next(result for result in results if result.violation)
+    assert "P3: two batches" in failure.violation
+    assert run_rollback_schedule(failure.seed).violation is None
 
 
 def test_seed_replays_the_same_trace_in_processes_with_different_hash_seeds():

@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Iterable
+from functools import partial
 from typing import Annotated
 
 import typer
@@ -12,7 +13,7 @@ from polaris_relay.runtime.host import get_core_count
 from polaris_relay.testbed.simulation.campaign import CampaignReport, run_schedules, summarize_results
 from polaris_relay.testbed.simulation.cluster import Scope
 from polaris_relay.testbed.simulation.extra_faults import ExtraFault
-from polaris_relay.testbed.simulation.schedule import ScheduleResult, run_schedule
+from polaris_relay.testbed.simulation.schedule import ScheduleResult, run_rollback_schedule, run_schedule
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug
 
 _MAX_PRINTED_VIOLATIONS = 20
@@ -33,6 +34,10 @@ def run_simulation(
     extra_fault: Annotated[
         ExtraFault | None, typer.Option(help="End every whole-system schedule with this fault.")
     ] = None,
+    host_rollback: Annotated[
+        bool,
+        typer.Option("--host-rollback", help="Run short commit schedules that each restore summit hosts."),
+    ] = False,
     process_count: Annotated[
         int | None, typer.Option("--processes", min=1, help="Worker processes. Defaults to the core count.")
     ] = None,
@@ -42,22 +47,29 @@ def run_simulation(
     as_json: JsonOption = False,
 ) -> None:
     """Run the production state machines under random faults, and check P1, P2, P3 and progress."""
+    scope = Scope.COMMIT if host_rollback else scope
     if extra_fault and scope is not Scope.SYSTEM:
         raise typer.BadParameter(f"--extra-fault needs --scope {Scope.SYSTEM}, got --scope {scope}")
     seeds = range(seed, seed + schedule_count)
+    run_seed = (
+        partial(run_rollback_schedule, bug=bug)
+        if host_rollback
+        else partial(run_schedule, scope=scope, bug=bug, extra_fault=extra_fault)
+    )
     results: Iterable[ScheduleResult]
     if trace:
         logging.disable()
-        results = [run_schedule(seed, scope, bug, typer.echo, extra_fault)]
+        results = [run_seed(seed, write_trace=typer.echo)]
     else:
-        results = run_schedules(seeds, scope, bug, process_count or get_core_count(), extra_fault)
+        results = run_schedules(seeds, run_seed, process_count or get_core_count())
     with show_progress("Simulating") as update_progress:
         report = summarize_results(results, lambda count: update_progress(count, schedule_count))
     if as_json:
         print_json(report)
     else:
         options = {"--scope": scope, "--bug": bug, "--extra-fault": extra_fault}
-        arguments = (f"{name} {value}" for name, value in options.items() if value)
+        arguments = [f"{name} {value}" for name, value in options.items() if value]
+        arguments += ["--host-rollback"] * host_rollback
         _print_report(report, f"polaris simulate {' '.join(arguments)}")
     if report.violations:
         raise typer.Exit(1)

@@ -14,8 +14,6 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.protocol.network import Message, Priority
 
 MAX_BATCHES_PER_REQUEST = 32
-COMMIT_PROTOCOL_VERSION = 2
-"""Version 1 is that of releases 0.3 and 0.4. Neither version decodes the other's votes."""
 
 
 class BatchHeader(msgspec.Struct, frozen=True, array_like=True):
@@ -98,7 +96,8 @@ class VoterHeartbeat(Message, frozen=True):
     is_recovered: bool = False
     is_writable: bool = True
     """False while the sender cannot store batches or manifests."""
-    protocol_version: int = 1
+    protocol_version: int = 2
+    """A ledger of release 0.6.0 sends no candidate to a peer with a lower value."""
     silent_sites: tuple[str, ...] = ()
     """Of the sites that can share a quorum of two with the sender, those whose majority it does not hear."""
     abstaining_ledgers: tuple[str, ...] = ()
@@ -129,8 +128,8 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     """The number of ledgers at its site."""
     generations: dict[str, int]
     """The generation of each voter that it knows to have been replaced."""
-    supports_vote_log: bool = False
-    """False from a release before 0.6.0, whose summit ledgers can forget a vote with the other partner."""
+    supports_vote_log: bool = True
+    """A ledger of release 0.6.0 ignores some votes without it."""
 
 
 class PrepareRequest(Message, frozen=True):
@@ -138,11 +137,11 @@ class PrepareRequest(Message, frozen=True):
     number: int
     """Unique for the origin's incarnation. A reply echoes both, as `number` and `requester`."""
     partner: Partner | None
-    """Determines the sites of the ballot's quorum."""
+    """The proposing site. Release 0.6.0 sends None in a ballot of all three sites."""
     image_id: str
     ballot: Ballot
-    needs_synchronization: bool = False
-    """Only ledgers that are synchronized with the site outside the quorum may vote."""
+    incarnations: tuple[bytes, ...] = ()
+    """The summit processes that each of the image's manifests names."""
 
 
 class AcceptRequest(Message, frozen=True):
@@ -154,7 +153,7 @@ class AcceptRequest(Message, frozen=True):
     proposal: Proposal
     batch: CommittedBatch | None
     """None in a repeat."""
-    needs_synchronization: bool = False
+    incarnations: tuple[bytes, ...] = ()
 
     @property
     def ballot(self) -> Ballot:

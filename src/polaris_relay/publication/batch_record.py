@@ -4,9 +4,9 @@ The record is outside the data directory. Only the completeness of answers depen
 
 Invariants:
 - It is created only when the ledger has recovered from each site with which its own site forms a quorum.
-- It lists each value before the ledger accepts it in a ballot with a partner, and each batch on which the
-  ledger has voted before the ledger passes that batch on.
-- A record that cannot be updated is deleted. While that fails too, the ledger abstains from such ballots.
+- It lists each value before the ledger accepts it, and each batch on which the ledger has voted before
+  the ledger passes that batch on.
+- A record that cannot be updated is deleted. While that fails too, the ledger abstains.
 """
 
 import contextlib

@@ -46,8 +46,6 @@ class CandidateSender:
         if not replicas.is_active or not replicas.has_majority(self._site):
             return
         ledger = replicas.get_active_ledger(self._site)
-        if replicas.runs_older_protocol(ledger):
-            return
         if (value := self.value) is None:
             self.value = value = Value.from_batch(self._create_batch())
             reference = BatchReference.from_batch(value.batch)

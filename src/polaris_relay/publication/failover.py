@@ -83,9 +83,7 @@ class FailoverPolicy:
     def send_reports(self) -> None:
         counts, self._unreported_counts = self._unreported_counts, {}
         replicas = self._replicas
-        if replicas.is_active and not replicas.runs_older_protocol(
-            replicas.get_active_ledger(self._standby_site)
-        ):
+        if replicas.is_active:
             for image_id, result_count in counts.items():
                 for ledger in replicas.list_live_ledgers(self._standby_site):
                     self._outbox.send(ledger, ResultProgress(image_id, result_count))

@@ -27,15 +27,8 @@ def is_majority(site_sizes: Collection[int]) -> bool:
 
 class Membership:
     def __init__(
-        self,
-        config: ClusterConfig,
-        node_name: str,
-        incarnation: bytes,
-        generations: GenerationTable,
-        *,
-        has_run_before: bool,
+        self, config: ClusterConfig, node_name: str, incarnation: bytes, generations: GenerationTable
     ) -> None:
-        """`has_run_before` is true for a ledger of release 0.4, which recorded no joins."""
         node = config.nodes[node_name]
         self.voters = list_voters(config)
         self.other_sites = [site for site in list_voting_sites(config) if site != node.site]
@@ -51,14 +44,14 @@ class Membership:
         self.joining_sites = {
             site for site, fact in self._join_facts.items() if node.generation and fact not in facts
         }
-        if has_run_before or len(config.list_ledgers(node.site)) == 1:
+        if len(config.list_ledgers(node.site)) == 1:
             for site in sorted(self.joining_sites):
                 self.finish_joining(site)
 
     def create_origin(self) -> Origin:
         known = {name: self._generations.get_generation(name) for name in self.voters}
         generations = {name: generation for name, generation in known.items() if generation}
-        return Origin(*self._origin, generations, supports_vote_log=True)
+        return Origin(*self._origin, generations)
 
     def accept_origin(self, origin: Origin) -> bool:
         """Record the generations in `origin`, and return whether its message may be handled."""

@@ -14,9 +14,7 @@ from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT
 from polaris_relay.publication.replicas import ReplicaMonitor
 
 _FALLBACK_TIMEOUT_MULTIPLE = 4
-"""In link timeouts. It outlasts a restart, because an ID that has had both partners may later need both."""
-_THREE_SITE_DEADLINE_SHARE = 0.5
-"""An image without a partner waits longer, because its ordinary quorum does not depend on the vote logs."""
+"""In link timeouts. It outlasts a restart, so that two sites seldom compete for an image."""
 
 
 class PartnerChooser:
@@ -67,14 +65,10 @@ class FallbackPolicy:
     """Decides when a processing site proposes the images whose quorum includes the other one."""
 
     def __init__(self, config: ClusterConfig, replicas: ReplicaMonitor) -> None:
-        self.partner = Partner(config.sites[replicas.site].role)
         self._replicas = replicas
         self._summit_site = config.get_site(SiteRole.SOURCE)
         (self._other_site,) = set(config.processing_sites) - {replicas.site}
         self._timeout_s = _FALLBACK_TIMEOUT_MULTIPLE * config.settings.link_timeout_s
-        self._three_site_timeout_s = max(
-            self._timeout_s, _THREE_SITE_DEADLINE_SHARE * config.settings.deadline_s
-        )
         self._start_time = math.inf
         """Since when the summit has had contact in both directions with this site, and not with the other."""
 
@@ -90,5 +84,5 @@ class FallbackPolicy:
         )
         self._start_time = min(self._start_time, now) if has_contact and is_absent else math.inf
 
-    def is_due(self, now: float, *, has_partner: bool) -> bool:
-        return now >= self._start_time + (self._timeout_s if has_partner else self._three_site_timeout_s)
+    def is_due(self, now: float) -> bool:
+        return now >= self._start_time + self._timeout_s

@@ -34,13 +34,12 @@ def list_voters(config: ClusterConfig) -> list[str]:
 
 
 def get_proposing_site(config: ClusterConfig, partner: Partner | None) -> str:
+    """The standby site is the partner of an image whose manifest names none."""
     return config.get_site(SiteRole(partner or Partner.STANDBY))
 
 
 def list_quorum_sites(config: ClusterConfig, partner: Partner | None) -> list[str]:
     """Return the sites of which a majority must vote in a ballot with `partner`."""
-    if partner is None:
-        return list_voting_sites(config)
     return [config.get_site(SiteRole.SOURCE), get_proposing_site(config, partner)]
 
 

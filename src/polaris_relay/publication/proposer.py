@@ -92,14 +92,13 @@ class Proposer:
         self,
         context: VoterContext,
         image_id: str,
-        partner: Partner | None,
+        partner: Partner,
         is_withdrawn: Callable[[BatchManifest], bool],
     ) -> None:
-        self.partner = partner
         self.is_fallback = False
-        """Whether the image does not name `partner`. Only the summit's vote logs make such a ballot safe."""
-        self.needs_synchronization = False
-        """Set in a fallback for an image without a partner, which any two sites of 0.4 may have committed."""
+        """Whether the image names the other processing site, which is absent."""
+        self.incarnations: tuple[bytes, ...] = ()
+        """The summit processes for which the image can be fresh."""
         self.candidate: Offer | None = None
         """The result of the other processing site."""
         self.offer: Offer | None = None
@@ -108,6 +107,7 @@ class Proposer:
         """When another proposer last asked this ledger for a vote on the image."""
         self._config, self._replicas, self._membership, self._acceptor, self._outbox, self._rng = context
         self._image_id = image_id
+        self._partner = partner
         self._is_withdrawn = is_withdrawn
         self._chooser = ResultChooser(context)
         self._sites = list_quorum_sites(self._config, partner)
@@ -119,10 +119,6 @@ class Proposer:
     @property
     def proposed_batch(self) -> CommittedBatch | None:
         return self._attempt.value.batch if self._attempt and self._attempt.value else None
-
-    @property
-    def is_for_image_without_partner(self) -> bool:
-        return self.partner is None or self.needs_synchronization
 
     def reset_backoff(self) -> None:
         if self._attempt:
@@ -160,8 +156,6 @@ class Proposer:
                 self._abandon_ballot(now)
             return None
         if attempt is None or not attempt.poll.has_sent(reply.number):
-            return None
-        if self.is_fallback and not reply.origin.supports_vote_log:
             return None
         if isinstance(reply, PrepareReply):
             self._count_promise(attempt, reply)
@@ -249,25 +243,22 @@ class Proposer:
         self, attempt: _Attempt, priority: Priority, now: float, *, has_timed_out: bool
     ) -> None:
         attempt.timer.record_request(now)
-        fields = self._membership.create_origin(), attempt.poll.start_request(), self.partner
+        fields = self._membership.create_origin(), attempt.poll.start_request(), self._partner
         ledgers = [ledger for site in self._sites for ledger in self._config.list_ledgers(site)]
         if attempt.value is None:
             for ledger in ledgers:
                 self._outbox.send(
-                    ledger,
-                    PrepareRequest(*fields, self._image_id, attempt.ballot, self.needs_synchronization),
+                    ledger, PrepareRequest(*fields, self._image_id, attempt.ballot, self.incarnations)
                 )
             return
         proposal, batch = Proposal(attempt.ballot, attempt.value.header), attempt.value.batch
         recipients = self._choose_recipients(attempt, batch, now) if has_timed_out else []
         for ledger in recipients:
-            self._outbox.send(
-                ledger, AcceptRequest(*fields, proposal, batch, self.needs_synchronization), priority
-            )
+            self._outbox.send(ledger, AcceptRequest(*fields, proposal, batch, self.incarnations), priority)
         for ledger in ledgers:
             # The reply of a remote recipient shows that it is alive while the bytes are in transit.
             if ledger not in recipients or self._config.nodes[ledger].site != self._replicas.site:
-                self._outbox.send(ledger, AcceptRequest(*fields, proposal, None, self.needs_synchronization))
+                self._outbox.send(ledger, AcceptRequest(*fields, proposal, None, self.incarnations))
 
     def _choose_recipients(self, attempt: _Attempt, batch: CommittedBatch, now: float) -> list[str]:
         """Return the ledgers that get the bytes with the next request, and record the transfers."""

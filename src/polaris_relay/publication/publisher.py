@@ -34,7 +34,7 @@ from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.result_choice import Offer, count_crashes
 from polaris_relay.publication.voter import Voter
-from polaris_relay.publication.waits import explain_quorum_wait
+from polaris_relay.publication.waits import explain_commit_wait, explain_quorum_wait
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
@@ -108,6 +108,7 @@ class Publisher:
                 find_own_batch=self._find_own_batch,
             )
         self._catch_ups = self._voter.catch_ups if self._voter else {}
+        self.vote_log = self._voter.vote_log if self._voter else None
         self._record = self._replicator.record = self._voter.batch_record if self._voter else None
 
     @property
@@ -221,23 +222,15 @@ class Publisher:
 
     def explain_quorum_wait(self, manifest: BatchManifest) -> str | None:
         """Return why the quorum of `manifest` cannot vote now, and how to end the wait. None if it can."""
-        partner, vote_log = manifest.partner, self._voter.vote_log if self._voter else None
-        reason = explain_quorum_wait(self._config, self.replicas, self._catch_ups, partner)
-        if reason is None and partner and vote_log:
-            return vote_log.explain_wait(partner, manifest.object_id)
-        if reason is None and partner and self._voter:
-            return self._voter.unlogged_votes.explain_wait()
-        return reason
+        return explain_commit_wait(self._config, self.replicas, self._catch_ups, self.vote_log, manifest)
 
     @property
     def can_all_quorums_vote(self) -> bool:
-        if self._voter and self._voter.vote_log and self._voter.vote_log.may_abstain:
-            return False
-        if self._voter and self._voter.unlogged_votes.catch_ups:
-            return False
-        if any(map(self.replicas.list_abstaining_ledgers, self._config.sites)):
-            return False
-        return explain_quorum_wait(self._config, self.replicas, self._catch_ups, None) is None
+        reasons = (
+            explain_quorum_wait(self._config, self.replicas, self._catch_ups, item) for item in Partner
+        )
+        has_abstentions = any(map(self.replicas.list_abstaining_ledgers, self._config.sites))
+        return not (any(reasons) or has_abstentions or (self.vote_log and self.vote_log.may_abstain))
 
     def get_results(self, image_id: str) -> ImageResults | None:
         """Return the results collected so far, or None unless this site is working on the image."""

@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.protocol.network import Envelope, Outbox
-from polaris_relay.protocol.publication_messages import COMMIT_PROTOCOL_VERSION, VoterHeartbeat
+from polaris_relay.protocol.publication_messages import VoterHeartbeat
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
 
 _STARTUP_TIMEOUT_RATIO = 0.4
@@ -63,7 +63,7 @@ class ReplicaMonitor:
         return 2 * len(self._live_ledgers[site]) > self._get_site_size(site)
 
     def has_voting_majority(self, site: str) -> bool:
-        """Like `has_majority`, without the replicas that abstain from ballots with a partner."""
+        """Like `has_majority`, without the replicas that abstain."""
         voter_count = len(self._live_ledgers[site]) - len(self.list_abstaining_ledgers(site))
         return 2 * voter_count > self._get_site_size(site)
 
@@ -86,10 +86,6 @@ class ReplicaMonitor:
     def get_heartbeat(self, ledger: str) -> VoterHeartbeat | None:
         """Return the last heartbeat of `ledger`, however old it is."""
         return self._reports[ledger].heartbeat if ledger in self._reports else None
-
-    def runs_older_protocol(self, ledger: str) -> bool:
-        heartbeat = self.get_heartbeat(ledger)
-        return heartbeat is not None and heartbeat.protocol_version < COMMIT_PROTOCOL_VERSION
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, heartbeat = envelope.source, envelope.message
@@ -140,7 +136,6 @@ class ReplicaMonitor:
             site_size=1 + len(self.siblings),
             is_recovered=self.is_recovered,
             is_writable=self.is_writable,
-            protocol_version=COMMIT_PROTOCOL_VERSION,
             silent_sites=tuple(site for site in self._quorum_peer_sites if not self.has_majority(site)),
             abstaining_ledgers=tuple(self.list_abstaining_ledgers(self.site)),
         )

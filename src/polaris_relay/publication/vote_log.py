@@ -1,22 +1,25 @@
-"""A summit ledger's record of the partners with which it has voted on each image ID. See docs/commit.md.
+"""Decides whether a summit ledger may vote with one partner while it has not read the other's votes.
 
-Quorums with different partners overlap only at the summit, whose data directory may be old or empty. The log
-is outside that directory.
+Quorums with different partners overlap only at the summit, whose data directory or whole host may have
+returned to a snapshot. The token covers both cases, and the log covers an ID that has had a second token
+after the loss of only the data directory. See docs/commit.md.
 
 Invariants:
-- The entry (partner, ID) is durable before the ledger promises or accepts in a ballot with that partner.
-- It votes with one partner only if it is synchronized with the other, or if the log is complete for the other
-  and lacks its entry. It therefore recovers any vote with the first partner before it votes with the second.
-- A log becomes complete for a partner only when it has that partner's entry for each register and decision
-  that the ledger held at a time when it was synchronized with the partner. No single entry is deleted.
+- The ledger votes with one partner only if it is synchronized with the other, or if the log is complete for
+  the other and either an operator has attested the disks or the image is fresh: its token names this
+  process, and the log lacked the ID when this process started.
+- The log has the ID before the ledger promises or accepts. No entry is deleted.
+- Each process adds the IDs of its registers and decisions whenever it becomes synchronized with a partner.
+  Only then does the log become complete for that partner.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.partner import Partner
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.peers import get_proposing_site
+from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
@@ -26,6 +29,7 @@ _REBUILD_PAGE_SIZE = 4096
 
 
 def _format_entry(partner: Partner, image_id: str) -> str:
+    """The prefix is part of the stored format. An entry with either prefix counts as the ID."""
     return f"{partner}/{image_id}"
 
 
@@ -37,36 +41,42 @@ class VoteLog:
     def __init__(
         self,
         config: ClusterConfig,
-        node_name: str,
+        replicas: ReplicaMonitor,
         records: MembershipRecords,
         catch_ups: Mapping[str, CatchUp],
         registers: RegisterStore,
         batches: BatchStore,
     ) -> None:
-        self._node_name = node_name
-        self._log = records.open_log(node_name, f"votes-{config.nodes[node_name].generation}")
-        if registers.has_unlogged_votes and self._log.clear_keys():  # The log may predate a downgrade.
-            registers.has_unlogged_votes = False
-            registers.request_sync()
+        self._node_name, self._incarnation = replicas.node_name, replicas.incarnation
+        self._log = records.open_log(self._node_name, f"votes-{config.nodes[self._node_name].generation}")
         self._catch_ups = {partner: catch_ups[get_proposing_site(config, partner)] for partner in Partner}
         self._registers = registers
         self._batches = batches
-        self._rebuild_cursors = {
-            partner: "" for partner in Partner if _format_completion_marker(partner) not in self._log
+        self._incomplete_partners = {
+            partner for partner in Partner if _format_completion_marker(partner) not in self._log
         }
-        """For each partner for which the log is incomplete, the last decided image ID that was added."""
+        """Those for which the log was incomplete when this process started."""
+        self._is_attested = False
+        self._rebuild_cursors = dict.fromkeys(Partner, "")
+        """For each partner whose rebuild is unfinished, the last decided image ID that was added."""
 
     @property
     def may_abstain(self) -> bool:
         """Whether `explain_wait` can have a result for any image."""
-        is_synchronized = all(catch_up.is_synchronized for catch_up in self._catch_ups.values())
-        return not is_synchronized or self._log.write_error is not None
+        return not all(map(self._knows_votes, Partner)) or self._log.write_error is not None
 
-    def record_vote(self, partner: Partner, image_id: str) -> bool:
+    def attest_disks(self) -> list[str]:
+        """Trust the registers until this process exits, and return the sites that it still waits for.
+
+        A new log shows that the ledger is a new host or has lost data, whatever the operator states.
+        """
+        self._is_attested = True
+        return [self._catch_ups[partner].site for partner in Partner if not self._knows_votes(partner)]
+
+    def record_vote(self, partner: Partner, image_id: str, incarnations: Collection[bytes]) -> bool:
         """Return whether the ledger may vote on `image_id` with `partner`. If so, the entry is durable."""
-        return self._find_awaited_partner(partner, image_id) is None and self._add_entries(
-            partner, [image_id]
-        )
+        is_permitted = self._find_wait_cause(partner.other, image_id, incarnations) is None
+        return is_permitted and self._add_images(partner, [image_id])
 
     def advance_rebuild(self) -> None:
         """Registers are added first, because a decision may replace one behind the cursor."""
@@ -74,33 +84,48 @@ class VoteLog:
             if not self._catch_ups[partner].is_synchronized:
                 continue
             decided_ids = self._batches.list_decided_ids(cursor, _REBUILD_PAGE_SIZE)
-            if not self._add_entries(partner, [*(() if cursor else self._registers.registers), *decided_ids]):
+            if not self._add_images(partner, [*(() if cursor else self._registers.registers), *decided_ids]):
                 return
             if len(decided_ids) == _REBUILD_PAGE_SIZE:
                 self._rebuild_cursors[partner] = decided_ids[-1]
             elif self._log.add_keys([_format_completion_marker(partner)]):
                 del self._rebuild_cursors[partner]
 
-    def explain_wait(self, partner: Partner, image_id: str) -> str | None:
+    def explain_wait(self, partner: Partner, image_id: str, incarnations: Collection[bytes]) -> str | None:
         """Return why the ledger abstains from ballots on `image_id` with `partner`, or None."""
-        if other := self._find_awaited_partner(partner, image_id):
-            site = self._catch_ups[other].site
-            cause = "its vote log is new" if other in self._rebuild_cursors else "it has restarted"
+        if cause := self._find_wait_cause(partner.other, image_id, incarnations):
+            site = self._catch_ups[partner.other].site
+            remedy = f"start most ledgers of {site} or repair the links to it"
+            if partner.other not in self._incomplete_partners:
+                remedy += ", or run `polaris attest --yes` if no summit host was restored or emptied"
             return (
                 f"it waits until {self._node_name} has read the votes of {site}, because {cause} and {site} "
-                f"may have committed the ID: start most ledgers of {site}, or repair the links to it"
+                f"may have committed the ID: {remedy}"
             )
-        if self._log.write_error and _format_entry(partner, image_id) not in self._log:
+        if self._log.write_error and not self._has_image(image_id):
             return f"it waits for the vote log of {self._node_name}: {self._log.write_error}"
         return None
 
-    def _find_awaited_partner(self, partner: Partner, image_id: str) -> Partner | None:
-        other = Partner.PRIMARY if partner is Partner.STANDBY else Partner.STANDBY
-        if self._catch_ups[other].is_synchronized:
-            return None
-        return (
-            other if other in self._rebuild_cursors or _format_entry(other, image_id) in self._log else None
-        )
+    def _knows_votes(self, partner: Partner) -> bool:
+        is_attested = self._is_attested and partner not in self._incomplete_partners
+        return is_attested or self._catch_ups[partner].is_synchronized
 
-    def _add_entries(self, partner: Partner, image_ids: Iterable[str]) -> bool:
-        return self._log.add_keys(_format_entry(partner, image_id) for image_id in image_ids)
+    def _find_wait_cause(self, other: Partner, image_id: str, incarnations: Collection[bytes]) -> str | None:
+        """Return why the ledger may have forgotten a vote on `image_id` with `other`, or None."""
+        if self._knows_votes(other):
+            return None
+        if other in self._incomplete_partners:
+            return "its vote log is new"
+        if self._incarnation not in incarnations:
+            return "the image has no token from after that ledger's restart"
+        if any(self._log.had_key_when_opened(_format_entry(partner, image_id)) for partner in Partner):
+            return "the ID was in use before that ledger's restart"
+        return None
+
+    def _has_image(self, image_id: str) -> bool:
+        return any(_format_entry(partner, image_id) in self._log for partner in Partner)
+
+    def _add_images(self, partner: Partner, image_ids: Iterable[str]) -> bool:
+        return self._log.add_keys(
+            _format_entry(partner, image_id) for image_id in image_ids if not self._has_image(image_id)
+        )

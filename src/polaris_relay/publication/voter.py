@@ -1,12 +1,9 @@
 """One ledger's part in the commit protocol: acceptor, catch-ups, proposers and learner. See docs/commit.md.
 
 Invariants:
-- It votes in a ballot, or starts one, only after it has caught up with the ballot's other sites.
-- At the summit, it votes in a ballot with a partner only if its vote log permits that.
-- It accepts a value in a ballot with a partner only if no stored batch record lacks that value.
-- It votes with a partner on an image that names none only if it is synchronized with the third site, or
-  if its baseline covers the image.
-- In a ballot with a partner, it counts a summit ledger without a vote log only if UnloggedVoteFilter permits.
+- It votes in a ballot, or starts one, only after it has caught up with the ballot's other site.
+- At the summit, it votes only if its VoteLog permits that.
+- It accepts a value only if no stored batch record lacks that value.
 - It answers a catch-up whether or not it has caught up itself, unless it is still joining that site.
 - A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
   reports it as committed.
@@ -52,7 +49,6 @@ from polaris_relay.protocol.publication_messages import (
     VoteRequest,
 )
 from polaris_relay.publication.acceptor import Acceptor
-from polaris_relay.publication.baseline import VoteBaseline
 from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.candidate import CandidateSender
 from polaris_relay.publication.catch_up import CatchUp
@@ -70,7 +66,6 @@ from polaris_relay.publication.proposer import Proposer, Value
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.result_choice import Offer
-from polaris_relay.publication.unlogged_votes import UnloggedVoteFilter
 from polaris_relay.publication.vote_log import VoteLog
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
@@ -84,8 +79,11 @@ class _OpenCommit:
     readout_monotonic: float | None = None
     offer: Offer | None = None
     proposer: Proposer | None = None
-    partners: set[Partner | None] = dataclasses.field(default_factory=set)
-    """Those that the manifests of the image name."""
+    incarnations: tuple[bytes, ...] | None = None
+    """Those that every manifest of the image names, because an older token shows that the ID is not new.
+
+    None until the first manifest arrives.
+    """
     sender: CandidateSender | None = None
     sibling_value: Value | None = None
     """The candidate that a sibling has sent to the proposing site."""
@@ -119,46 +117,38 @@ class Voter:
         self._replicator = replicator
         self._outbox = outbox
         self._acceptor = Acceptor(registers, batches)
-        self._membership = Membership(
-            config,
-            replicas.node_name,
-            replicas.incarnation,
-            generations,
-            has_run_before=registers.is_upgrading,
-        )
+        self._membership = Membership(config, replicas.node_name, replicas.incarnation, generations)
         self._context = VoterContext(config, replicas, self._membership, self._acceptor, outbox, rng)
         self.catch_ups = {site: CatchUp(self._context, site) for site in self._membership.other_sites}
-        self.unlogged_votes = UnloggedVoteFilter(self._context)
         self.batch_record = BatchRecord(
             config, replicas.node_name, generations.records, self.catch_ups, registers, batches
         )
         self._decisions = DecisionCopier(replicas, batches, outbox)
         self._peers = [voter for voter in self._membership.voters if voter != replicas.node_name]
         self._summit_site = config.get_site(SiteRole.SOURCE)
-        self._chooser = PartnerChooser(config, outbox) if replicas.site == self._summit_site else None
+        self._chooser: PartnerChooser | None = None
         self.vote_log: VoteLog | None = None
-        self._baseline: VoteBaseline | None = None
+        self._fallback: FallbackPolicy | None = None
+        self._partner = (
+            Partner.PRIMARY if config.sites[replicas.site].role is SiteRole.PRIMARY else Partner.STANDBY
+        )
+        """The partner in this site's own ballots, and in one whose request names none."""
         if replicas.site == self._summit_site:
-            self.vote_log = VoteLog(
-                config, replicas.node_name, generations.records, self.catch_ups, registers, batches
-            )
+            self._chooser = PartnerChooser(config, outbox)
+            self.vote_log = VoteLog(config, replicas, generations.records, self.catch_ups, registers, batches)
         else:
-            (catch_up,) = (item for site, item in self.catch_ups.items() if site != self._summit_site)
-            self._baseline = VoteBaseline(
-                config, replicas.node_name, generations.records, catch_up, registers, batches
-            )
+            self._fallback = FallbackPolicy(config, replicas)
         self.is_withdrawn: Callable[[BatchManifest], bool] = lambda manifest: False
         self._commits: dict[str, _OpenCommit] = {}
         self._resolution_time = self._sync_time = -math.inf
-        self._fallback = (
-            FallbackPolicy(config, replicas) if replicas.site in config.processing_sites else None
-        )
 
     def issue_token(self, now: float) -> bytes:
-        """Name no partner while a quorum of release 0.4 could still commit the image without it."""
-        if self._chooser is None or self._registers.is_upgrading:
-            return self._replicas.incarnation
-        return encode_token(self._replicas.incarnation, self._chooser.choose_partner(now))
+        replicas = self._replicas
+        if self._chooser is None:
+            return replicas.incarnation
+        heartbeats = filter(None, map(replicas.get_heartbeat, replicas.siblings))
+        sibling_incarnations = (heartbeat.incarnation for heartbeat in heartbeats)
+        return encode_token(replicas.incarnation, self._chooser.choose_partner(now), sibling_incarnations)
 
     def open_image(self, manifest: BatchManifest, readout_monotonic: float | None, now: float) -> None:
         """Prepare a ballot for `manifest` if this site proposes it."""
@@ -183,9 +173,8 @@ class Voter:
         ledger = self._replicas.get_active_ledger(site)
         if commit.preview or not commit.proposer or commit.readout_monotonic is None:
             return
-        is_fresh = select_priority(self._config, now - commit.readout_monotonic) is Priority.ALERT
-        is_useful = is_fresh and self._replicas.is_active and not self._replicas.runs_older_protocol(ledger)
-        if is_useful and (batch := self._find_own_batch(manifest.object_id)):
+        is_urgent = select_priority(self._config, now - commit.readout_monotonic) is Priority.ALERT
+        if is_urgent and self._replicas.is_active and (batch := self._find_own_batch(manifest.object_id)):
             commit.preview, commit.preview_recipient = batch, ledger
             self._outbox.send(ledger, ResultPreview(batch), Priority.ALERT)
 
@@ -217,7 +206,6 @@ class Voter:
             )
             if not self._membership.accept_origin(message.origin) or is_foreign_reply:
                 return
-            self.unlogged_votes.record_origin(message.origin)
         match message:
             case PrepareRequest() | AcceptRequest():
                 self._handle_vote_request(source, message, now)
@@ -247,9 +235,7 @@ class Voter:
             case CatchUpRequest():
                 self._handle_catch_up_request(message)
             case CatchUpReply() if message.site in self.catch_ups:
-                for catch_up in (*self.catch_ups.values(), *self.unlogged_votes.catch_ups.values()):
-                    if catch_up.site == message.site:
-                        catch_up.handle_reply(message)
+                self.catch_ups[message.site].handle_reply(message)
                 self._advance_catch_ups(now)
             case DecisionRequest():
                 self._decisions.handle_request(source, message)
@@ -267,9 +253,9 @@ class Voter:
             self._chooser.handle_tick(now)
         if self._fallback:
             self._fallback.handle_tick(now)
-            for image_id, commit in self._commits.items():
-                is_due = self._fallback.is_due(now, has_partner=any(commit.partners))
-                self._update_fallback(commit, image_id, self._fallback.partner if is_due else None)
+            for image_id, commit in self._commits.items() if self._fallback.is_due(now) else ():
+                if commit.proposer is None and commit.incarnations is not None:
+                    self._create_proposer(commit, image_id).is_fallback = True
         if now >= self._resolution_time:
             self._resolution_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._resolve_decisions(now)
@@ -277,44 +263,27 @@ class Voter:
             self._advance_commit(commit, now)
 
     def may_vote(self, partner: Partner | None) -> bool:
-        if partner is not None and self.batch_record.is_stale:
-            return False
-        sites = list_quorum_sites(self._config, partner)
-        others = (self.catch_ups[site] for site in sites if site != self._replicas.site)
-        return self._replicas.site in sites and all(catch_up.is_caught_up for catch_up in others)
+        site, sites = self._replicas.site, list_quorum_sites(self._config, partner)
+        others = (self.catch_ups[other] for other in sites if other != site)
+        return site in sites and not self.batch_record.is_stale and all(item.is_caught_up for item in others)
 
     def _open_commit(self, manifest: BatchManifest) -> _OpenCommit:
-        """A manifest that names this site replaces the proposer of one that names no partner."""
-        commit = self._commits.setdefault(manifest.object_id, _OpenCommit())
-        previous, partner = commit.proposer, manifest.partner
-        commit.partners.add(partner)
-        is_better = previous is None or (partner is not None and previous.is_for_image_without_partner)
-        if is_better and get_proposing_site(self._config, partner) == self._replicas.site:
-            self._create_proposer(commit, manifest.object_id, partner)
+        commit, named = (
+            self._commits.setdefault(manifest.object_id, _OpenCommit()),
+            manifest.incarnations or (),
+        )
+        earlier = named if commit.incarnations is None else commit.incarnations
+        commit.incarnations = tuple(incarnation for incarnation in earlier if incarnation in named)
+        if commit.proposer:
+            commit.proposer.incarnations = commit.incarnations
+        elif get_proposing_site(self._config, manifest.partner) == self._replicas.site:
+            self._create_proposer(commit, manifest.object_id)
         return commit
 
-    def _create_proposer(self, commit: _OpenCommit, image_id: str, partner: Partner | None) -> Proposer:
-        proposer = Proposer(self._context, image_id, partner, self.is_withdrawn)
-        proposer.offer = commit.offer
-        proposer.candidate = commit.proposer.candidate if commit.proposer else None
-        commit.proposer = proposer
+    def _create_proposer(self, commit: _OpenCommit, image_id: str) -> Proposer:
+        proposer = commit.proposer = Proposer(self._context, image_id, self._partner, self.is_withdrawn)
+        proposer.offer, proposer.incarnations = commit.offer, commit.incarnations or ()
         return proposer
-
-    def _update_fallback(self, commit: _OpenCommit, image_id: str, partner: Partner | None) -> None:
-        """Propose the image with this site as `partner`, which is None unless the other site is absent."""
-        previous = commit.proposer
-        if not commit.partners or (previous and not previous.is_for_image_without_partner):
-            return
-        needs_synchronization = commit.partners == {None}
-        was_fallback = previous is not None and previous.is_fallback
-        if partner and not (was_fallback and needs_synchronization):
-            proposer = self._create_proposer(commit, image_id, partner)
-            proposer.is_fallback, proposer.needs_synchronization = True, needs_synchronization
-        elif not partner and was_fallback:  # A ballot of all three sites needs no synchronized ledgers.
-            if get_proposing_site(self._config, None) == self._replicas.site:
-                self._create_proposer(commit, image_id, None)
-            else:
-                commit.proposer = None
 
     def _resume_accepted_value(self, image_id: str) -> None:
         """The proposer of an accepted value may fail, and the value may be the only copy of its manifest."""
@@ -329,13 +298,13 @@ class Voter:
     def _advance_commit(self, commit: _OpenCommit, now: float) -> None:
         age_s = None if commit.readout_monotonic is None else now - commit.readout_monotonic
         priority = select_priority(self._config, age_s)
-        if commit.proposer and self.may_vote(commit.proposer.partner):
+        if commit.proposer and self.may_vote(self._partner):
             commit.proposer.advance_ballot(age_s, now)
         if commit.sender:
             commit.sender.advance_transfer(commit.preview, age_s, priority, now)
 
     def _advance_catch_ups(self, now: float) -> None:
-        catch_ups = (*self.catch_ups.values(), *self.unlogged_votes.catch_ups.values())
+        catch_ups = self.catch_ups.values()
         if not all(catch_up.is_recovered for catch_up in catch_ups):
             refused = self._replicator.refused
             stored_batches = self._batches.durable | refused if refused else self._batches.durable
@@ -347,20 +316,8 @@ class Voter:
                 for ledger, listed in catch_up.listed_batches.items() if needs_decisions else ():
                     offers[ledger] = offers.get(ledger, EMPTY_SEQUENCES) | listed
             self._decisions.request_decisions(offers, now)
-            self.unlogged_votes.remove_finished_catch_ups()
         if self.vote_log:
             self.vote_log.advance_rebuild()
-        if self._baseline:
-            self._baseline.create_record()
-        if self._registers.is_upgrading and self._count_upgraded_sites() >= 2:
-            self._registers.finish_upgrade()
-
-    def _count_upgraded_sites(self) -> int:
-        """Count the sites whose majority runs this protocol. With two, release 0.4 has no quorum left."""
-        replicas = self._replicas
-        siblings = [name for name in replicas.siblings if replicas.get_heartbeat(name)]
-        is_own_site_upgraded = not replicas.siblings or not all(map(replicas.runs_older_protocol, siblings))
-        return is_own_site_upgraded + sum(catch_up.is_caught_up for catch_up in self.catch_ups.values())
 
     def _handle_catch_up_request(self, request: CatchUpRequest) -> None:
         origin = request.origin
@@ -436,12 +393,12 @@ class Voter:
                 self._outbox.send(sibling, message, Priority.ALERT)
 
     def _handle_vote_request(self, source: str, request: VoteRequest, now: float) -> None:
-        image_id, origin = request.image_id, request.origin
+        image_id, origin, partner = request.image_id, request.origin, request.partner or self._partner
         if self._answer_if_decided(origin.ledger, image_id, now):
             return
         if isinstance(request, AcceptRequest) and request.batch:
             self._forward_to_siblings(source, request)
-        if not (self.may_vote(request.partner) and self._record_vote(request, now)):
+        if not (self.may_vote(partner) and self._record_vote(request, partner, now)):
             for catch_up in self.catch_ups.values():
                 catch_up.timer.reset_backoff()
             return
@@ -453,17 +410,11 @@ class Voter:
                 commit.proposer.other_request_time = now
             self._advance_commit(commit, now)
 
-    def _record_vote(self, request: VoteRequest, now: float) -> bool:
-        """A ballot of all three sites overlaps every other quorum at two sites, and needs no record."""
-        if request.needs_synchronization and not (
-            self._baseline and self._baseline.covers_image(request.image_id)
-        ):
-            absent_sites = self.catch_ups.keys() - list_quorum_sites(self._config, request.partner)
-            if not all(self.catch_ups[site].is_synchronized for site in absent_sites):
-                return False
-        if request.partner is None or self._acceptor.would_refuse(request):
+    def _record_vote(self, request: VoteRequest, partner: Partner, now: float) -> bool:
+        """Return whether the vote is permitted, and recorded outside the data directory."""
+        if self._acceptor.would_refuse(request):
             return True
-        if self.vote_log and not self.vote_log.record_vote(request.partner, request.image_id):
+        if self.vote_log and not self.vote_log.record_vote(partner, request.image_id, request.incarnations):
             return False
         return isinstance(request, PrepareRequest) or self.batch_record.record_acceptance(
             request.proposal, now
@@ -471,10 +422,8 @@ class Voter:
 
     def _handle_vote_reply(self, reply: VoteReply, now: float) -> None:
         if (commit := self._commits.get(reply.image_id)) and commit.proposer:
-            if commit.proposer.partner and reply.origin.ledger in self.unlogged_votes.catch_ups:
-                return
             if value := commit.proposer.handle_reply(reply, now):
-                self._declare_commit(value, commit.proposer.partner, commit.readout_monotonic, now)
+                self._declare_commit(value, commit.readout_monotonic, now)
             else:
                 self._advance_commit(commit, now)
 
@@ -494,9 +443,7 @@ class Voter:
             self._outbox.send(source, self._create_notice(decision, now))
         return decision is not None
 
-    def _declare_commit(
-        self, value: Value, partner: Partner | None, readout_monotonic: float | None, now: float
-    ) -> None:
+    def _declare_commit(self, value: Value, readout_monotonic: float | None, now: float) -> None:
         """Publish the value, notify every voter, and push it to a processing site that cannot restore it."""
         header, batch = value
         commit_time = None if readout_monotonic is None else header.readout_time + now - readout_monotonic
@@ -508,7 +455,7 @@ class Voter:
         notice = replace(self._create_notice(header, now), reference=reference)
         for peer in self._peers:
             self._outbox.send(peer, notice)
-        holding_sites = {*list_quorum_sites(self._config, partner), batch.processing_site}
+        holding_sites = {self._replicas.site, batch.processing_site}
         for site in self._config.processing_sites:
             if site not in holding_sites:
                 ledger = self._replicas.get_active_ledger(site)

@@ -3,26 +3,45 @@
 from collections.abc import Mapping
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.partner import Partner
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.peers import get_proposing_site, list_quorum_sites
 from polaris_relay.publication.replicas import ReplicaMonitor
+from polaris_relay.publication.vote_log import VoteLog
 
 
 def describe_partner(config: ClusterConfig, partner: Partner | None) -> str:
-    if partner is None:
-        return "it has no partner, and needs the votes of all three sites"
     return f"its partner is {get_proposing_site(config, partner)}"
 
 
+def explain_commit_wait(
+    config: ClusterConfig,
+    replicas: ReplicaMonitor,
+    catch_ups: Mapping[str, CatchUp],
+    vote_log: VoteLog | None,
+    manifest: BatchManifest,
+) -> str | None:
+    """Return why the quorum of `manifest` cannot vote, and what keeps the other site from replacing it."""
+    partner = manifest.partner or Partner.STANDBY
+    if reason := explain_quorum_wait(config, replicas, catch_ups, partner):
+        partner = partner.other
+    if vote_log is None or explain_quorum_wait(config, replicas, catch_ups, partner):
+        return reason
+    log_reason = vote_log.explain_wait(partner, manifest.object_id, manifest.incarnations or ())
+    if reason and log_reason:
+        return f"{reason}; to commit with {get_proposing_site(config, partner)} instead, {log_reason}"
+    return reason or log_reason
+
+
 def explain_quorum_wait(
-    config: ClusterConfig, replicas: ReplicaMonitor, catch_ups: Mapping[str, CatchUp], partner: Partner | None
+    config: ClusterConfig, replicas: ReplicaMonitor, catch_ups: Mapping[str, CatchUp], partner: Partner
 ) -> str | None:
     """Return why the quorum of `partner` cannot vote, or None if this ledger knows no reason."""
     sites = list_quorum_sites(config, partner)
     if reasons := list(filter(None, (_explain_site_wait(config, replicas, site) for site in sites))):
         return "; and ".join(reasons)
-    for site in sites if partner else ():
+    for site in sites:
         if not replicas.has_voting_majority(site):
             names = ", ".join(replicas.list_abstaining_ledgers(site))
             return f"it waits until {names} can write credentials/membership/: make that directory writable"
@@ -36,8 +55,6 @@ def explain_quorum_wait(
 def _explain_site_wait(config: ClusterConfig, replicas: ReplicaMonitor, site: str) -> str | None:
     ledgers, live = config.list_ledgers(site), replicas.list_live_ledgers(site)
     if replicas.has_majority(site):
-        if replicas.runs_older_protocol(live[0]):
-            return f"it waits for the upgrade of {site}: install this release there and restart its ledgers"
         return None
     absent = [ledger for ledger in ledgers if ledger not in live]
     hosts = " ".join(dict.fromkeys(config.nodes[ledger].host for ledger in absent))

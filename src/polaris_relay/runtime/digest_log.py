@@ -38,12 +38,15 @@ class DigestLog(Protocol):
     def add_keys(self, keys: Iterable[str]) -> bool:
         """Return whether all of `keys` are durable."""
 
-    def clear_keys(self) -> bool:
-        """Return whether the removal is durable. If not, the next successful append makes it so."""
+    def had_key_when_opened(self, key: str) -> bool: ...
 
 
 def _compute_digest(key: str) -> bytes:
     return blake3(key.encode()).digest(_DIGEST_BYTES)
+
+
+def _get_bucket_index(digest: bytes) -> int:
+    return (digest[0] << 8 | digest[1]) % _BUCKET_COUNT
 
 
 class FileDigestLog:
@@ -61,6 +64,7 @@ class FileDigestLog:
             pass
         except (OSError, struct.error, CorruptDataError) as error:
             logger.error("discarding an unreadable log: path=%s: %s", path, error)
+        self._initial_sizes = list(map(len, self._buckets))
 
     def __contains__(self, key: str) -> bool:
         return self._has_digest(_compute_digest(key))
@@ -82,21 +86,13 @@ class FileDigestLog:
         self._index_digests(digests)
         return True
 
-    def clear_keys(self) -> bool:
-        for bucket in self._buckets:
-            bucket.clear()
-        self._size_bytes, self._checksum = 0, self._compute_checksum(b"")
-        try:
-            self._rewrite_file()
-        except OSError:
-            return False
-        return True
+    def had_key_when_opened(self, key: str) -> bool:
+        digest = _compute_digest(key)
+        index = _get_bucket_index(digest)
+        return self._buckets[index].find(digest, 0, self._initial_sizes[index]) >= 0
 
     def _has_digest(self, digest: bytes) -> bool:
-        return digest in self._get_bucket(digest)
-
-    def _get_bucket(self, digest: bytes) -> bytearray:
-        return self._buckets[(digest[0] << 8 | digest[1]) % _BUCKET_COUNT]
+        return digest in self._buckets[_get_bucket_index(digest)]
 
     def _compute_checksum(self, digests: bytes) -> int:
         return zlib.crc32(digests, zlib.crc32(self._path.name.encode()))
@@ -107,7 +103,7 @@ class FileDigestLog:
     def _index_digests(self, digests: bytes) -> None:
         for offset in range(0, len(digests), _DIGEST_BYTES):
             digest = digests[offset : offset + _DIGEST_BYTES]
-            self._get_bucket(digest).extend(digest)
+            self._buckets[_get_bucket_index(digest)].extend(digest)
         self._size_bytes += len(digests)
         self._checksum = zlib.crc32(digests, self._checksum)
 

@@ -32,16 +32,12 @@ _MARKER = b"PLRREG\x00\x02"
 """Ends with the format version. Version 1 is the SQLite database of releases 0.3 and 0.4."""
 _ERASED_HEADER = bytes(_HEADER.size)
 _FILE_HEADER = _HEADER.pack(b"PLRVOTE\x01", 0)
-"""In block 0. Release 0.5.0, which has no vote log, erases it with each vote."""
+"""In block 0. Nothing reads it."""
 _OLD_FILE_NAME = "registers.sqlite"
 _OLD_SCHEMA = "CREATE TABLE registers (image_id TEXT PRIMARY KEY, record BLOB NOT NULL)"
-_IMPORTED_FILE_NAME = "registers.sqlite.imported"
 
 
 class RegisterStore(Protocol):
-    has_unlogged_votes: bool
-    """Whether release 0.5.0 has written the store. Clearing it takes effect with the next write."""
-
     @property
     def registers(self) -> Mapping[str, Register]:
         """By image ID, including uncommitted writes."""
@@ -49,12 +45,6 @@ class RegisterStore(Protocol):
     @property
     def is_synced(self) -> bool:
         """Whether every write has been committed."""
-
-    @property
-    def is_upgrading(self) -> bool:
-        """Whether the store was written by an earlier commit protocol, until `finish_upgrade`."""
-
-    def finish_upgrade(self) -> None: ...
 
     def put_register(self, register: Register) -> None: ...
 
@@ -94,23 +84,16 @@ class FileRegisterStore:
             durable.sync_file(self._descriptor)
             durable.sync_directory(directory)
             durable.drop_cached_pages(self._descriptor)
-            self._load_file_header()
             self._load_records()
             self._preallocate_file()
             self._import_database(directory / _OLD_FILE_NAME)
         except BaseException:
             self.close()
             raise
-        self.is_upgrading = self._path.with_name(_IMPORTED_FILE_NAME).exists()
 
     @property
     def is_synced(self) -> bool:
         return not self._changed_ids
-
-    def finish_upgrade(self) -> None:
-        self.is_upgrading = False
-        with contextlib.suppress(OSError):
-            self._path.with_name(_IMPORTED_FILE_NAME).unlink()
 
     def put_register(self, register: Register) -> None:
         self.registers[register.image_id] = register
@@ -144,9 +127,7 @@ class FileRegisterStore:
                 f"register store lost: path={self._path}: the file was deleted or replaced"
             )
         # Block 0 holds no record, so there is always something to write without allocating space.
-        durable.write_at_offset(
-            self._descriptor, _ERASED_HEADER if self.has_unlogged_votes else _FILE_HEADER, 0
-        )
+        durable.write_at_offset(self._descriptor, _FILE_HEADER, 0)
         gaps, extents = list(self._list_gaps()), {}
         for image_id in self._changed_ids & self.registers.keys():
             record = encode_record(self.registers[image_id])
@@ -201,15 +182,6 @@ class FileRegisterStore:
                 logger.error("dropping corrupt register: path=%s offset=%d: %s", self._path, start, error)
                 self._obsolete_offsets.append(start)
 
-    def _load_file_header(self) -> None:
-        self.has_unlogged_votes = False
-        with contextlib.suppress(OSError):
-            header = os.pread(self._descriptor, _HEADER.size, 0)
-            self.has_unlogged_votes = header == _ERASED_HEADER
-            if not header:
-                durable.write_at_offset(self._descriptor, _FILE_HEADER, 0)
-                durable.sync_file(self._descriptor)
-
     def _load_records(self) -> None:
         def get_order(record: tuple[Register, range]) -> tuple[Ballot, Ballot, bool]:
             return record[0].promised, record[0].accepted_ballot, record[0].decision is not None
@@ -221,7 +193,6 @@ class FileRegisterStore:
         self._erase_obsolete_records()
 
     def _import_database(self, path: Path) -> None:
-        """The renamed database marks the store as upgrading."""
         if not path.exists():
             return
         with contextlib.closing(Database(path, _OLD_SCHEMA, 1)) as database:
@@ -232,5 +203,5 @@ class FileRegisterStore:
             except CorruptDataError as error:
                 logger.error("dropping corrupt register: path=%s: %s", path, error)
         self.commit()
-        path.replace(path.with_name(_IMPORTED_FILE_NAME))
+        path.unlink()
         durable.sync_directory(path.parent)

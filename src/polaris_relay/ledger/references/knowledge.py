@@ -183,12 +183,10 @@ class ReferenceKnowledge:
         self.has_history = self._has_merged_history(trusts_siblings=False)
         if listed := join_sequences(list(poll.manifests_by_relay.values())):
             self._context.sets.recovered_references |= listed & self._manifests.references
-        # The summit is upgraded last, so every relay then decodes the request.
         if (
             not self.has_history
             and self._source_site in self._inventories.reachable_sites
             and replicas.list_live_ledgers(self._source_site)
-            and not replicas.runs_older_protocol(replicas.get_active_ledger(self._source_site))
             and not self._inventories.has_reached_all_voters()
         ):
             poll.request_lists(now)

@@ -28,6 +28,8 @@ class NodeHost:
         """Every offset that the node's wall clock has had."""
         self._image_path = self.control_path.with_suffix(".ext4")
         self._snapshot_directory = self.control_path.with_suffix(".snapshot")
+        self._node_name = node_name
+        self._records_snapshot: dict[Path, bytes] = {}
         self._filler_path = self.data_directory / "filler"
 
     @contextlib.asynccontextmanager
@@ -69,8 +71,10 @@ class NodeHost:
     async def erase_disk(self) -> None:
         await run_setup_command(["rm", "-rf", *self._list_node_paths()])
 
-    async def take_snapshot(self) -> None:
-        """Copy the node's files. It must be paused or killed."""
+    async def take_snapshot(self, membership_directory: Path) -> None:
+        """Copy the node's files, and its own in `membership_directory`. It must be paused or killed."""
+        paths = membership_directory.glob(f"{self._node_name}.*")
+        self._records_snapshot = {path: path.read_bytes() for path in paths}
         self._snapshot_directory.mkdir()
         await _copy_paths(self._list_node_paths(), self._snapshot_directory)
 
@@ -78,6 +82,13 @@ class NodeHost:
         await self.erase_disk()
         await _copy_paths(list(map(str, self._snapshot_directory.iterdir())), self.data_directory)
         await asyncio.to_thread(shutil.rmtree, self._snapshot_directory)
+
+    def restore_records(self, membership_directory: Path) -> None:
+        """Return the node's vote log and other membership records to the last snapshot."""
+        for path in list(membership_directory.glob(f"{self._node_name}.*")):
+            path.unlink()
+        for path, content in self._records_snapshot.items():
+            path.write_bytes(content)
 
     def _list_node_paths(self) -> list[str]:
         return [str(path) for path in self.data_directory.iterdir() if path != self._filler_path]

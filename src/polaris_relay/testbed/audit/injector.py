@@ -19,7 +19,9 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.file import write_config
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
+from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.testbed.audit import corruption
+from polaris_relay.testbed.audit.attestation import Attestor
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.hosts import NodeHost
 from polaris_relay.testbed.audit.record import AuditRecord, InjectedFault
@@ -32,6 +34,7 @@ _POLL_INTERVAL_S = 0.25
 _PAUSE_DELAY_S = 0.5
 """Time for the system calls of a node to return after SIGSTOP."""
 _BIT_ROT_ATTEMPT_COUNT = 120
+_ROLLBACK_KINDS = (FaultKind.ROLLED_BACK_DISK, FaultKind.ROLLED_BACK_HOST)
 _REGISTER_FILES = ("registers.dat", "registers.sqlite")
 """The name of the register store in this release, and in earlier ones."""
 
@@ -42,6 +45,7 @@ class FaultInjector:
         cluster: LocalCluster,
         hosts: dict[str, NodeHost],
         operator: AsyncOperatorClient,
+        attestor: Attestor,
         inspector: CopyInspector,
         record: AuditRecord,
         clock: RunClock,
@@ -52,6 +56,8 @@ class FaultInjector:
         self._config = cluster.config
         self._hosts = hosts
         self._operator = operator
+        self._attestor = attestor
+        self._membership_directory = MembershipRecords(cluster.config).directory
         self._inspector = inspector
         self._record = record
         self._clock = clock
@@ -76,7 +82,12 @@ class FaultInjector:
         await asyncio.sleep(fault.start_s - self._clock.elapsed_s)
         rng = random.Random(fault.seed)
         match fault.kind:
-            case FaultKind.EMPTY_DISK | FaultKind.ROLLED_BACK_DISK | FaultKind.CORRUPT_VOTES:
+            case (
+                FaultKind.EMPTY_DISK
+                | FaultKind.ROLLED_BACK_DISK
+                | FaultKind.ROLLED_BACK_HOST
+                | FaultKind.CORRUPT_VOTES
+            ):
                 async with self._disk_loss_lock:
                     if nodes := tuple(filter(self._may_lose_disk, fault.nodes)):
                         await self._inject_disk_loss(replace(fault, nodes=nodes), rng)
@@ -107,6 +118,18 @@ class FaultInjector:
         fault = Fault(FaultKind.HOST_DEATH, self._clock.elapsed_s, 0, 0, nodes)
         await self._damage_disks(fault, random.Random(fault.seed))
 
+    async def restore_hosts(self, nodes: tuple[str, ...]) -> None:
+        """Return `nodes` to the state of `take_snapshots` at once, with their membership records."""
+        fault = Fault(FaultKind.ROLLED_BACK_HOST, self._clock.elapsed_s, 0, 0, nodes)
+        await self._damage_disks(fault, random.Random(fault.seed))
+
+    async def take_snapshots(self, nodes: tuple[str, ...]) -> None:
+        async with self._activate_fault(Fault(FaultKind.PAUSE, self._clock.elapsed_s, 0, 0, nodes)):
+            await asyncio.sleep(_PAUSE_DELAY_S)
+            for name in nodes:
+                async with self._locks[name]:
+                    await self._hosts[name].take_snapshot(self._membership_directory)
+
     async def replace_dead_hosts(self) -> None:
         """Start the dead nodes on empty disks, one site at a time."""
         for site in self._config.sites:
@@ -135,8 +158,9 @@ class FaultInjector:
 
     async def _replace_host(self, fault: Fault) -> None:
         await asyncio.sleep(fault.duration_s)
-        self._inspector.dead_nodes.difference_update(fault.nodes)
-        await self._update_targets(fault)
+        async with self._attestor.record_loss(fault.nodes):
+            self._inspector.dead_nodes.difference_update(fault.nodes)
+            await self._update_targets(fault)
         self._on_progress(f"REPLACED {fault}")
 
     def has_fault(self, node_name: str, *kinds: FaultKind) -> bool:
@@ -227,25 +251,22 @@ class FaultInjector:
             site = self._disk_loss_site = self._config.nodes[fault.nodes[0]].site
         while await asyncio.to_thread(self._inspector.has_last_copy_after_bit_rot, site):
             await asyncio.sleep(_POLL_INTERVAL_S)
-        if fault.kind is FaultKind.ROLLED_BACK_DISK:
-            await self._take_snapshots(fault)
+        if fault.kind in _ROLLBACK_KINDS:
+            await self.take_snapshots(fault.nodes)
             await asyncio.sleep(fault.duration_s)
         await self._wait_for_recovery(fault.nodes, await self._damage_disks(fault, rng))
         self._disk_loss_site = None
 
     async def _damage_disks(self, fault: Fault, rng: random.Random) -> set[ObjectKey]:
-        async with self._record_fault(fault), self._activate_fault(replace(fault, kind=FaultKind.KILL)):
+        async with (
+            self._attestor.record_loss(() if fault.kind is FaultKind.HOST_DEATH else fault.nodes),
+            self._record_fault(fault),
+            self._activate_fault(replace(fault, kind=FaultKind.KILL)),
+        ):
             lost_keys = await asyncio.gather(
                 *(self._damage_disk(name, fault.kind, rng) for name in fault.nodes)
             )
         return set().union(*lost_keys)
-
-    async def _take_snapshots(self, fault: Fault) -> None:
-        async with self._activate_fault(replace(fault, kind=FaultKind.PAUSE)):
-            await asyncio.sleep(_PAUSE_DELAY_S)
-            for name in fault.nodes:
-                async with self._locks[name]:
-                    await self._hosts[name].take_snapshot()
 
     async def _damage_disk(self, name: str, kind: FaultKind, rng: random.Random) -> set[ObjectKey]:
         """Return the objects of which the node may have lost a file."""
@@ -257,7 +278,9 @@ class FaultInjector:
                 for file_name in self._vote_files:
                     corruption.corrupt_database(host.data_directory / file_name, rng)
             else:
-                await (host.restore_snapshot() if kind is FaultKind.ROLLED_BACK_DISK else host.erase_disk())
+                await (host.restore_snapshot() if kind in _ROLLBACK_KINDS else host.erase_disk())
+            if kind is FaultKind.ROLLED_BACK_HOST:
+                host.restore_records(self._membership_directory)
             if kind is FaultKind.HOST_DEATH:
                 self._inspector.dead_nodes.add(name)
         return keys

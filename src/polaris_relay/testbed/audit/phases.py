@@ -39,6 +39,9 @@ _BACKLOG_IMAGE_COUNT = 24
 _BACKLOG_CADENCE_S = 1.0
 _EVICTION_TIME_S = 20.0
 _BACKLOG_OUTAGE_S = 40.0
+_SEALING_TIME_S = 5.0
+_SECOND_BALLOT_TIME_S = 20.0
+"""Longer than a processing site waits before it replaces the other as an image's partner."""
 
 
 class SavedFileLostError(Exception):
@@ -86,6 +89,10 @@ class PhaseRunner:
                 await self._submit_renamed_files()
             case ExtraFault.BACKLOG:
                 await self._fill_summit()
+            case ExtraFault.HOST_ROLLBACK:
+                for sites in itertools.permutations(self._config.processing_sites):
+                    await self._roll_back_summit_hosts(*sites)
+                    await self._wait_until_drained()
         await self._wait_until_drained()
 
     async def _replace_hosts(self) -> None:
@@ -229,3 +236,29 @@ class PhaseRunner:
                 self._record.run.problems.append("the backlog did not fill the summit")
         await self._wait_for_batches()
         await self._injector.restart_with_capacities(dict.fromkeys(relays))
+
+    async def _roll_back_summit_hosts(self, first_site: str, second_site: str) -> None:
+        """Commit an image with `first_site`, restore the summit's hosts, and leave them only the other."""
+
+        def kill_ledgers(*sites: str) -> contextlib.AbstractAsyncContextManager[None]:
+            ledgers = tuple(itertools.chain(*map(self._config.list_ledgers, sites)))
+            return self._injector.hold_fault(Fault(FaultKind.KILL, self._clock.elapsed_s, 0, 0, ledgers))
+
+        old_plan, new_plan = [await self._add_image(TINY_FIELD) for _ in range(2)]
+        summit_ledgers = tuple(self._config.list_ledgers("summit"))
+        async with (
+            asyncio.TaskGroup() as tasks,
+            kill_ledgers("archive"),
+            contextlib.AsyncExitStack() as outage,
+        ):
+            async with kill_ledgers(second_site):
+                async with kill_ledgers(first_site):
+                    tasks.create_task(self._submit_images([old_plan]))
+                    await asyncio.sleep(_SEALING_TIME_S)
+                    await self._injector.take_snapshots(summit_ledgers)
+                await self._wait_for_batches()
+                await outage.enter_async_context(kill_ledgers(first_site))
+                await self._injector.restore_hosts(summit_ledgers)
+            await asyncio.sleep(_SECOND_BALLOT_TIME_S)
+            await self._submit_images([new_plan])
+            await self._wait_for_batches()

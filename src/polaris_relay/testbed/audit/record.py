@@ -16,6 +16,13 @@ class InjectedFault(msgspec.Struct, frozen=True):
     stop_s: float
 
 
+class SummitLoss(msgspec.Struct):
+    """While a summit ledger has not recovered from an old or empty disk, no operator may attest it."""
+
+    restart_s: float
+    recovery_s: float | None = None
+
+
 class CopyReport(msgspec.Struct, frozen=True):
     """A reply that claims copies of an image, and what was on disk when it arrived."""
 
@@ -85,6 +92,8 @@ class NodeRecord(msgspec.Struct):
 class AuditRecord(msgspec.Struct):
     run: RunRecord
     faults: list[InjectedFault] = []
+    summit_losses: list[SummitLoss] = []
+    attestation_count: int = 0
     bucket_fault_counts: dict[str, int] = {}
     submissions: dict[str, SubmissionRecord] = {}
     ingest_errors: list[str] = []

@@ -18,6 +18,7 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.rival_ids import get_supplemented_id, is_rival_id
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.testbed.audit.alerts import create_batch_records, list_problems, list_subtracted_detectors
+from polaris_relay.testbed.audit.attestation import Attestor
 from polaris_relay.testbed.audit.cameras import Cameras
 from polaris_relay.testbed.audit.claims import ClaimRecorder
 from polaris_relay.testbed.audit.copies import CopyInspector, read_file
@@ -52,6 +53,7 @@ _PHASE_DURATIONS_S = {
     ExtraFault.SUBSETS: 90.0,
     ExtraFault.RENAMED_FILES: 50.0,
     ExtraFault.BACKLOG: 60.0,
+    ExtraFault.HOST_ROLLBACK: 120.0,
 }
 """The longest time for which each phase waits by its own schedule. The drain timeout is added to it."""
 _COSTLY_START_SHARE = 0.6
@@ -173,7 +175,10 @@ class _AuditRun:
         self._claims = ClaimRecorder(operator, eviction_logs, *observers)
         self._cameras = Cameras(product, workload, self._claims, *observers)
         self._subscribers = Subscribers(cluster, product, self._record, self._clock)
-        self._injector = FaultInjector(cluster, hosts, operator, *observers, self._report_progress)
+        self._attestor = Attestor(product, operator, self._record, self._clock)
+        self._injector = FaultInjector(
+            cluster, hosts, operator, self._attestor, *observers, self._report_progress
+        )
         self._pending_condition = "the end of every fault and every ingest"
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:
@@ -181,6 +186,7 @@ class _AuditRun:
         async with self._cameras.start_clients(), asyncio.TaskGroup() as tasks:
             observers = [
                 tasks.create_task(self._monitor_paths()),
+                tasks.create_task(self._attestor.attest_periodically()),
                 tasks.create_task(self._subscribers.receive_live_batches()),
                 *(tasks.create_task(self._claims.poll_statuses(site)) for site in self._run.sites),
             ]

@@ -6,6 +6,7 @@ import math
 import random
 
 import msgspec
+from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import NodeRole
@@ -34,6 +35,8 @@ class FaultKind(enum.StrEnum):
     ONE_WAY_PARTITION = enum.auto()
     EMPTY_DISK = enum.auto()
     ROLLED_BACK_DISK = enum.auto()
+    ROLLED_BACK_HOST = enum.auto()
+    """Half of the rolled-back disks: each node also gets its old files in `credentials/membership/`."""
     CORRUPT_CATALOG = enum.auto()
     DELETED_CATALOG = enum.auto()
     CORRUPT_VOTES = enum.auto()
@@ -131,7 +134,7 @@ def _draw_fault(config: ClusterConfig, rng: random.Random, kind: FaultKind, star
     is_long = kind is FaultKind.LONG_PAUSE or rng.random() < _LONG_FAULT_SHARE
     minimum_s, maximum_s = _LONG_DURATION_RANGE_S if is_long else _DURATION_RANGE_S
     links = _draw_links(config, rng, kind)
-    return Fault(
+    fault = Fault(
         kind,
         start_s,
         duration_s=math.exp(rng.uniform(math.log(minimum_s), math.log(maximum_s))),
@@ -141,6 +144,8 @@ def _draw_fault(config: ClusterConfig, rng: random.Random, kind: FaultKind, star
         clock_offset_s=rng.choice(_CLOCK_OFFSETS_S) if kind is FaultKind.CLOCK_STEP else 0,
         sync_failure_percent=rng.choice(_SYNC_FAILURE_PERCENTS) if kind is FaultKind.FAILED_FSYNC else 0,
     )
+    is_whole_host = kind is FaultKind.ROLLED_BACK_DISK and fault.seed % 2
+    return replace(fault, kind=FaultKind.ROLLED_BACK_HOST) if is_whole_host else fault
 
 
 def _draw_links(config: ClusterConfig, rng: random.Random, kind: FaultKind) -> list[tuple[str, Direction]]:

@@ -5,15 +5,11 @@ import multiprocessing
 import signal
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial
 
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.testbed.simulation.cluster import Scope
-from polaris_relay.testbed.simulation.extra_faults import ExtraFault
-from polaris_relay.testbed.simulation.schedule import ScheduleResult, run_schedule
-from polaris_relay.testbed.simulation.seeded_bugs import SeededBug
+from polaris_relay.testbed.simulation.schedule import ScheduleResult
 
 _SEEDS_PER_TASK = 4
 
@@ -32,15 +28,10 @@ def _initialize_worker() -> None:
 
 
 def run_schedules(
-    seeds: range,
-    scope: Scope,
-    bug: SeededBug | None,
-    process_count: int,
-    extra_fault: ExtraFault | None = None,
+    seeds: range, run_seed: Callable[[int], ScheduleResult], process_count: int
 ) -> Iterator[ScheduleResult]:
     """Yield the result of each seed, in order."""
     with multiprocessing.Pool(min(process_count, len(seeds)), _initialize_worker) as pool:
-        run_seed = partial(run_schedule, scope=scope, bug=bug, extra_fault=extra_fault)
         yield from pool.imap(run_seed, seeds, _SEEDS_PER_TASK)
 
 

@@ -13,11 +13,10 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import ImageManifest, Manifest, SupplementaryManifest
-from polaris_relay.model.partner import Partner, encode_token
+from polaris_relay.model.partner import INCARNATION_BYTES, Partner, encode_token
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.publication_messages import (
     AcceptReply,
@@ -50,24 +49,32 @@ def take_new_token(
     original(camera, ledger, submission, *arguments)
 
 
-def inherit_any_partner(original: Original, index: ManifestIndex, manifest: Manifest) -> Any:
+def inherit_any_token(original: Original, index: ManifestIndex, manifest: Manifest) -> Any:
     if isinstance(manifest, SupplementaryManifest):
         parents = index.list_manifests(ObjectKey(ObjectKind.IMAGE, manifest.parent_image_id))
-        partners = [parent.partner for parent in parents if isinstance(parent, ImageManifest)]
-        manifest = replace(manifest, partner=partners[0]) if partners else manifest
+        if parent := next((item for item in parents if isinstance(item, ImageManifest)), None):
+            manifest = replace(manifest, partner=parent.partner, incarnations=parent.incarnations)
     return original(index, manifest)
 
 
-def default_to_standby(original: Original, config: ClusterConfig, partner: Partner | None) -> Any:
-    return original(config, partner or Partner.STANDBY)
+def name_only_issuer(original: Original, voter: Voter, now: float) -> Any:
+    return original(voter, now)[: INCARNATION_BYTES + 1]
 
 
-def name_partner_while_upgrading(original: Original, voter: Voter, now: float) -> Any:
-    return (
-        original(voter, now)
-        if not voter._registers.is_upgrading
-        else encode_token(bytes(16), Partner.STANDBY)
-    )
+def trust_token_if(condition: Callable[[Voter, VoteRequest], object]) -> Callable[..., Any]:
+    """Return a wrapper with which a ledger that the token does not name votes if `condition` holds."""
+
+    def record_vote(original: Original, voter: Voter, request: VoteRequest, *arguments: object) -> Any:
+        if condition(voter, request):
+            request = replace(request, incarnations=(voter._replicas.incarnation,))
+        return original(voter, request, *arguments)
+
+    return record_vote
+
+
+def names_any_sibling(voter: Voter, request: VoteRequest) -> bool:
+    heartbeats = filter(None, map(voter._replicas.get_heartbeat, voter._replicas.siblings))
+    return any(heartbeat.incarnation in request.incarnations for heartbeat in heartbeats)
 
 
 def choose_by_heartbeats(original: Original, voter: Voter, now: float) -> bytes:
@@ -125,11 +132,6 @@ def count_all_ledgers(original: Original, proposer: Proposer) -> Poll:
     return Poll(proposer._membership, lambda origins: 2 * len(origins) > ledger_count)
 
 
-def catch_up_only_with_summit(original: Original, catch_up: CatchUp, *arguments: object) -> None:
-    original(catch_up, *arguments)
-    catch_up.is_caught_up = catch_up.is_recovered = "summit" not in (catch_up.site, catch_up._replicas.site)
-
-
 def merge_without_bytes(original: Original, catch_up: CatchUp, reply: CatchUpReply) -> None:
     registers = [replace(register, accepted=None) for register in reply.registers]
     original(catch_up, replace(reply, registers=registers, batches=EMPTY_SEQUENCES))
@@ -172,11 +174,16 @@ def answer_only_after_catch_up(original: Original, voter: Voter, request: CatchU
 
 def trust_absent_log(original: Original, log: VoteLog, *arguments: object) -> None:
     original(log, *arguments)
-    log._rebuild_cursors.clear()
+    log._incomplete_partners.clear()
+
+
+def rebuild_only_new_log(original: Original, log: VoteLog, *arguments: object) -> None:
+    original(log, *arguments)
+    log._rebuild_cursors = dict.fromkeys(log._incomplete_partners, "")
 
 
 def skip_rebuild_entries(original: Original, log: VoteLog) -> None:
-    with mock.patch.object(log, "_add_entries", lambda *arguments: True):
+    with mock.patch.object(log, "_add_images", lambda *arguments: True):
         original(log)
 
 

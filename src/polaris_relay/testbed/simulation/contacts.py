@@ -48,7 +48,7 @@ class ContactMonitor:
     def _record_contact(self, ledger: LedgerProcess, site: str) -> None:
         self._joined_sites.add((ledger, site))
         ledger.contacted_sites.add(site)
-        ledger.first_contact_submission_counts.setdefault(site, len(self._cluster.camera.submissions))
+        ledger.logged_sites.add(site)
 
     def _may_be_joining(self, ledger: LedgerProcess, site: str) -> bool:
         config = ledger.installed_config

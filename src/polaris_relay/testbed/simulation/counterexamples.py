@@ -2,7 +2,7 @@
 
 The production code passes every script. With its seeded bug, each script breaks a promise.
 S, B and M are the ledgers of summit, base and main, and "loses" means a restart with an empty
-or rolled-back disk.
+or rolled-back data directory. A host that is "restored" also gets its old vote log.
 """
 
 from polaris_relay.model.partner import Partner
@@ -33,58 +33,65 @@ def commit_in_group(cluster: ScriptedCluster, partner: Partner, *ledgers: str) -
     return submission
 
 
-def _retry_after_summit_loss(cluster: ScriptedCluster, *, is_resubmission: bool = False) -> None:
-    """S and M commit. S loses, and catches up with B. If the retry may use B, S and B commit again."""
+def _retry_after_host_rollback(cluster: ScriptedCluster, *, is_resubmission: bool = False) -> None:
+    """S and M commit. S is restored, and reads B. If the retry is fresh, S and B commit again."""
     submission = commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
-    cluster.lose_disk(SUMMIT)
+    cluster.ledgers[MAIN].crash_process()
+    cluster.roll_back_hosts(SUMMIT)
     cluster.restart_ledger(BASE)
     cluster.run_group(SUMMIT, BASE)
     submission.token = None if is_resubmission else submission.token
     cluster.camera.submit_once(submission)
+    cluster.scheduler.advance_clock(15.0)
+    cluster.ledgers[MAIN].start_process()
 
 
-def _resubmit_after_summit_loss(cluster: ScriptedCluster) -> None:
-    _retry_after_summit_loss(cluster, is_resubmission=True)
+def _resubmit_after_host_rollback(cluster: ScriptedCluster) -> None:
+    _retry_after_host_rollback(cluster, is_resubmission=True)
+
+
+def _restore_summit_after_takeover(cluster: ScriptedCluster) -> None:
+    """M replaces B as the partner, and commits. S is restored. If B needs no token, it commits too."""
+    cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
+    cluster.isolate_only(BASE)
+    submission = cluster.submit_image_once(Partner.STANDBY)
+    cluster.wait_for_commit()
+    cluster.connect_only(SUMMIT, BASE)
+    cluster.roll_back_hosts(SUMMIT)
+    cluster.advance_past_failover()
+    cluster.camera.submit_once(submission)
+    cluster.scheduler.advance_clock(15.0)
+
+
+def _submit_image_after_restart_in_outage(cluster: ScriptedCluster) -> None:
+    """S restarts without M. If its own promise ends the freshness of a new image, that image waits."""
+    cluster.isolate_only(MAIN)
+    cluster.restart_ledger(SUMMIT)
+    cluster.advance_past_failover()
+    cluster.submit_image_once()
+    cluster.wait_for_commit()
 
 
 def _add_late_file_to_rival_parents(cluster: ScriptedCluster) -> None:
-    """The parent names M, and its rival names B. If B may choose, a late file commits twice as above."""
+    """S and M commit a late file. S is restored. With a newer rival's token, B commits it again."""
     cluster.camera.stalled_names.add("D1.fits")
     submission = cluster.submit_image_once(Partner.PRIMARY)
     cluster.wait_for_commit()
     cluster.advance_past_failover()
+    cluster.ledgers[SUMMIT].take_snapshot()
     cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
     for ledger in (BASE, MAIN):
         cluster.network.add_filter(ManifestDelivery, source=ledger)
-    cluster.deliver_rival(BASE, Partner.STANDBY)
+    manifests = cluster.network.add_filter(ManifestDelivery, destination=BASE)
     cluster.connect_only(SUMMIT, MAIN)
     cluster.camera.stalled_names.clear()
     cluster.camera.submit_until_finished(submission)
     cluster.scheduler.advance_clock(15.0)
     cluster.connect_only(SUMMIT, BASE)
-    cluster.lose_disk(SUMMIT)
-
-
-def _commit_under_old_release(cluster: ScriptedCluster) -> None:
-    cluster.network.add_filter(*COMMIT_ANNOUNCEMENTS)
-    cluster.connect_only(BASE, MAIN)
-    cluster.ledgers[SUMMIT].disk.is_upgrading = True
-    cluster.restart_ledger(SUMMIT)
-    cluster.advance_past_failover()
-    with cluster.vote_without_summit():
-        cluster.submit_image_once()
-        cluster.wait_for_commit()
-        cluster.connect_only()
-
-
-def _upgrade_summit_first(cluster: ScriptedCluster) -> None:
-    """B and M commit under release 0.4. B loses, and reads only S.
-
-    If the image names B, S and B commit again. If the loss of B has ended, only M has the batch.
-    """
-    _commit_under_old_release(cluster)
-    cluster.lose_disk(BASE)
-    cluster.run_group(SUMMIT, BASE)
+    cluster.roll_back_hosts(SUMMIT)
+    cluster.deliver_rival(BASE, Partner.STANDBY)
+    cluster.network.release_filter(manifests)
+    cluster.scheduler.advance_clock(15.0)
 
 
 def _commit_rivals_without_loss(cluster: ScriptedCluster) -> None:
@@ -95,22 +102,34 @@ def _commit_rivals_without_loss(cluster: ScriptedCluster) -> None:
 
 
 def _propose_rival_at_base(cluster: ScriptedCluster) -> None:
+    """B restarts, so that it knows only the rival's token."""
+    cluster.restart_ledger(BASE)
     cluster.connect_only(SUMMIT, BASE)
     cluster.deliver_rival(BASE, Partner.STANDBY)
     cluster.scheduler.advance_clock(15.0)
 
 
 def _commit_rivals_across_summit_loss(cluster: ScriptedCluster) -> None:
-    """S and M commit. S loses. Unless its log names M for the ID, S and B commit a rival."""
+    """S and M commit. S loses. Unless its log has the ID, S and B commit a rival."""
     commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
     cluster.lose_disk(SUMMIT)
     _propose_rival_at_base(cluster)
 
 
 def _lose_summit_after_rebuild(cluster: ScriptedCluster) -> None:
-    """S and M commit. A new S reads M, and loses. Unless its new log names M, S and B commit a rival."""
+    """S and M commit. A new S reads M, and loses. Unless its new log has the ID, S and B commit a rival."""
     commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
     cluster.replace_dead_hosts(SUMMIT)
+    cluster.run_group(SUMMIT, MAIN)
+    cluster.run_group()
+    cluster.lose_disk(SUMMIT)
+    _propose_rival_at_base(cluster)
+
+
+def _lose_summit_after_host_rollback(cluster: ScriptedCluster) -> None:
+    """S and M commit. S is restored, reads M, and loses. Unless its old log has the ID, a rival commits."""
+    commit_in_group(cluster, Partner.PRIMARY, SUMMIT, MAIN)
+    cluster.roll_back_hosts(SUMMIT)
     cluster.run_group(SUMMIT, MAIN)
     cluster.run_group()
     cluster.lose_disk(SUMMIT)
@@ -193,6 +212,7 @@ def _restart_all_voters(cluster: ScriptedCluster) -> None:
     cluster.connect_only(SUMMIT, BASE)
     for ledger in (SUMMIT, BASE):
         cluster.restart_ledger(ledger)
+    cluster.ledgers[SUMMIT].attest_disks()
     cluster.network.filters.remove(results)
     cluster.wait_for_commit()
 
@@ -228,13 +248,15 @@ def _give_image_two_numbers(cluster: ScriptedCluster) -> None:
 
 
 COUNTEREXAMPLES = (
-    Counterexample(_retry_after_summit_loss, SeededBug.NEW_PARTNER_ON_RETRY, TWO_BATCHES),
-    Counterexample(_resubmit_after_summit_loss, SeededBug.NO_PARTNER_MEANS_BASE, TWO_BATCHES),
+    Counterexample(_retry_after_host_rollback, SeededBug.NO_FRESHNESS, TWO_BATCHES),
+    Counterexample(_retry_after_host_rollback, SeededBug.NEW_TOKEN_ON_RETRY, TWO_BATCHES),
+    Counterexample(_resubmit_after_host_rollback, SeededBug.MISSING_TOKEN_IS_FRESH, TWO_BATCHES),
+    Counterexample(_restore_summit_after_takeover, SeededBug.FRESHNESS_ONLY_FOR_MAIN, TWO_BATCHES),
+    Counterexample(_submit_image_after_restart_in_outage, SeededBug.GUARD_READS_CURRENT_LOG, "progress"),
+    Counterexample(_lose_summit_after_host_rollback, SeededBug.REBUILD_ONLY_NEW_LOG, TWO_BATCHES),
     Counterexample(
-        _add_late_file_to_rival_parents, SeededBug.PARTNER_OF_ANY_PARENT, TWO_BATCHES, bug_scope=Scope.SYSTEM
+        _add_late_file_to_rival_parents, SeededBug.TOKEN_OF_ANY_PARENT, TWO_BATCHES, bug_scope=Scope.SYSTEM
     ),
-    Counterexample(_upgrade_summit_first, SeededBug.PARTNER_DURING_UPGRADE, TWO_BATCHES),
-    Counterexample(_upgrade_summit_first, SeededBug.CATCH_UP_ONLY_WITH_SUMMIT, LOST_VOTE),
     Counterexample(_commit_rivals_without_loss, SeededBug.REGISTER_PER_PARTNER, "P3"),
     Counterexample(_commit_rivals_across_summit_loss, SeededBug.NO_VOTE_LOG, TWO_BATCHES),
     Counterexample(_lose_summit_after_rebuild, SeededBug.REBUILD_WITHOUT_ENTRIES, TWO_BATCHES),

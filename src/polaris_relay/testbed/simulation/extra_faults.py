@@ -19,6 +19,8 @@ SPARE_COPY_DELAY_S = 60.0
 MAX_HOST_LOSS_GAP_S = 60.0
 _EVICTION_TIME_S = 10.0
 _MAX_OUTAGE_S = 30.0
+_BALLOT_TIME_S = 15.0
+"""Longer than a processing site waits before it replaces the other as an image's partner."""
 
 
 class ExtraFault(enum.StrEnum):
@@ -27,6 +29,8 @@ class ExtraFault(enum.StrEnum):
     SUBSETS = "subsets"
     RENAMED_FILES = "renamed-files"
     BACKLOG = "backlog"
+    HOST_ROLLBACK = "host-rollback"
+    """No schedule draws it, because the random faults include it."""
 
 
 HOST_LOSS_FAULTS = (ExtraFault.HOST_LOSSES, ExtraFault.HOST_LOSSES_IN_OUTAGE)
@@ -56,6 +60,7 @@ class ExtraFaultRunner:
                 is_late_file_declared=self._rng.random() < 0.5
             ),
             ExtraFault.BACKLOG: self._fill_summit,
+            ExtraFault.HOST_ROLLBACK: self._roll_back_summit_hosts,
         }
         self._cluster.scheduler.trace_event("extra fault", fault)
         self._injector.counts[fault.name.lower()] += 1
@@ -66,6 +71,33 @@ class ExtraFaultRunner:
         submission = self._cluster.submit_object()
         self._cluster.wait_until(lambda: submission.is_finished, f"the saved state of {submission.key}")
         return submission
+
+    def _roll_back_summit_hosts(self) -> None:
+        """Commit an image with one site, restore the summit's hosts, and let them reach only the other."""
+        cluster, injector = self._cluster, self._injector
+        first_site, second_site = self._rng.sample(cluster.config.processing_sites, 2)
+
+        def stop_only_ledgers(*sites: str) -> None:
+            injector.end_faults()
+            injector.stop_processes(
+                [item for item in cluster.ledgers.values() if item.site in (*sites, "archive")]
+            )
+
+        self._advance_clock(_BALLOT_TIME_S)
+        stop_only_ledgers(first_site, second_site)
+        cluster.submit_object()
+        self._advance_clock(_BALLOT_TIME_S)
+        for ledger in cluster.camera.ledgers:
+            ledger.snapshots.clear()
+            ledger.take_snapshot()
+        stop_only_ledgers(second_site)
+        self._advance_clock(_BALLOT_TIME_S)
+        stop_only_ledgers(first_site)
+        for start_process in injector.roll_back_hosts(cluster.config.list_ledgers("summit")) or ():
+            start_process()
+        self._advance_clock(_BALLOT_TIME_S)
+        check_deadline(cluster, [cluster.submit_object()], [second_site])
+        injector.end_faults()
 
     def _choose_host(self, site: str, file: FileKey) -> list[SimulatedProcess[Any]]:
         """Return a relay of `site`, with `file` if one has it, and its ledger if the site has three."""

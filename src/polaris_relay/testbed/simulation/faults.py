@@ -10,7 +10,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any
 
-from polaris_relay.model.partner import Partner, encode_token
+from polaris_relay.model.partner import Partner
 from polaris_relay.protocol import custody_messages, publication_messages
 from polaris_relay.protocol.batch_listing import remove_listing_fields
 from polaris_relay.protocol.network import Message
@@ -19,6 +19,7 @@ from polaris_relay.publication.peers import get_proposing_site, list_voters
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES, Submission
 from polaris_relay.testbed.simulation.checker import REQUIRED_SITE_COUNT
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
+from polaris_relay.testbed.simulation.ledger_process import create_token
 from polaris_relay.testbed.simulation.process import SimulatedProcess
 
 COMMIT_ANNOUNCEMENTS = (publication_messages.CommitNotice, publication_messages.BatchTransfer)
@@ -53,6 +54,8 @@ class FaultInjector:
             "message_filter": self._inject_message_filter,
             "disk_loss": partial(self._inject_disk_loss, is_rollback=False),
             "disk_rollback": partial(self._inject_disk_loss, is_rollback=True),
+            "host_rollback": self._inject_host_rollback,
+            "attestation": self.attest_intact_disks,
             "host_death": self._inject_host_death,
             "host_replacement": self._inject_host_replacement,
             "site_growth": self._inject_site_growth,
@@ -72,6 +75,7 @@ class FaultInjector:
     def inject_fault(self) -> None:
         process = self._rng.choice(list(self._cluster.processes.values()))
         self._snapshots[process.name].append(process.copy_disk())
+        self._cluster.ledgers[self._rng.choice(self._voters)].take_snapshot()
         (kind,) = self._rng.choices(list(self._faults), self._weights)
         if (repairs := self._faults[kind]()) is not None:
             self.counts[kind] += 1
@@ -104,6 +108,33 @@ class FaultInjector:
         live = [self._cluster.ledgers[name] for name in names if not self._cluster.ledgers[name].is_destroyed]
         ledgers = self._rng.sample(live, min(len(live), 2))
         self._active_faults.append(self._rng.choice((self._crash_processes, self._fail_syncs))(ledgers))
+
+    def roll_back_hosts(self, names: list[str]) -> list[Repair] | None:
+        """Return the ledgers `names` of one site to snapshots, with their membership records."""
+        ledgers = [self._cluster.ledgers[name] for name in names]
+        ledgers = [item for item in ledgers if item.snapshots and not item.is_destroyed]
+        if not ledgers or not self._may_lose_disks([*ledgers]):
+            return None
+        for ledger in ledgers:
+            snapshot = self._rng.choice(ledger.snapshots)
+            ledger.take_snapshot()
+            ledger.restore_snapshot(snapshot)
+        self.counts["summit_host_rollback"] += ledgers[0].site == "summit"
+        return [ledger.start_process for ledger in ledgers]
+
+    def attest_intact_disks(self) -> list[Repair]:
+        """Attest each summit ledger for which the statement is true."""
+        for ledger in self._cluster.camera.ledgers:
+            if ledger.is_responsive and ledger.name not in self._cluster.checker.losses.unrecovered_ledgers:
+                ledger.attest_disks()
+        return []
+
+    def submit_with_partner(self, submission: Submission, partner: Partner) -> None:
+        """Submit with a new token, like a camera that has no record of the ID."""
+        camera = self._cluster.camera
+        submission.token = create_token(camera.ledgers, partner, is_first=not submission.sent_tokens)
+        submission.is_first = submission.is_finished = False
+        camera.submit_until_finished(submission)
 
     def end_faults(self) -> None:
         for repairs in self._active_faults:
@@ -286,11 +317,13 @@ class FaultInjector:
         return [self._withhold_messages(*types, source=None, destination=destination)]
 
     def _inject_disk_loss(self, *, is_rollback: bool) -> list[Repair] | None:
-        return self._lose_disks(self._choose_processes(), is_rollback=is_rollback)
+        return self.lose_disks(self._choose_processes(), is_rollback=is_rollback)
 
-    def _lose_disks(
-        self, processes: list[SimulatedProcess[Any]], *, is_rollback: bool
-    ) -> list[Repair] | None:
+    def _inject_host_rollback(self) -> list[Repair] | None:
+        names = self._cluster.config.list_ledgers(self._rng.choice(("summit", "summit", "base", "main")))
+        return self.roll_back_hosts(self._rng.sample(names, self._rng.randint(1, len(names))))
+
+    def lose_disks(self, processes: list[SimulatedProcess[Any]], *, is_rollback: bool) -> list[Repair] | None:
         if not self._may_lose_disks(processes):
             return None
         for process in processes:
@@ -366,7 +399,7 @@ class FaultInjector:
             return None
         if self._rng.random() < _PARTNER_CHANGE_SHARE:
             return self._inject_partner_change()
-        self._submit_with_partner(self._rng.choice(camera.submissions), self._rng.choice(list(Partner)))
+        self.submit_with_partner(self._rng.choice(camera.submissions), self._rng.choice(list(Partner)))
         return []
 
     def _inject_partner_change(self) -> list[Repair]:
@@ -374,7 +407,9 @@ class FaultInjector:
         cluster = self._cluster
         first, second = self._rng.sample(list(Partner), 2)
         repairs, submission = self._isolate_partner(second), cluster.camera.create_submission()
-        self._submit_with_partner(submission, first)
+        for ledger in cluster.camera.ledgers:
+            ledger.take_snapshot()
+        self.submit_with_partner(submission, first)
 
         def change_partner() -> None:
             if not repairs:
@@ -386,10 +421,14 @@ class FaultInjector:
             repairs.extend(self._isolate_partner(first))
             ledgers = [cluster.processes[name] for name in cluster.config.list_ledgers("summit")]
             chosen = self._rng.sample(ledgers, max(self._rng.randint(1, len(ledgers)) for _ in range(3)))
-            if restarts := self._lose_disks(chosen, is_rollback=self._rng.random() < 0.5):
+            if self._rng.random() < 0.5:
+                restarts = self.roll_back_hosts([ledger.name for ledger in chosen])
+            else:
+                restarts = self.lose_disks(chosen, is_rollback=self._rng.random() < 0.5)
+            if restarts:
                 self.counts["rival_after_summit_loss"] += 1
                 self._end_fault(restarts)
-            self._submit_with_partner(submission, second)
+            self.submit_with_partner(submission, second)
 
         cluster.scheduler.call_later(0.2, change_partner)
         return repairs
@@ -397,11 +436,6 @@ class FaultInjector:
     def _isolate_partner(self, partner: Partner) -> list[Repair]:
         ledgers = self._cluster.config.list_ledgers(get_proposing_site(self._cluster.config, partner))
         return [repair for ledger in ledgers for repair in self._isolate_voter(ledger)]
-
-    def _submit_with_partner(self, submission: Submission, partner: Partner) -> None:
-        submission.token = encode_token(bytes(16), partner)
-        submission.is_first = submission.is_finished = False
-        self._cluster.camera.submit_until_finished(submission)
 
     def _inject_resubmission(self) -> list[Repair] | None:
         camera = self._cluster.camera

@@ -1,17 +1,19 @@
 """The simulated drivers of a ledger's core and of a gateway's BatchReplicator."""
 
 import contextlib
+import copy
 import random
-import sys
+from collections.abc import Iterable
 from functools import partial
+from typing import NamedTuple
 
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.step import commit_step
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import Envelope, Outgoing
-from polaris_relay.protocol.publication_messages import AcceptReply, PrepareReply, VoteRequest
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.simulation.commit_core import CommitCore
@@ -25,6 +27,14 @@ from polaris_relay.testbed.simulation.ledger_stores import (
 from polaris_relay.testbed.simulation.process import Environment, SimulatedProcess
 
 _SCRUB_INTERVAL_S = 3.0
+
+
+class HostSnapshot(NamedTuple):
+    """A ledger's data directory together with its `credentials/membership/`."""
+
+    disk: LedgerDisk
+    membership_records: MemoryMembershipRecords
+    logged_sites: frozenset[str]
 
 
 class BatchHolderProcess(SimulatedProcess[LedgerDisk]):
@@ -81,14 +91,12 @@ class LedgerProcess(BatchHolderProcess):
         self.membership_records = MemoryMembershipRecords()
         self.logged_sites: set[str] = set()
         """The sites with which the ledger has been synchronized since it got its present vote log."""
-        self.possible_votes: set[tuple[str, str]] = set()
-        """The (partner site, image ID) of each vote, and of each ID that it held at that synchronization."""
-        self.sent_votes: set[tuple[str, str]] = set()
-        """The (partner site, image ID) of each vote since it got its present vote log."""
         self.contacted_sites: set[str] = set()
         """The sites with which ContactMonitor has found it in contact since its start."""
-        self.first_contact_submission_counts: dict[str, int] = {}
-        """For each site, the submissions before the first contact since it got its present vote log."""
+        self.stale_log_sites: set[str] = set()
+        """The sites with which it has not been synchronized since its host returned to a snapshot."""
+        self.is_attested = False
+        self.snapshots: list[HostSnapshot] = []
 
     def erase_vote_log(self) -> None:
         """Call this only while the process is down."""
@@ -96,9 +104,27 @@ class LedgerProcess(BatchHolderProcess):
         self.membership_records.logs.clear()
         self.membership_records.erase_records("votes-")
         self.logged_sites.clear()
-        self.possible_votes.clear()
-        self.sent_votes.clear()
-        self.first_contact_submission_counts.clear()
+        self.stale_log_sites.clear()
+
+    def take_snapshot(self) -> None:
+        """Add to `snapshots`, unless the return to this state would be another replacement of the host."""
+        if not self.is_destroyed and not self._checker.losses.joining_sites.get(self.name):
+            records = copy.deepcopy(self.membership_records)
+            self.snapshots.append(HostSnapshot(self.copy_disk(), records, frozenset(self.logged_sites)))
+
+    def restore_snapshot(self, snapshot: HostSnapshot) -> None:
+        """Crash, and return the whole host to `snapshot`."""
+        self.replace_disk(snapshot.disk)
+        self._scheduler.trace_event(self.name, "rolls its membership records back")
+        self.membership_records = copy.deepcopy(snapshot.membership_records)
+        self.logged_sites = set(snapshot.logged_sites)
+        self.stale_log_sites = set(self.running_config.processing_sites)
+
+    def attest_disks(self) -> None:
+        if vote_log := self.machine.publisher.vote_log:
+            self._scheduler.trace_event(self.name, "is attested")
+            vote_log.attest_disks()
+            self.is_attested = True
 
     def destroy_host(self) -> None:
         super().destroy_host()
@@ -124,6 +150,7 @@ class LedgerProcess(BatchHolderProcess):
     def _create_machine(self, rng: random.Random) -> None:
         config = self.running_config = self.installed_config
         self.contacted_sites.clear()
+        self.is_attested = False
         self._open_batches()
         catalog, registers = MemoryCatalog(self.disk), MemoryRegisterStore(self.disk)
         self._stores = (registers, catalog, self.batches)
@@ -145,28 +172,14 @@ class LedgerProcess(BatchHolderProcess):
             self._scrub_batches()
 
     def _handle_message(self, envelope: Envelope) -> None:
-        if envelope.source not in self.running_config.nodes:
-            return
-        message_count = len(self._outbox._messages)
-        super()._handle_message(envelope)
-        if isinstance(request := envelope.message, VoteRequest) and request.partner:
-            site = self._environment.config.nodes[request.origin.ledger].site
-            for reply in (outgoing.message for outgoing in self._outbox._messages[message_count:]):
-                if isinstance(reply, PrepareReply) or (isinstance(reply, AcceptReply) and reply.is_accepted):
-                    self.possible_votes.add((site, request.image_id))
-                    self.sent_votes.add((site, request.image_id))
-        self._record_synchronization()
-
-    def _handle_tick(self) -> None:
-        super()._handle_tick()
-        self._record_synchronization()
+        if envelope.source in self.running_config.nodes:
+            super()._handle_message(envelope)
 
     def _record_synchronization(self) -> None:
-        for site in self.running_config.processing_sites if self.site == "summit" else ():
-            if site not in self.logged_sites and site not in self.machine.publisher.unsynchronized_sites:
-                self.logged_sites.add(site)
-                image_ids = [*self._stores[0].registers, *self.batches.list_decided_ids("", sys.maxsize)]
-                self.possible_votes.update((site, image_id) for image_id in image_ids)
+        if self.site == "summit" and (self.stale_log_sites or len(self.logged_sites) < 2):
+            sites = {*self.running_config.processing_sites} - {*self.machine.publisher.unsynchronized_sites}
+            self.logged_sites |= sites
+            self.stale_log_sites -= sites
 
     def _record_disk_loss(self, replacement: LedgerDisk) -> None:
         replacement.fails_sync = False
@@ -200,3 +213,13 @@ class LedgerProcess(BatchHolderProcess):
                 ):
                     self._checker.check_saved(manifest)
         return messages
+
+
+def create_token(ledgers: Iterable[LedgerProcess], partner: Partner, *, is_first: bool = True) -> bytes:
+    """Return a token that names `partner` and the running processes of the summit's `ledgers`.
+
+    A second token of an ID omits a restored host whose vote log is stale. That is outside the fault model.
+    """
+    named = (item for item in ledgers if item.is_running and (is_first or not item.stale_log_sites))
+    issuer, *siblings = [item.machine.publisher.replicas.incarnation for item in named] or [bytes(16)]
+    return encode_token(issuer, partner, siblings)

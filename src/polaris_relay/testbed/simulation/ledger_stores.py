@@ -31,7 +31,6 @@ class LedgerDisk:
     is_full: bool = False
     """Only the preallocated registers can be written."""
     fails_sync: bool = False
-    is_upgrading: bool = False
 
     @property
     def is_writable(self) -> bool:
@@ -125,19 +124,11 @@ class MemoryRegisterStore:
     def __init__(self, disk: LedgerDisk) -> None:
         self._disk = disk
         self.registers = dict(disk.registers)
-        self.has_unlogged_votes = False
         self._is_sync_requested = False
-
-    @property
-    def is_upgrading(self) -> bool:
-        return self._disk.is_upgrading
 
     @property
     def is_synced(self) -> bool:
         return self.registers.items() <= self._disk.registers.items()
-
-    def finish_upgrade(self) -> None:
-        self._disk.is_upgrading = False
 
     def request_sync(self) -> None:
         self._is_sync_requested = True
@@ -159,6 +150,11 @@ class MemoryDigestLog:
     def __init__(self) -> None:
         self.write_error: str | None = None
         self._keys: set[str] = set()
+        self._initial_keys: frozenset[str] = frozenset()
+
+    def reopen_log(self) -> "MemoryDigestLog":
+        self._initial_keys = frozenset(self._keys)
+        return self
 
     def __contains__(self, key: str) -> bool:
         return key in self._keys
@@ -169,9 +165,8 @@ class MemoryDigestLog:
         self._keys.update(keys)
         return True
 
-    def clear_keys(self) -> bool:
-        self._keys.clear()
-        return True
+    def had_key_when_opened(self, key: str) -> bool:
+        return key in self._initial_keys
 
 
 class MemoryMembershipRecords(MembershipRecords):
@@ -183,7 +178,7 @@ class MemoryMembershipRecords(MembershipRecords):
         self.logs: dict[tuple[str, str], MemoryDigestLog] = {}
 
     def open_log(self, node_name: str, record_name: str) -> MemoryDigestLog:
-        return self.logs.setdefault((node_name, record_name), MemoryDigestLog())
+        return self.logs.setdefault((node_name, record_name), MemoryDigestLog()).reopen_log()
 
     def erase_records(self, prefix: str) -> None:
         self.records = {key: value for key, value in self.records.items() if not key[1].startswith(prefix)}

@@ -7,10 +7,8 @@ ContactMonitor decides. A ledger's own state can cancel an excuse, and never gra
 
 import enum
 import itertools
-import math
 
 from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.supplements import format_supplement_id
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
@@ -20,8 +18,6 @@ from polaris_relay.testbed.simulation.ledger_process import LedgerProcess
 
 SETTLING_TIME_S = 10.0
 """Longer than any failure detection, and than a catch-up that nothing blocks."""
-_PARTNER_SITES = {b"\x04": "base", b"\x08": "main"}
-"""By the bytes of a token that follow the incarnation."""
 
 
 class Outage(enum.StrEnum):
@@ -38,10 +34,6 @@ _REACHABLE_SITES = {
     Outage.BASE: {"summit", "main", "archive"},
 }
 """The sites whose relays can supply a file during each outage."""
-
-
-def get_token_partner(token: bytes | None) -> str | None:
-    return _PARTNER_SITES.get((token or b"")[16:])
 
 
 def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> None:
@@ -65,12 +57,14 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
             process.crash_process()
             cluster.scheduler.call_later(rng.uniform(0, 3), process.start_process)
     cluster.scheduler.advance_clock(SETTLING_TIME_S)
+    if rng.random() < 0.5:
+        injector.attest_intact_disks()
     sites = _REACHABLE_SITES[outage]
     first_batches = [item for item in cluster.camera.submissions if _must_commit(cluster, item, site, sites)]
     earlier = [item for item in first_batches if _must_supplement(cluster, item, site, sites)]
     references = [item for item in cluster.camera.submissions if item.key.kind is ObjectKind.REFERENCE]
     submission = cluster.submit_object()
-    if not _has_quorum(cluster, submission, site):
+    if not _has_quorum(cluster, site, tokens=set()):
         injector.counts["outage_without_vote_logs"] += 1
     elif references and not _has_files(cluster, references[-1], sites):
         injector.counts["outage_without_reference"] += 1  # Some alerts follow in a supplementary image.
@@ -101,52 +95,23 @@ def _has_files(cluster: SimulatedCluster, submission: Submission, sites: set[str
     return all(cluster.checker.find_file_sites(file) & sites for file in files)
 
 
-def _has_quorum(cluster: SimulatedCluster, submission: Submission, site: str, batch_id: str = "") -> bool:
-    """Whether the summit and `site` can tell if the absent site has committed `batch_id`, or else the image.
+def _has_quorum(cluster: SimulatedCluster, site: str, tokens: set[bytes | None]) -> bool:
+    """Whether most summit ledgers can tell if the absent site has committed an image that has had `tokens`.
 
-    A ledger can if it has had contact with that site since its start. With a partner, only the summit's
-    ledgers need to, and each also can if its log is complete for that site and cannot hold a vote with it.
-    A ledger of `site` also can if it had contact before the submission, and has never lost its disk.
+    A ledger can if it has had contact with that site since its start. If its log is complete for that site,
+    it also can after an attestation, or if every token names it. A new image has had no token yet.
     """
     absent_site = "main" if site == "base" else "base"
-    vote = absent_site, batch_id or submission.key.object_id
-    submission_index = cluster.camera.submissions.index(submission)
-    has_partner = _has_partner(cluster, submission, vote[1])
 
-    def must_vote_by_faults(ledger: LedgerProcess) -> bool:
-        submission_count = ledger.first_contact_submission_counts.get(absent_site, math.inf)
-        is_after_rebuild = submission_index >= submission_count
-        if ledger.site == "summit":
-            has_record = has_partner and vote not in ledger.sent_votes
-        else:
-            has_record = ledger.name not in cluster.checker.replaced_ledgers
-        return absent_site in ledger.contacted_sites or (has_record and is_after_rebuild)
+    def must_vote(ledger: LedgerProcess) -> bool:
+        publisher = ledger.machine.publisher
+        if absent_site in ledger.contacted_sites or absent_site not in publisher.unsynchronized_sites:
+            return True
+        is_named = all(publisher.replicas.incarnation in (token or b"") for token in tokens)
+        return absent_site in ledger.logged_sites and (is_named or ledger.is_attested)
 
-    def has_synchronized_earlier(ledger: LedgerProcess) -> bool:
-        return absent_site not in ledger.machine.publisher.unsynchronized_sites or (
-            has_partner and absent_site in ledger.logged_sites and vote not in ledger.possible_votes
-        )
-
-    def has_majority(voting_site: str) -> bool:
-        names = set(cluster.config.list_ledgers(voting_site)).difference(cluster.added_ledgers)
-        ledgers = [cluster.ledgers[name] for name in names if not cluster.ledgers[name].is_destroyed]
-        return 2 * sum(must_vote_by_faults(item) or has_synchronized_earlier(item) for item in ledgers) > len(
-            names
-        )
-
-    return has_majority("summit") and (has_partner or has_majority(site))
-
-
-def _list_summit_manifests(cluster: SimulatedCluster) -> list[BatchManifest]:
-    disks = (cluster.ledgers[name].disk for name in cluster.config.list_ledgers("summit"))
-    return [item for disk in disks for item in disk.manifests.values() if isinstance(item, BatchManifest)]
-
-
-def _has_partner(cluster: SimulatedCluster, submission: Submission, batch_id: str) -> bool:
-    """A resubmission without a token does not remove the partner from a sealed manifest."""
-    return None not in map(get_token_partner, submission.sent_tokens) or any(
-        manifest.object_id == batch_id and manifest.partner for manifest in _list_summit_manifests(cluster)
-    )
+    ledgers = [ledger for ledger in cluster.camera.ledgers if ledger.name not in cluster.added_ledgers]
+    return 2 * sum(must_vote(ledger) for ledger in ledgers if not ledger.is_destroyed) > len(ledgers)
 
 
 def _list_supplement_ids(cluster: SimulatedCluster, submission: Submission) -> list[str]:
@@ -169,7 +134,6 @@ def _must_commit(cluster: SimulatedCluster, submission: Submission, site: str, f
 def _must_supplement(
     cluster: SimulatedCluster, submission: Submission, site: str, file_sites: set[str]
 ) -> bool:
-    """A supplementary image has its own ID, and therefore its own entries in the vote logs."""
     batch_ids = _list_supplement_ids(cluster, submission)
     return all(_must_obtain_batch(cluster, submission, item, site, file_sites) for item in batch_ids)
 
@@ -186,4 +150,4 @@ def _must_obtain_batch(
             return False
         if any(disk.knows_decision(header) for disk in disks):
             return True
-    return bool(submission.sent_tokens) and _has_quorum(cluster, submission, site, batch_id)
+    return bool(submission.sent_tokens) and _has_quorum(cluster, site, submission.sent_tokens)

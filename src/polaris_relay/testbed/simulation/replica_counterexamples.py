@@ -182,8 +182,32 @@ def _submit_rival_before_second_join(cluster: ScriptedCluster) -> None:
     cluster.run_group(S1, S2, S3, MAIN)
     cluster.deliver_batch(S1, BASE)
     cluster.run_group(S1, BASE)
+    cluster.restart_ledger(MAIN)
     cluster.connect_only(S2, S3, MAIN)
     cluster.deliver_rival(MAIN, Partner.PRIMARY)
+
+
+def _restore_sibling_of_running_ledger(cluster: ScriptedCluster) -> None:
+    """S1, S2 and M commit. S2 is restored. If the token's S3 vouches for it, S2, S3 and B commit again."""
+    submission = commit_in_group(cluster, Partner.PRIMARY, S1, S2, MAIN)
+    for ledger in (S1, MAIN):
+        cluster.ledgers[ledger].pause_process()
+    cluster.roll_back_hosts(S2)
+    cluster.run_group(S2, S3, BASE)
+    cluster.camera.submit_once(submission)
+    cluster.scheduler.advance_clock(15.0)
+    for ledger in (S1, MAIN):
+        cluster.ledgers[ledger].resume_process()
+
+
+def _restart_summit_in_outage(cluster: ScriptedCluster) -> None:
+    """S1 to S3 restart without M. If a token names only its issuer, a new image waits."""
+    cluster.isolate_only(MAIN)
+    for ledger in (S1, S2, S3):
+        cluster.restart_ledger(ledger)
+    cluster.advance_past_failover()
+    cluster.submit_image_once()
+    cluster.wait_for_commit()
 
 
 REPLICA_COUNTEREXAMPLES = tuple(
@@ -201,6 +225,8 @@ REPLICA_COUNTEREXAMPLES = tuple(
         (_replace_two_siblings, SeededBug.WAIT_FOR_JOINING_SIBLING, "progress", "base"),
         (_join_base_after_commit_with_main, SeededBug.MERGE_ONE_PARTNER, TWO_BATCHES, "summit"),
         (_join_base_during_loss_of_sibling, SeededBug.JOIN_BOTH_SITES_AT_ONCE, LOST_VOTE, "summit"),
+        (_restore_sibling_of_running_ledger, SeededBug.ONE_NAMED_SIBLING_SUFFICES, TWO_BATCHES, "summit"),
+        (_restart_summit_in_outage, SeededBug.TOKEN_NAMES_ONLY_ISSUER, "progress", "summit"),
         (_submit_rival_before_second_join, SeededBug.TRUST_ABSENT_LOG, TWO_BATCHES, "summit"),
     )
 )

@@ -22,6 +22,7 @@ from polaris_relay.testbed.simulation.faults import FaultInjector
 from polaris_relay.testbed.simulation.liveness import SETTLING_TIME_S, check_lasting_outage
 from polaris_relay.testbed.simulation.network import MessageFaults
 from polaris_relay.testbed.simulation.receipt_monitor import ReceiptMonitor
+from polaris_relay.testbed.simulation.rollback_schedule import RollbackRunner, draw_rollback_options
 from polaris_relay.testbed.simulation.scheduler import Scheduler
 from polaris_relay.testbed.simulation.seeded_bugs import SeededBug, inject_bug
 
@@ -132,7 +133,7 @@ def run_schedule(
     """Run the schedule of `seed`. An exception in a state machine counts as a violation."""
     scheduler = Scheduler(random.Random(seed), write_trace)
     extra_rng = random.Random(f"extra-fault-{seed}")
-    drawn_fault = extra_rng.choice(list(ExtraFault))
+    drawn_fault = extra_rng.choice([fault for fault in ExtraFault if fault is not ExtraFault.HOST_ROLLBACK])
     if extra_rng.random() < _EXTRA_FAULT_SHARE and scope is Scope.SYSTEM:
         extra_fault = extra_fault or drawn_fault
     options = _adapt_options(_draw_options(scope, scheduler.rng), extra_fault)
@@ -143,22 +144,52 @@ def run_schedule(
     cluster.camera.renames_files = extra_fault is ExtraFault.RENAMED_FILES
     site_sizes = {len(cluster.config.list_ledgers(site)) for site in ("summit", "base", "main")}
     injector.counts["mixed_site_sizes"] += len(site_sizes) > 1
-    violation = None
+
+    def run_faults() -> None:
+        ContactMonitor(cluster).poll_periodically()
+        cluster.start_cluster()
+        _run_fault_period(cluster, injector)
+        if scheduler.rng.random() < _LASTING_OUTAGE_SHARE:
+            check_lasting_outage(cluster, injector)
+        _check_progress_without_destroyed_hosts(cluster)
+        check_deadline(cluster, cluster.camera.submissions, cluster.config.processing_sites)
+        cluster.wait_for_convergence()
+        if extra_fault:
+            ExtraFaultRunner(cluster, injector, extra_rng).run_fault(extra_fault)
+        elif injector.counts["outage_without_vote_logs"]:  # The excuse ends when the sites have met.
+            scheduler.advance_clock(CONTACT_TIME_S)
+            check_lasting_outage(cluster, injector)
+
+    return _record_result(seed, cluster, injector, bug, run_faults)
+
+
+def run_rollback_schedule(
+    seed: int, bug: SeededBug | None = None, write_trace: Callable[[str], None] | None = None
+) -> ScheduleResult:
+    """Run the schedule of `seed` in which summit hosts return to snapshots."""
+    rng = random.Random(f"host-rollback-{seed}")
+    cluster = SimulatedCluster(draw_rollback_options(rng), Scheduler(random.Random(seed), write_trace))
+    injector = FaultInjector(cluster)
+
+    def run_faults() -> None:
+        cluster.start_cluster()
+        RollbackRunner(cluster, injector, rng).run_phases()
+        cluster.wait_for_convergence()
+
+    return _record_result(seed, cluster, injector, bug, run_faults)
+
+
+def _record_result(
+    seed: int,
+    cluster: SimulatedCluster,
+    injector: FaultInjector,
+    bug: SeededBug | None,
+    run_faults: Callable[[], None],
+) -> ScheduleResult:
+    scheduler, violation = cluster.scheduler, None
     try:
         with inject_bug(bug):
-            ContactMonitor(cluster).poll_periodically()
-            cluster.start_cluster()
-            _run_fault_period(cluster, injector)
-            if scheduler.rng.random() < _LASTING_OUTAGE_SHARE:
-                check_lasting_outage(cluster, injector)
-            _check_progress_without_destroyed_hosts(cluster)
-            check_deadline(cluster, cluster.camera.submissions, cluster.config.processing_sites)
-            cluster.wait_for_convergence()
-            if extra_fault:
-                ExtraFaultRunner(cluster, injector, extra_rng).run_fault(extra_fault)
-            elif injector.counts["outage_without_vote_logs"]:  # The excuse ends when the sites have met.
-                scheduler.advance_clock(CONTACT_TIME_S)
-                check_lasting_outage(cluster, injector)
+            run_faults()
     except PromiseViolationError as error:
         violation = str(error)
     except Exception as error:

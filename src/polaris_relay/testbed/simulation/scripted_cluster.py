@@ -1,26 +1,24 @@
 """A simulated cluster with the steps that scripted schedules need."""
 
-import contextlib
 import dataclasses
 import itertools
 import random
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection
 from typing import NamedTuple
-from unittest import mock
 
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.partner import Partner, encode_token
+from polaris_relay.model.partner import Partner, decode_incarnations
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol import publication_messages
 from polaris_relay.protocol.custody_messages import ManifestDelivery
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.publication_messages import BatchTransfer, VoterHeartbeat
-from polaris_relay.publication import proposer, voter
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope, SimulatedCluster, SimulationOptions
+from polaris_relay.testbed.simulation.ledger_process import create_token
 from polaris_relay.testbed.simulation.ledger_stores import LedgerDisk
 from polaris_relay.testbed.simulation.network import MessageFilter
 from polaris_relay.testbed.simulation.scheduler import Scheduler
@@ -50,6 +48,8 @@ class ScriptedCluster(SimulatedCluster):
         self.start_cluster()
         self.wait_for_recovery(*(name for name, ledger in self.ledgers.items() if ledger.is_running))
         self.scheduler.advance_clock(1.0)
+        for ledger in self.ledgers.values():
+            ledger.take_snapshot()
 
     def advance_past_failover(self) -> None:
         self.scheduler.advance_clock(_FAILOVER_DURATION_S)
@@ -72,13 +72,18 @@ class ScriptedCluster(SimulatedCluster):
         """Without `partner`, the summit chooses one."""
         submission = self.camera.create_submission()
         if partner is not None:
-            submission.token, submission.is_first = encode_token(bytes(16), partner), False
+            submission.token, submission.is_first = create_token(self.camera.ledgers, partner), False
         self.camera.submit_once(submission, self.ledgers[SUMMIT])
         return submission
 
     def deliver_rival(self, ledger: str, partner: Partner) -> None:
-        """Give `ledger` another camera's manifest of the published image."""
-        rival = replace(self._get_published_batch().manifest, sequence=SequenceNumber(1, 0), partner=partner)
+        """Give `ledger` another camera's manifest of the first published image, with a new token."""
+        rival = replace(
+            self._get_published_batch().manifest,
+            sequence=SequenceNumber(1, 0),
+            partner=partner,
+            incarnations=decode_incarnations(create_token(self.camera.ledgers, partner)),
+        )
         self.ledgers[ledger].receive_message(
             Envelope(SUMMIT, ManifestDelivery(rival, 0.0), self.scheduler.now)
         )
@@ -87,16 +92,6 @@ class ScriptedCluster(SimulatedCluster):
         transfer = BatchTransfer(self._get_published_batch(), None)
         self.ledgers[ledger].receive_message(Envelope(source, transfer, self.scheduler.now))
 
-    @contextlib.contextmanager
-    def vote_without_summit(self) -> Iterator[None]:
-        """Make `base` and `main` the quorum of every ballot, as they can be in release 0.4."""
-        with contextlib.ExitStack() as stack:
-            for module in (proposer, voter):
-                stack.enter_context(
-                    mock.patch.object(module, "list_quorum_sites", lambda *_: ["base", "main"])
-                )
-            yield
-
     def restart_ledger(self, ledger: str) -> None:
         self.ledgers[ledger].crash_process()
         self.ledgers[ledger].start_process()
@@ -104,6 +99,12 @@ class ScriptedCluster(SimulatedCluster):
     def lose_disk(self, ledger: str, snapshot: LedgerDisk | None = None) -> None:
         self.ledgers[ledger].replace_disk(snapshot)
         self.ledgers[ledger].start_process()
+
+    def roll_back_hosts(self, *ledgers: str) -> None:
+        """Return the hosts of `ledgers` to their newest snapshots. The first is from the cluster's start."""
+        for name in ledgers:
+            self.ledgers[name].restore_snapshot(self.ledgers[name].snapshots[-1])
+            self.ledgers[name].start_process()
 
     def replace_dead_hosts(self, *ledgers: str) -> None:
         for old in self.replace_ledgers(list(ledgers)):
@@ -117,7 +118,7 @@ class ScriptedCluster(SimulatedCluster):
         self.wait_until(lambda: self.checker.published, "a commit")
 
     def _get_published_batch(self) -> CommittedBatch:
-        (header,) = self.checker.published.values()
+        header = next(iter(self.checker.published.values()))
         return next(
             filter(None, (ledger.disk.batches.get(header.sequence) for ledger in self.ledgers.values()))
         )

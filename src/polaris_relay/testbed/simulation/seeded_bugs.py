@@ -13,10 +13,10 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.partner import Partner
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.custody_messages import Chunk, FileCustody
-from polaris_relay.publication import proposer as proposer_module
-from polaris_relay.publication import voter as voter_module
+from polaris_relay.protocol.publication_messages import VoteRequest
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.membership import Membership
@@ -29,6 +29,7 @@ from polaris_relay.publication.voter import Voter
 from polaris_relay.testbed.simulation import commit_bugs, commit_core
 from polaris_relay.testbed.simulation.camera import SimulatedCamera
 from polaris_relay.testbed.simulation.commit_bugs import Original
+from polaris_relay.testbed.simulation.ledger_stores import MemoryDigestLog
 from polaris_relay.testbed.simulation.loss_budget import LossBudget
 from polaris_relay.testbed.simulation.relay_process import RelayProcess
 
@@ -40,10 +41,13 @@ class SeededBug(enum.StrEnum):
     STORE_RECEIPTS = "store-receipts"
     CONTINUE_SEQUENCE = "continue-sequence"
     LOCAL_SEQUENCE = "local-sequence"
-    NEW_PARTNER_ON_RETRY = "new-partner-on-retry"
-    PARTNER_OF_ANY_PARENT = "partner-of-any-parent"
-    NO_PARTNER_MEANS_BASE = "no-partner-means-base"
-    PARTNER_DURING_UPGRADE = "partner-during-upgrade"
+    NO_FRESHNESS = "no-freshness"
+    MISSING_TOKEN_IS_FRESH = "missing-token-is-fresh"
+    FRESHNESS_ONLY_FOR_MAIN = "freshness-only-for-main"
+    ONE_NAMED_SIBLING_SUFFICES = "one-named-sibling-suffices"
+    NEW_TOKEN_ON_RETRY = "new-token-on-retry"
+    TOKEN_OF_ANY_PARENT = "token-of-any-parent"
+    TOKEN_NAMES_ONLY_ISSUER = "token-names-only-issuer"
     HEARTBEATS_CHOOSE_PARTNER = "heartbeats-choose-partner"
     REGISTER_PER_PARTNER = "register-per-partner"
     DELETE_WITHOUT_BATCH = "delete-without-batch"
@@ -54,7 +58,6 @@ class SeededBug(enum.StrEnum):
     UNCONFIRMED_CATCH_UP = "unconfirmed-catch-up"
     ANY_INCARNATION_CONFIRMS = "any-incarnation-confirms"
     MAJORITY_OF_ALL_LEDGERS = "majority-of-all-ledgers"
-    CATCH_UP_ONLY_WITH_SUMMIT = "catch-up-only-with-summit"
     MERGE_WITHOUT_BYTES = "merge-without-bytes"
     MERGE_ONE_PARTNER = "merge-one-partner"
     LOSS_ENDS_BEFORE_BATCHES = "loss-ends-before-batches"
@@ -67,17 +70,19 @@ class SeededBug(enum.StrEnum):
     OVERLAPPING_LOSSES = "overlapping-losses"
     NO_VOTE_LOG = "no-vote-log"
     TRUST_ABSENT_LOG = "trust-absent-log"
+    GUARD_READS_CURRENT_LOG = "guard-reads-current-log"
+    REBUILD_ONLY_NEW_LOG = "rebuild-only-new-log"
     REBUILD_WITHOUT_ENTRIES = "rebuild-without-entries"
     SYNCHRONIZE_WITHOUT_DECISIONS = "synchronize-without-decisions"
 
 
-_BUGS_WITHOUT_VOTE_LOG = (
-    SeededBug.NO_VOTE_LOG,
-    SeededBug.NEW_PARTNER_ON_RETRY,
-    SeededBug.PARTNER_OF_ANY_PARENT,
-    SeededBug.MERGE_ONE_PARTNER,
-)
-"""The vote log masks the last three, so they also disable it, as a rollback of the log would."""
+_TOKEN_EXCEPTIONS: dict[SeededBug, Callable[[Voter, VoteRequest], object]] = {
+    SeededBug.NO_FRESHNESS: lambda voter, request: True,
+    SeededBug.MISSING_TOKEN_IS_FRESH: lambda voter, request: not request.incarnations,
+    SeededBug.FRESHNESS_ONLY_FOR_MAIN: lambda voter, request: request.partner is Partner.STANDBY,
+    SeededBug.ONE_NAMED_SIBLING_SUFFICES: commit_bugs.names_any_sibling,
+}
+"""When each of these bugs takes an image for fresh although its token does not name the ledger."""
 
 
 def _signal_before_sync(
@@ -123,11 +128,13 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.PUBLISH_BEFORE_COMMIT, Publisher, "_create_value", _publish_before_commit),
     (SeededBug.CONTINUE_SEQUENCE, SequenceAllocator, "create_sequence", _continue_sequence),
     (SeededBug.LOCAL_SEQUENCE, Publisher, "__init__", _use_local_sequence),
-    (SeededBug.NEW_PARTNER_ON_RETRY, SimulatedCamera, "_send_request", commit_bugs.take_new_token),
-    (SeededBug.PARTNER_OF_ANY_PARENT, ManifestIndex, "add_manifest", commit_bugs.inherit_any_partner),
-    (SeededBug.NO_PARTNER_MEANS_BASE, proposer_module, "list_quorum_sites", commit_bugs.default_to_standby),
-    (SeededBug.NO_PARTNER_MEANS_BASE, voter_module, "list_quorum_sites", commit_bugs.default_to_standby),
-    (SeededBug.PARTNER_DURING_UPGRADE, Voter, "issue_token", commit_bugs.name_partner_while_upgrading),
+    *(
+        (bug, Voter, "_record_vote", commit_bugs.trust_token_if(test))
+        for bug, test in _TOKEN_EXCEPTIONS.items()
+    ),
+    (SeededBug.NEW_TOKEN_ON_RETRY, SimulatedCamera, "_send_request", commit_bugs.take_new_token),
+    (SeededBug.TOKEN_OF_ANY_PARENT, ManifestIndex, "add_manifest", commit_bugs.inherit_any_token),
+    (SeededBug.TOKEN_NAMES_ONLY_ISSUER, Voter, "issue_token", commit_bugs.name_only_issuer),
     (SeededBug.HEARTBEATS_CHOOSE_PARTNER, Voter, "issue_token", commit_bugs.choose_by_heartbeats),
     (SeededBug.HEARTBEATS_CHOOSE_PARTNER, ReplicaMonitor, "reports_silence", lambda *arguments: False),
     (SeededBug.REGISTER_PER_PARTNER, Acceptor, "cast_vote", commit_bugs.keep_register_per_partner),
@@ -139,9 +146,9 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.UNCONFIRMED_CATCH_UP, CatchUp, "_merge_replies", commit_bugs.count_first_answer),
     (SeededBug.ANY_INCARNATION_CONFIRMS, Poll, "record_reply", commit_bugs.confirm_with_any_incarnation),
     (SeededBug.MAJORITY_OF_ALL_LEDGERS, Proposer, "_create_poll", commit_bugs.count_all_ledgers),
-    (SeededBug.CATCH_UP_ONLY_WITH_SUMMIT, CatchUp, "__init__", commit_bugs.catch_up_only_with_summit),
     (SeededBug.MERGE_WITHOUT_BYTES, CatchUp, "handle_reply", commit_bugs.merge_without_bytes),
     (SeededBug.MERGE_ONE_PARTNER, CatchUp, "handle_reply", commit_bugs.merge_one_partner),
+    (SeededBug.MERGE_ONE_PARTNER, VoteLog, "record_vote", lambda *arguments: True),  # The log masks it.
     (SeededBug.LOSS_ENDS_BEFORE_BATCHES, CatchUp, "handle_reply", commit_bugs.end_loss_before_batches),
     (SeededBug.WAIT_FOR_JOINING_SIBLING, CatchUp, "handle_reply", commit_bugs.wait_for_joining_sibling),
     (SeededBug.JOIN_WITHOUT_SIBLINGS, CatchUp, "_is_quorum", commit_bugs.join_without_siblings),
@@ -155,7 +162,15 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
         commit_bugs.answer_only_after_catch_up,
     ),
     (SeededBug.OVERLAPPING_LOSSES, LossBudget, "permits_loss", lambda *arguments: True),
-    *((bug, VoteLog, "record_vote", lambda *arguments: True) for bug in _BUGS_WITHOUT_VOTE_LOG),
+    (SeededBug.NO_VOTE_LOG, MemoryDigestLog, "had_key_when_opened", lambda *arguments: False),
+    (SeededBug.NO_VOTE_LOG, VoteLog, "__init__", commit_bugs.trust_absent_log),
+    (
+        SeededBug.GUARD_READS_CURRENT_LOG,
+        MemoryDigestLog,
+        "had_key_when_opened",
+        lambda _, log, key: key in log,
+    ),
+    (SeededBug.REBUILD_ONLY_NEW_LOG, VoteLog, "__init__", commit_bugs.rebuild_only_new_log),
     (SeededBug.TRUST_ABSENT_LOG, VoteLog, "__init__", commit_bugs.trust_absent_log),
     (SeededBug.REBUILD_WITHOUT_ENTRIES, VoteLog, "advance_rebuild", commit_bugs.skip_rebuild_entries),
     (

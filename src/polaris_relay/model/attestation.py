@@ -1,0 +1,10 @@
+"""The HTTP message with which a summit ledger answers `polaris attest`."""
+
+import msgspec
+
+ATTESTATION_PATH = "/v1/attestation"
+
+
+class AttestationReply(msgspec.Struct, frozen=True):
+    awaited_sites: list[str]
+    """The sites whose votes the ledger has never read, and for which it therefore still waits."""
