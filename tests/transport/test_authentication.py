@@ -84,7 +84,7 @@ async def test_wrong_identity_link_or_first_frame_gets_nothing(
 async def test_peer_without_the_frame_protocol_gets_nothing_and_is_named(stopped_cluster, caplog):
     context = create_client_context(stopped_cluster.config, "base-ledger")
     assert await exchange_frames(stopped_cluster, context, HELLO, protocol="other") == b""
-    assert "a release before 0.4.0: name=base-ledger" in caplog.text
+    assert "another protocol: name=base-ledger" in caplog.text
 
 
 async def test_client_without_a_certificate_gets_nothing(stopped_cluster: MeshCluster) -> None:

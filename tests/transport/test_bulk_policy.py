@@ -46,7 +46,7 @@ def start_image():
     channel = node.get_channel(PEER, PRIMARY)
     channel.estimator.peak_rate = 6e7
     node.receive_feedback(channel)
-    node.handler.add_chunks(PEER, [create_chunk(index) for index in range(100)])
+    node.handler.add_chunks(PEER, [create_chunk(index, block_count=2) for index in range(100)])
     assert len(node.take_frames(channel)) == 100
     return node, channel, {transfer.stream for transfer in channel.transfers.values()}
 

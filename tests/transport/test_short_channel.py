@@ -43,7 +43,9 @@ def test_short_channel_duplicates_a_chunk_only_if_a_single_stream_is_late(late_s
     node = VirtualNode("summit-relay-0", data_stream_count=8)
     channel = node.get_channel("base-relay-0", "summit-base")
     node.receive_feedback(channel, echo_time=node.now - 0.002)
-    node.handler.add_chunks("base-relay-0", [create_chunk(index) for index in range(late_stream_count)])
+    node.handler.add_chunks(
+        "base-relay-0", [create_chunk(index, block_count=2) for index in range(late_stream_count)]
+    )
 
     for node.now, frame_count in ((0.0, late_stream_count), (0.2, 0), (0.3, expected_count)):
         assert len(node.take_frames(channel)) == frame_count
