@@ -4,13 +4,14 @@ import contextlib
 import signal
 import subprocess
 import sys
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
-from polaris_relay.client.download import _download_file, _Source, download_object
+from polaris_relay.client.download import _download_file, _rank_status, _Source, download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.node.relay_api import RelayApi
@@ -110,6 +111,14 @@ async def test_download_of_a_partial_image_is_retryable_unless_it_is_allowed(con
         with pytest.raises(RetryableError, match=r"late\.fits"):
             await download_object(client, sample.key.object_key, tmp_path)
         assert await download_object(client, sample.key.object_key, tmp_path, allow_partial=True)
+
+
+def test_site_that_knows_of_an_abandoned_file_is_preferred_to_one_that_still_lists_it():
+    def create_status(names, abandoned_names):
+        entries = [SimpleNamespace(file=SimpleNamespace(name=name)) for name in names]
+        return Mock(manifests=[Mock(entries=entries)], abandoned_files=abandoned_names, unsealed_files=[])
+
+    assert _rank_status(create_status(["a"], ["lost"])) > _rank_status(create_status(["a", "lost"], []))
 
 
 async def test_relay_lacks_a_file_that_is_released_during_the_request(tmp_path):

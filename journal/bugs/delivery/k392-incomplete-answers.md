@@ -12,6 +12,8 @@ selection stopped at 10,000 images with a warning. The first two now give 75, an
 
 **Failed attempt.** The cone search first sent its VOTable with status 503. The hop from the query process replaces the body of any error, so it uses 200, as the standard does.
 
+**Regression.** Asking every site exposed an older fault: a site that still listed an abandoned lost file ranked highest, because it had more names. Abandoned names now count too.
+
 **Not changed.** `GET /v1/images` still answers 200 with `Polaris-Complete: false`, because clients of 0.6.0 build their exception from that body.
 
 **Test.** `tests/gateway/test_completeness.py`, `tests/client/test_download.py`, `tests/client/test_subscriber.py`.

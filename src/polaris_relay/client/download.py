@@ -119,7 +119,7 @@ def _rank_status(status: ObjectStatus) -> tuple[int, int, bool, int]:
     """Prefer the site that knows most. Two sites' lists are never merged: they may name different bytes."""
     file_names = {entry.file.name for manifest in status.manifests for entry in manifest.entries}
     return (
-        len(file_names),
+        len(file_names.union(status.abandoned_files)),
         len(status.abandoned_files),
         status.summary.batch is not None,
         len(status.unsealed_files),
