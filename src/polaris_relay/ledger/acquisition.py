@@ -439,7 +439,9 @@ class Acquirer:
                     PUSH_GRACE_S, max(file_count, _MIN_FILES_PER_CYCLE * object_count)
                 )
                 is_pushed = urgency is Urgency.FRESH and self._is_pushed(sequence, now)
-                acquisition = Acquisition(manifest, urgency, now + grace_s * is_pushed)
+                acquisition = Acquisition(
+                    manifest, urgency, now + (grace_s + self._context.lags.reply_lag_s) * is_pushed
+                )
             holders = self._sources.list_holders(sequence)
             if holders != acquisition.holders:
                 acquisition.is_stalled = False
@@ -480,7 +482,12 @@ class Acquirer:
         acquisition.query_time = None
         acquisition.arrived.clear()
         callback = partial(self._finish_cycle, acquisition)
-        self._share_queries.start_query(acquisition.manifest, callback, urgency=acquisition.urgency)
+        self._share_queries.start_query(
+            acquisition.manifest,
+            callback,
+            urgency=acquisition.urgency,
+            is_needed=lambda: self.acquisitions.get(acquisition.manifest.sequence) is acquisition,
+        )
 
     def _finish_cycle(self, acquisition: Acquisition, result: ShareQueryResult, now: float) -> None:
         manifest = acquisition.manifest
@@ -508,7 +515,9 @@ class Acquirer:
             acquisition.is_stalled = True
         interval_s = FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s
         file_count = max(acquisition.queued_file_count, _MIN_FILES_PER_CYCLE * acquisition.window_index)
-        acquisition.query_time = now + scale_retry_interval(interval_s, file_count)
+        acquisition.query_time = (
+            now + scale_retry_interval(interval_s, file_count) + self._context.lags.reply_lag_s
+        )
         if not acquisition.holders and acquisition.failure_count >= MAX_FAILURE_COUNT:
             if acquisition.source is not None:
                 self._losses.record_failed_search(acquisition.manifest, list(acquisition.missing), now)

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.lag import LagMonitor
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.protocol.network import NetworkView, Outbox
@@ -33,6 +34,7 @@ class LedgerContext:
         self.role = self.config.sites[self.site].role
         self.placement = Placement(self.config)
         self.sets = DurableSets(self.catalog)
+        self.lags = LagMonitor()
 
     def is_fresh(self, manifest: Manifest, now: float) -> bool:
         deadline_s = self.config.get_deadline_s(manifest.exposure.instrument)

@@ -15,6 +15,7 @@ from polaris_relay.ledger.eviction import Evictor
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.lag import MAX_LAG_S
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
@@ -39,7 +40,7 @@ from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.object_store_messages import BucketFault, BucketReply
 
 _MIN_BACKLOG_IMAGES = 8
-"""With this many overdue images, or no credit left, a site with an overloaded relay throttles other work."""
+"""With this many overdue images, or no credit left, a site that is overloaded throttles other work."""
 CUSTODIAN_MESSAGES = (
     RelayReport,
     ShareReply,
@@ -107,6 +108,7 @@ class Custodian:
             case RelayReport() as report:
                 self._holdings.handle_report(source, report, now)
                 self._holdings.report_times[source] = envelope.sent_time
+                self._context.lags.record_report(envelope.sent_time, now)
             case ShareReply() as reply:
                 self._share_queries.handle_reply(source, reply, now)
             case FilesStored(files):
@@ -123,6 +125,11 @@ class Custodian:
             case InventoryUpdate() as update:
                 self._inventories.handle_update(source, update, now, now - envelope.sent_time)
                 self._scrubber.adopt_progress(update.scrub_progress)
+                if (
+                    self._context.config.sites[self._context.config.nodes[source].site].role
+                    is not SiteRole.ARCHIVE
+                ):
+                    self._context.lags.record_peer_lag(source, update.lag_s, now)
             case InventoryAcknowledgement() as acknowledgement:
                 self._inventories.handle_acknowledgement(source, acknowledgement)
             case VerificationRequest(request_id, sequences) if request_id not in self._running_request_ids:
@@ -135,6 +142,9 @@ class Custodian:
                 self._evictor.handle_reply(self._context.config.nodes[source].site, verification_reply, now)
 
     def handle_tick(self, now: float) -> None:
+        lags, peers = self._context.lags, self._context.replicas.peers
+        lags.handle_tick(now)
+        self._inventories.lag_s, peers.lag_s, peers.reply_lag_s = lags.lag_s, lags.lag_s, lags.reply_lag_s
         self._holdings.handle_tick(now)
         self._share_queries.verify_claims(self._manifests)
         if self._offloader:
@@ -164,7 +174,8 @@ class Custodian:
         is_archive = self._context.role is SiteRole.ARCHIVE
         reports = self._holdings.reports.values()
         has_queue = len(overdue) >= _MIN_BACKLOG_IMAGES or self._images.window_load >= 1
-        self._is_throttled = has_queue and any(report.is_overloaded for report in reports)
+        is_overloaded = self._context.lags.lag_s > MAX_LAG_S or any(item.is_overloaded for item in reports)
+        self._is_throttled = has_queue and is_overloaded
         # No alert waits for the archive's copy of a late image.
         first_throttled = Urgency.UNPROCESSED if is_archive else Urgency.BACKLOG
         self._share_queries.advance_queries(

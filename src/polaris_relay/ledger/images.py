@@ -11,10 +11,12 @@ restart therefore cost the same for any size of backlog.
 
 import heapq
 import math
+from collections import deque
 from collections.abc import Iterable
 from typing import NamedTuple
 
 from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.lag import MAX_LAG_S
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import BatchManifest
@@ -28,6 +30,7 @@ from polaris_relay.storage.batch_store import BatchStore
 
 CREDIT_TIMEOUT_S = 60.0
 """An open image returns its credit this long after it, or the last image that was opened before it, moved."""
+_DRAIN_WINDOW_S = 30.0
 _MAX_START_DEADLINE_SHARE = 2 / 3
 _MIN_WAIT_DEADLINE_SHARE = 1 / 6
 """A queued image that is this old, and has waited this long, lets pass those that can still be on time."""
@@ -54,6 +57,9 @@ class ImageTracker:
         self._queue_deadlines: list[tuple[float, SequenceNumber]] = []
         """A heap. It also has the images that left the queue before their deadline."""
         self._batch_inputs: object = None
+        self._backlog_samples = deque([(context.start_time, 0)])
+        """The time and the size of `without_local_batch`, once a second."""
+        self._tick_time = context.start_time
         self.fresh = EMPTY_SEQUENCES
         """The images without a batch that are within their deadline, whether they are FRESH or QUEUED."""
         self.dequeued: set[SequenceNumber] = set()
@@ -91,6 +97,11 @@ class ImageTracker:
     def window_load(self) -> float:
         """The share of the credits that is in use, in the fuller window."""
         return max(self._fresh_window.load, self._late_window.load)
+
+    def estimate_drain_time_s(self) -> float | None:
+        """Return the time until every image has a batch, or None unless their number has recently fallen."""
+        (start_time, start_count), (time, count) = self._backlog_samples[0], self._backlog_samples[-1]
+        return count * (time - start_time) / (start_count - count) if count < start_count else None
 
     def get_state(self, sequence: SequenceNumber) -> ImageState:
         """Return the state of a manifest that needs a batch."""
@@ -163,6 +174,13 @@ class ImageTracker:
     def open_queued_images(self, late_candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:
         """In each tick, apply the deadlines, then open and return the QUEUED images that get a credit."""
         self._apply_timeouts(now)
+        for window in (self._fresh_window, self._late_window):
+            window.adapt_limit(self._context.lags.lag_s > MAX_LAG_S, now - self._tick_time)
+        self._tick_time = now
+        if now >= self._backlog_samples[-1][0] + 1:
+            self._backlog_samples.append((now, len(self.without_local_batch)))
+            while self._backlog_samples[0][0] < now - _DRAIN_WINDOW_S:
+                self._backlog_samples.popleft()
         opened = []
         while (sequence := self._queue.get_first()) is not None:
             order, demotion_time = self._queue_entries[sequence]

@@ -85,6 +85,7 @@ class InventoryExchange:
         """For each other site, the ledger whose inventory arrived last."""
         self._recipients: list[str] = []
         self.scrub_progress: ScrubProgress | None = None
+        self.lag_s = 0.0
         self.reachable_sites: list[str] = []
         """The other sites from which a ledger has sent an inventory recently."""
         self.current_sites: list[str] = []
@@ -221,7 +222,7 @@ class InventoryExchange:
     def _create_update(self, peer: _Peer) -> InventoryUpdate:
         progress = self.scrub_progress if peer.site == self._site else None
         update = InventoryUpdate(
-            self._incarnation, self._version, None, peer.received, scrub_progress=progress
+            self._incarnation, self._version, None, peer.received, scrub_progress=progress, lag_s=self.lag_s
         )
         if peer.acknowledged is None or peer.acknowledged[0] != self._incarnation:
             return replace(update, inventory=self._inventory)

@@ -77,7 +77,7 @@ class ManifestSync:
         outstanding = self._requested - self._manifests.sequences
         if outstanding != self._requested:
             self._requested, self._request_expiry_time = outstanding, now + REQUEST_TIMEOUT_S
-        if outstanding and now < self._request_expiry_time:
+        if outstanding and now < self._request_expiry_time + self._context.lags.reply_lag_s:
             return
         self._timeout_count = self._timeout_count + 1 if outstanding else 0
         self._requested = EMPTY_SEQUENCES
@@ -86,7 +86,7 @@ class ManifestSync:
             return
         source, offered = offers[self._timeout_count % len(offers)]
         may_be_pushed = self._context.config.nodes[source].site in self._complete_sites
-        if may_be_pushed and now < self._complete_time + PUSH_GRACE_S:
+        if may_be_pushed and now < self._complete_time + PUSH_GRACE_S + self._context.lags.reply_lag_s:
             return
         # References come first, because ingest and processing wait for them. Then the newest images.
         references = offered & (self._context.sets.distributed | self._offers.find_unmerged_references())

@@ -30,7 +30,7 @@ class OverdueImageFinder:
         waiting = self._images.without_known_batch & self._images.without_local_batch
         self._overdue &= waiting
         self._without_deadline &= waiting
-        waiting -= SequenceSet.from_numbers(self._images.fresh_manifests) | self._without_deadline
+        waiting -= self._images.fresh | self._without_deadline
         newest = itertools.islice(reversed(waiting - self._overdue), _MAX_EXAMINED_IMAGES)
         for manifest in filter(None, map(self._manifests.get_manifest, newest)):
             if not (manifest.exposure.is_science and has_detectors(manifest)):

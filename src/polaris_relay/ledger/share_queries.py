@@ -69,6 +69,7 @@ class _Query:
     verify: bool
     urgency: Urgency | None
     callback: ShareQueryCallback
+    is_needed: Callable[[], bool]
     replies: dict[str, ShareReply] = field(default_factory=dict)
     send_times: dict[tuple[str, bytes], float] = field(default_factory=dict)
     """By relay and incarnation, so that a restarted relay is asked again at once."""
@@ -92,9 +93,13 @@ class ShareQueryTracker:
         *,
         verify: bool = False,
         urgency: Urgency | None = None,
+        is_needed: Callable[[], bool] = lambda: True,
     ) -> None:
-        """`callback` runs once, when the current process of every answering relay has replied."""
-        query = _Query(manifest, verify, urgency, callback)
+        """`callback` runs once, when the current process of every answering relay has replied.
+
+        A query that has waited for a slot is dropped, without a callback, unless it still `is_needed`.
+        """
+        query = _Query(manifest, verify, urgency, callback, is_needed)
         if urgency is None or urgency is Urgency.FRESH:
             self._admit_query(query)
         else:
@@ -137,9 +142,11 @@ class ShareQueryTracker:
             limit = MAX_RUNNING_QUERIES[urgency] if has_overdue_alerts else MAX_RUNNING_QUERIES_WITHOUT_ALERTS
             if urgency in throttled:
                 limit = int(now >= self._admission_times[urgency] + THROTTLED_QUERY_INTERVAL_S)
-            for _ in range(min(len(queued), limit - running_counts[urgency])):
-                self._admission_times[urgency] = now
-                self._admit_query(queued.popleft())
+            while queued and running_counts[urgency] < limit:
+                if (query := queued.popleft()).is_needed():
+                    self._admission_times[urgency] = now
+                    running_counts[urgency] += 1
+                    self._admit_query(query)
         for query_id, query in self._queries.items():
             for relay, report in reports.items():
                 process = (relay, report.incarnation)
@@ -153,6 +160,7 @@ class ShareQueryTracker:
         if (send_time := query.send_times.get(process)) is None:
             return True
         interval_s = scale_retry_interval(QUERY_INTERVAL_S, len(query.manifest.entries))
+        interval_s += self._context.lags.reply_lag_s
         reply_time, answered_send_time = self._reply_times.get(process[0], (-math.inf, -math.inf))
         return max(now - max(reply_time - send_time, 0.0), answered_send_time) >= send_time + interval_s
 

@@ -263,6 +263,9 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         backlog_bytes=_estimate_bytes(core, backlog),
         batch_count=len(core.batches.sequences),
         unprocessed_count=len(core.images.without_local_batch),
+        queued_count=len(core.images.without_local_batch) - len(core.images.open_images),
+        credit_share=core.images.window_load,
+        drain_time_s=core.images.estimate_drain_time_s(),
         publishing_site=next((summary.processing_site for summary in recent_batches.values()), None),
         pipeline_ids=list(inventory.pipeline_ids),
         active_pipeline_id=core.pipelines.get_active_pipeline()

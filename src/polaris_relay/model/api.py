@@ -339,6 +339,12 @@ class SiteStatus(msgspec.Struct):
     """Images with missing files. An upload that is making progress does not count."""
     lost_files: dict[str, list[str]] = {}
     """Names of the files of which no site has an intact copy, by image/ID or reference/ID."""
+    queued_count: int = 0
+    """Those of `unprocessed_count` on which the site has not started."""
+    credit_share: float = 0.0
+    """The share of the site's credits for open images that is in use. From 1 on, further images queue."""
+    drain_time_s: float | None = None
+    """When `unprocessed_count` reaches 0, at its net rate of the last 30 s. None unless it is falling."""
     overdue_count: int = 0
     """Science images past their deadline for which this ledger knows of no batch."""
     overdue_image_ids: list[str] = []

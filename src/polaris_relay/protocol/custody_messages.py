@@ -326,6 +326,8 @@ class InventoryUpdate(Message, frozen=True):
     """With a `base_version`, the sets of `inventory` replace only these epochs."""
     scrub_progress: ScrubProgress | None = None
     """Sent only to the replicas of the sender's site."""
+    lag_s: Annotated[float, msgspec.Meta(ge=0)] = 0.0
+    """The time for which the sender's events wait."""
 
     @property
     def is_heartbeat(self) -> bool:

@@ -14,8 +14,10 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.scheduling import SchedulingKey
 
-MAX_WINDOW_IMAGES = 64
+MIN_WINDOW_IMAGES, INITIAL_WINDOW_IMAGES, MAX_WINDOW_IMAGES = 4, 16, 64
 MAX_WINDOW_FILES = 1024
+_GROWTH_PER_S = 1.4
+"""The lag that a larger window causes shows only a second or two later."""
 _RESERVED_SHARE = 1 / 8
 """An instrument that has less than this share of a full window may fill it to twice its limits."""
 LATE_SHARE = 1 / 5
@@ -28,6 +30,7 @@ class ImageWindow(Generic[_Key]):
     """The images that one stage has in flight. It has room for the first image, whatever its size."""
 
     def __init__(self, max_file_count: int = MAX_WINDOW_FILES) -> None:
+        self.max_image_count: float = MAX_WINDOW_IMAGES
         self._max_file_count = max_file_count
         self._images: dict[_Key, tuple[str, int]] = {}
         self._file_count = 0
@@ -41,6 +44,15 @@ class ImageWindow(Generic[_Key]):
     def load(self) -> float:
         """The share of the nearer limit that is in use."""
         return self._compute_load(len(self._images), self._file_count)
+
+    def adapt_limit(self, is_overloaded: bool, elapsed_s: float) -> None:
+        """Halve the limit on images for each second of overload. Otherwise, raise it while it is reached."""
+        if is_overloaded:
+            used_count = min(self.max_image_count, len(self._images) or math.inf)
+            self.max_image_count = max(used_count / 2 ** min(elapsed_s, 1.0), MIN_WINDOW_IMAGES)
+        else:
+            target = min(max(2 * len(self._images), INITIAL_WINDOW_IMAGES), MAX_WINDOW_IMAGES)
+            self.max_image_count = min(self.max_image_count * _GROWTH_PER_S ** min(elapsed_s, 1.0), target)
 
     def has_instrument(self, instrument: str) -> bool:
         return instrument in self._image_counts
@@ -66,7 +78,7 @@ class ImageWindow(Generic[_Key]):
                 del self._image_counts[instrument], self._file_counts[instrument]
 
     def _compute_load(self, image_count: int, file_count: int) -> float:
-        return max(image_count / MAX_WINDOW_IMAGES, file_count / self._max_file_count)
+        return max(image_count / self.max_image_count, file_count / self._max_file_count)
 
 
 class _Class(Generic[_Key]):

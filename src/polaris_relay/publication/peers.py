@@ -64,6 +64,8 @@ class PeerMonitor:
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
         self.view = NetworkView()
         """Has no stalled links."""
+        self.lag_s = self.reply_lag_s = 0.0
+        """As in a ledger's LagMonitor."""
         self._config = config
         self._site = config.nodes[node_name].site
         self._receive_times: dict[str, float] = {}
@@ -94,12 +96,14 @@ class PeerMonitor:
 
     def get_reply_timeout_s(self, peer: str) -> float:
         """Return the timeout for a small request: two round trips, which covers one lost packet."""
-        return _REPLY_MARGIN_S + 4 * (self.estimate_transfer_s(peer, 0) or 0.0)
+        return _REPLY_MARGIN_S + self.reply_lag_s + 4 * (self.estimate_transfer_s(peer, 0) or 0.0)
 
     def get_transfer_timeout_s(self, peer: str, size_bytes: int) -> float:
         """Return the time after which `size_bytes` sent to `peer` are presumed lost."""
         transfer_s = self.estimate_transfer_s(peer, size_bytes) or 0.0
-        return _TRANSFER_MARGIN_S + min(3 * transfer_s, self._config.settings.deadline_s / 2)
+        return (
+            _TRANSFER_MARGIN_S + self.reply_lag_s + min(3 * transfer_s, self._config.settings.deadline_s / 2)
+        )
 
     def _compute_transfer_s(self, site: str, size_bytes: int) -> float | None:
         return estimate_transfer_s(self._config, self.view, self._site, site, size_bytes)

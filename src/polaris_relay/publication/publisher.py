@@ -326,7 +326,7 @@ class Publisher:
         ):
             return True
         is_fresh = age_s < self._config.get_deadline_s(image.manifest.exposure.instrument)
-        interval_s = scale_retry_interval(
+        interval_s = self.replicas.peers.reply_lag_s + scale_retry_interval(
             _FRESH_REQUEST_INTERVAL_S if is_fresh else _LATE_REQUEST_INTERVAL_S,
             task_count + _TASKS_PER_REQUEST * (len(self._images) - 1),
         )

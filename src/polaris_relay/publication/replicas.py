@@ -144,7 +144,7 @@ class ReplicaMonitor:
         """The view shows a dead or paused process, and the heartbeats show one that cannot write its disk."""
         if name not in self._reports or self.peers.is_stalled_local_peer(name):
             return False
-        return now - self._reports[name].sent_time < self._config.settings.link_timeout_s
+        return now - self._reports[name].sent_time - self.peers.lag_s < self._config.settings.link_timeout_s
 
     def _elect_active_replica(self, live_siblings: list[str], now: float) -> None:
         live = [name for name in self._ledgers[self.site] if name in (self.node_name, *live_siblings)]

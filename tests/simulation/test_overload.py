@@ -1,0 +1,98 @@
+"""Overload costs time and nothing else (K64). Every event costs CPU time on the virtual clock."""
+
+import statistics
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.config.cluster import Settings
+from polaris_relay.ledger.status import get_site_status
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.testbed.simulation.cluster import BASE, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.process import CpuCosts
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+
+CPU_COSTS = CpuCosts(event_s=0.003, message_byte_s=1e-5)
+"""The ledger of `base` limits the cluster to under two images a second, which keeps the test short."""
+FILE_SIZES = {f"D{index}.fits": 1000 for index in range(8)}
+DEADLINE_S = 20.0
+PERIOD_S = 15
+STEP_S = 0.1
+
+
+class LoadedCluster(ScriptedCluster):
+    def __init__(self):
+        settings = Settings(deadline_s=DEADLINE_S)
+        super().__init__(
+            SimulationOptions(
+                Scope.SYSTEM, gateways_per_site=0, settings=settings, tick_interval_s=0.1, max_sync_s=0.02
+            )
+        )
+        reference = self.camera.create_submission(ObjectKind.REFERENCE, FILE_SIZES)
+        self.camera.submit_until_finished(reference)
+        self.wait_until(lambda: reference.is_finished, "the reference")
+        for process in self.processes.values():
+            process.cpu_costs = None if process.site == "summit" else CPU_COSTS
+        self.images = []
+        self.max_open_count = 0
+
+    @property
+    def backlog_count(self):
+        return len(self.images) - len(self.checker.published)
+
+    def submit_image(self, instrument=None):
+        submission = self.camera.create_submission(file_sizes=FILE_SIZES)
+        if instrument:
+            declaration = self.camera._prepare_declaration(submission)
+            exposure = replace(declaration.exposure, instrument=instrument)
+            submission.declaration = replace(declaration, exposure=exposure)
+        self.images.append(submission)
+        self.camera.submit_once(submission)
+        return submission.key.object_id
+
+    def measure_throughput(self, images_per_s=0.0, min_backlog_count=0):
+        """Return the batches a second during PERIOD_S."""
+        image_count, batch_count = len(self.images), len(self.checker.published)
+        for step_index in range(round(PERIOD_S / STEP_S)):
+            due_count = image_count + step_index * STEP_S * images_per_s
+            while len(self.images) < due_count or self.backlog_count < min_backlog_count:
+                self.submit_image()
+            self.scheduler.advance_clock(STEP_S)
+            open_count = len(self.ledgers[BASE].machine.images.open_images)
+            self.max_open_count = max(self.max_open_count, open_count)
+        return (len(self.checker.published) - batch_count) / PERIOD_S
+
+
+def get_base_status(cluster):
+    return get_site_status(cluster.ledgers[BASE].machine, cluster.scheduler.now)
+
+
+@pytest.fixture
+def cluster():
+    return LoadedCluster()
+
+
+def test_throughput_stays_at_capacity_in_a_burst_and_while_the_backlog_drains(cluster):
+    cluster.measure_throughput(min_backlog_count=8)
+    capacity_per_s = cluster.measure_throughput(min_backlog_count=8)
+    rates = [cluster.measure_throughput(5 * capacity_per_s)]
+    peak_backlog_count = cluster.backlog_count
+    assert get_base_status(cluster).drain_time_s is None
+    rates += [cluster.measure_throughput() for _ in range(2)]
+    status = get_base_status(cluster)
+    assert status.queued_count > 0 and status.credit_share > 0.5
+    assert status.drain_time_s == pytest.approx(cluster.backlog_count / statistics.mean(rates[1:]), rel=0.25)
+    rates.append(cluster.measure_throughput())
+    assert min(rates) >= 0.5 * capacity_per_s and statistics.mean(rates) >= 0.9 * capacity_per_s
+    assert cluster.max_open_count < peak_backlog_count / 2
+    cluster.wait_until(lambda: not cluster.backlog_count, "the last batch")
+
+
+def test_burst_of_one_instrument_makes_no_image_of_another_late(cluster):
+    cluster.measure_throughput(images_per_s=8)
+    for _ in range(3):
+        image_id = cluster.submit_image("other")
+        cluster.wait_until(
+            lambda image_id=image_id: image_id in cluster.checker.published, "the batch", 0.75 * DEADLINE_S
+        )
+    assert cluster.backlog_count > 20
