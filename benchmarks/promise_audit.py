@@ -14,10 +14,10 @@ import msgspec
 
 from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.testbed.audit.checks import CHECKS, compute_delays_s
+from polaris_relay.testbed.audit.phases import PHASES
 from polaris_relay.testbed.audit.record import AuditRecord
 from polaris_relay.testbed.audit.run import DRAIN_TIMEOUT_S, AuditOptions, run_audit
 from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL
-from polaris_relay.testbed.simulation.extra_faults import ExtraFault
 
 MAX_PRINTED_VIOLATIONS = 12
 MAX_PRINTED_DELAYS = 6
@@ -95,8 +95,8 @@ def main() -> None:
     parser.add_argument(
         "--extra-faults",
         nargs="+",
-        type=ExtraFault,
-        choices=list(ExtraFault),
+        type=lambda name: PHASES.get(name, name),
+        choices=list(PHASES.values()),
         default=[],
         help="phases to run after the random faults, in this order",
     )

@@ -5,11 +5,14 @@ A phase starts on a drained cluster. It has its own random stream, so it changes
 
 import asyncio
 import contextlib
+import enum
 import itertools
+import math
 import random
 from collections.abc import Awaitable, Callable, Iterable
 from pathlib import Path
 
+from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.testbed.audit.cameras import Cameras
 from polaris_relay.testbed.audit.copies import CopyInspector
@@ -42,6 +45,20 @@ _BACKLOG_OUTAGE_S = 40.0
 _SEALING_TIME_S = 5.0
 _SECOND_BALLOT_TIME_S = 20.0
 """Longer than a processing site waits before it replaces the other as an image's partner."""
+_CALIBRATION_IMAGE_COUNT = 8
+_OVERLOAD_FACTOR = 5
+_BURST_WORK_S = 25.0
+"""The time that the cluster needs for a burst at its capacity. With a fault, that still meets P4."""
+_BURST_FAULT_S = 8.0
+
+
+class OverloadPhase(enum.StrEnum):
+    BURST = "burst"
+    BURST_WITH_FAULTS = "burst-with-faults"
+
+
+Phase = ExtraFault | OverloadPhase
+PHASES: dict[str, Phase] = {phase: phase for phase in (*ExtraFault, *OverloadPhase)}
 
 
 class SavedFileLostError(Exception):
@@ -72,7 +89,7 @@ class PhaseRunner:
         self._wait_for_batches = wait_for_batches
         self._rng = random.Random()
 
-    async def run_phase(self, phase: ExtraFault, seed: int) -> None:
+    async def run_phase(self, phase: Phase, seed: int) -> None:
         """Replace the hosts that are dead, inject `phase`, and return when the cluster has drained."""
         self._rng.seed(f"{phase}-{seed}")
         await self._replace_hosts()
@@ -93,6 +110,8 @@ class PhaseRunner:
                 for sites in itertools.permutations(self._config.processing_sites):
                     await self._roll_back_summit_hosts(*sites)
                     await self._wait_until_drained()
+            case OverloadPhase():
+                await self._submit_burst(has_faults=phase is OverloadPhase.BURST_WITH_FAULTS)
         await self._wait_until_drained()
 
     async def _replace_hosts(self) -> None:
@@ -207,6 +226,36 @@ class PhaseRunner:
         start_s = self._clock.elapsed_s + _LATE_FILE_DELAY_S - _LEDGER_LOSS_LEAD_S
         restart = Fault(FaultKind.KILL, start_s, 1.0, 0, tuple(self._config.list_ledgers("summit")))
         await asyncio.gather(self._submit_images(plans), self._injector.inject_fault(restart))
+
+    async def _add_mixed_images(self, image_count: int) -> list[ImagePlan]:
+        fields = itertools.islice(itertools.cycle((TINY_FIELD, MANY_FILES_FIELD)), image_count)
+        return [await self._add_image(field_index) for field_index in fields]
+
+    async def _submit_burst(self, *, has_faults: bool) -> None:
+        """Measure the capacity, and then read out images at _OVERLOAD_FACTOR times that rate."""
+        plans, start_s = await self._add_mixed_images(_CALIBRATION_IMAGE_COUNT), self._clock.elapsed_s
+        await self._submit_images(plans)
+        await self._wait_for_batches()
+        interval_s = (self._clock.elapsed_s - start_s) / len(plans)
+        plans = await self._add_mixed_images(math.ceil(_BURST_WORK_S / interval_s))
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._submit_images(plans, interval_s / _OVERLOAD_FACTOR))
+            await asyncio.sleep(_BURST_WORK_S / _OVERLOAD_FACTOR)
+            if has_faults:
+                nodes = (self._rng.choice(self._config.list_nodes("base", NodeRole.RELAY)),)
+                kill = Fault(FaultKind.KILL, self._clock.elapsed_s, 0, 0, nodes)
+                async with (
+                    self._injector.hold_fault(kill),
+                    self._cut_links(FaultKind.LINK_DOWN, ["summit", "base"]),
+                ):
+                    await asyncio.sleep(_BURST_FAULT_S)
+        await self._wait_until_drained()
+        batches = await asyncio.to_thread(self._inspector.read_batches, "base")
+        for image_id in (plan.key.object_id for plan in plans):
+            if any(
+                result.status is DetectorStatus.MISSING for result in batches[image_id].decode_batch().results
+            ):
+                self._record.run.problems.append(f"the complete {image_id} was published as partial")
 
     async def _fill_summit(self) -> None:
         """Read out six times as many images as the isolated summit has space for, and then reconnect it.

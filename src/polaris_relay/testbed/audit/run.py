@@ -27,7 +27,7 @@ from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.object_store import BUCKET_SITE, AuditBucket, run_audit_bucket
 from polaris_relay.testbed.audit.paths import list_disabling_faults, list_sites_with_path
-from polaris_relay.testbed.audit.phases import PhaseRunner, SavedFileLostError
+from polaris_relay.testbed.audit.phases import OverloadPhase, Phase, PhaseRunner, SavedFileLostError
 from polaris_relay.testbed.audit.product import ClientError, Product
 from polaris_relay.testbed.audit.record import AuditRecord, NodeRecord
 from polaris_relay.testbed.audit.rivals import record_rivals
@@ -47,13 +47,15 @@ DRAIN_TIMEOUT_S = 300.0
 """Time after the last readout for the remaining faults, the backlog and one pass of the scrubber."""
 _RELAY_REPLACEMENT_TIMEOUT_S = 30.0
 """For random host deaths. With the default, a site would restore a dead relay's files after the run."""
-_PHASE_DURATIONS_S = {
+_PHASE_DURATIONS_S: dict[Phase, float] = {
     ExtraFault.HOST_LOSSES: 300.0,
     ExtraFault.HOST_LOSSES_IN_OUTAGE: 300.0,
     ExtraFault.SUBSETS: 90.0,
     ExtraFault.RENAMED_FILES: 50.0,
     ExtraFault.BACKLOG: 60.0,
     ExtraFault.HOST_ROLLBACK: 120.0,
+    OverloadPhase.BURST: 60.0,
+    OverloadPhase.BURST_WITH_FAULTS: 60.0,
 }
 """The longest time for which each phase waits by its own schedule. The drain timeout is added to it."""
 _COSTLY_START_SHARE = 0.6
@@ -76,7 +78,7 @@ class AuditOptions(NamedTuple):
     drain_timeout_s: float = DRAIN_TIMEOUT_S
     python_path: str = sys.executable
     """The interpreter of the nodes, the client libraries and the commands."""
-    extra_faults: Sequence[ExtraFault] = ()
+    extra_faults: Sequence[Phase] = ()
     """The phases that follow the random faults, in order."""
     allows_loss_after_death: bool = False
     """Whether ledgers still lose disks after a host has died, as the fault model allows.

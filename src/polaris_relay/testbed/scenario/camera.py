@@ -29,7 +29,7 @@ class Camera:
         """Return when every image is saved."""
         async with asyncio.TaskGroup() as submissions:
             for index in range(table.exposure_count):
-                await asyncio.sleep(table.start_s + index * table.cadence_s - self._clock.elapsed_s)
+                await asyncio.sleep(table.compute_readout_s(index) - self._clock.elapsed_s)
                 key = get_image_key(index)
                 image = ImageRecord(key.object_id, index % len(self._frames), self._clock.elapsed_s)
                 record.images[image.image_id] = image

@@ -40,6 +40,12 @@ class FrameTable(_Table, frozen=True):
     """A calibration frame has no changes, and is archived without being processed."""
 
 
+class BurstTable(_Table, frozen=True):
+    start_index: Count
+    exposure_count: PositiveInt
+    cadence_s: Seconds
+
+
 class CameraTable(_Table, frozen=True):
     exposure_count: PositiveInt
     cadence_s: Seconds = 35.0
@@ -47,6 +53,15 @@ class CameraTable(_Table, frozen=True):
     seed: Count = 0
     frames: Annotated[tuple[FrameTable, ...], msgspec.Meta(min_length=1)] = (FrameTable(), FrameTable())
     """Generated before the run, and used in rotation under new image IDs."""
+    burst: BurstTable | None = None
+    """Those of the exposures that are each followed by another cadence."""
+
+    def compute_readout_s(self, index: int) -> float:
+        readout_s = self.start_s + index * self.cadence_s
+        if burst := self.burst:
+            burst_count = min(max(index - burst.start_index, 0), burst.exposure_count)
+            readout_s += burst_count * (burst.cadence_s - self.cadence_s)
+        return readout_s
 
 
 class SubscriberTable(_Table, frozen=True):
@@ -130,6 +145,8 @@ def load_scenario(name_or_path: str) -> Scenario:
 def scale_scenario(scenario: Scenario, speedup: float) -> Scenario:
     """Divide the cadence and fault times by `speedup`, and multiply link rates by it. The deadline stays."""
     camera, cluster = scenario.camera, scenario.cluster
+    if camera.burst:
+        camera = replace(camera, burst=replace(camera.burst, cadence_s=camera.burst.cadence_s / speedup))
     faults = tuple(
         replace(
             fault,
