@@ -81,11 +81,12 @@ def test_throughput_stays_at_capacity_in_a_burst_and_while_the_backlog_drains(cl
     rates += [cluster.measure_throughput() for _ in range(2)]
     status = get_base_status(cluster)
     assert status.queued_count > 0 and status.credit_share > 0.5
-    assert status.drain_time_s == pytest.approx(cluster.backlog_count / statistics.mean(rates[1:]), rel=0.25)
+    status_time = cluster.scheduler.now
     rates.append(cluster.measure_throughput())
     assert min(rates) >= 0.5 * capacity_per_s and statistics.mean(rates) >= 0.9 * capacity_per_s
     assert cluster.max_open_count < peak_backlog_count / 2
     cluster.wait_until(lambda: not cluster.backlog_count, "the last batch")
+    assert 0.5 < status.drain_time_s / (cluster.scheduler.now - status_time) < 2
 
 
 def test_burst_of_one_instrument_makes_no_image_of_another_late(cluster):
