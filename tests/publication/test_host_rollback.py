@@ -7,6 +7,7 @@ from polaris_relay.ledger.status import get_object_status, get_site_status
 from polaris_relay.model.partner import Partner, decode_incarnations, decode_partner, encode_token
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.custody_messages import ManifestDelivery
+from polaris_relay.protocol.flow_control import ImageWindow
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.publication_messages import Ballot, Origin, PrepareReply, PrepareRequest
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
@@ -34,8 +35,8 @@ def restart_summit(cluster):
     start_ledgers(cluster, "summit")
 
 
-def get_waiting_reason(cluster, submission):
-    core = cluster.ledgers[SUMMIT].machine
+def get_waiting_reason(cluster, submission, ledger=SUMMIT):
+    core = cluster.ledgers[ledger].machine
     return get_object_status(core, submission.key, cluster.scheduler.now).waiting_reason
 
 
@@ -83,6 +84,29 @@ def test_status_names_the_wait_and_the_command_that_ends_it(present_site, absent
     cluster.wait_for_attestation()
     batches = cluster.gateways[GATEWAYS[present_site]].batches
     cluster.wait_until(lambda: batches.sequences, "the batch", timeout_s=5.0)
+
+
+def test_every_ledger_names_the_command_although_only_its_siblings_have_restarted():
+    cluster = RecordingCluster(Scope.SYSTEM, ledger_counts={"summit": 3})
+    cluster.cut_links(*OCEAN_LINKS)
+    for name in cluster.config.list_ledgers("summit")[1:]:
+        cluster.restart_ledger(name)
+    cluster.camera.resubmit_object(submission := cluster.camera.create_submission())
+    cluster.advance_past_failover()
+    for name in (*cluster.config.list_ledgers("summit"), BASE):
+        assert "`polaris attest --yes`" in get_waiting_reason(cluster, submission, name)
+
+
+def test_waiting_images_do_not_keep_the_credits_that_a_new_image_needs(monkeypatch):
+    monkeypatch.setattr(ImageWindow, "has_room", lambda window, instrument: not window.load)
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.cut_links(*OCEAN_LINKS)
+    restart_summit(cluster)
+    for _ in range(3):
+        cluster.camera.resubmit_object(cluster.camera.create_submission())
+    cluster.advance_past_failover()
+    assert cluster.publish_image([BASE_GATEWAY])[1] < 5.0
+    assert len(cluster.checker.published) == 1
 
 
 def test_attestation_ends_with_the_process():

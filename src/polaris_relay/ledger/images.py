@@ -236,9 +236,16 @@ class ImageTracker:
                 late.append(sequence)
                 if not self._is_processing_site:
                     self._close_image(sequence)
-            if now >= self._credit_times.get(sequence, math.inf) + CREDIT_TIMEOUT_S:
+            is_expired = now >= self._credit_times.get(sequence, math.inf) + CREDIT_TIMEOUT_S
+            if is_expired or (image.state is ImageState.FRESH and self._awaits_absent_site(image.manifest)):
                 self._return_credit(sequence)
         self.fresh -= SequenceSet.from_numbers(late)
+
+    def _awaits_absent_site(self, manifest: BatchManifest) -> bool:
+        """An image from before a summit restart may wait without limit, and must not delay new ones."""
+        replicas, sites = self._context.replicas, self._context.config.processing_sites
+        absent_sites = (site for site in sites if not replicas.has_majority(site))
+        return any(replicas.is_summit_awaiting(site, manifest.incarnations or ()) for site in absent_sites)
 
     def _open_image(self, manifest: BatchManifest, state: ImageState, now: float) -> OpenImage:
         sequence, window = (

@@ -102,6 +102,8 @@ class VoterHeartbeat(Message, frozen=True):
     """Of the sites that can share a quorum of two with the sender, those whose majority it does not hear."""
     abstaining_ledgers: tuple[str, ...] = ()
     """Of the sender and its live siblings, those that can neither update nor delete their batch record."""
+    awaited_sites: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
+    """For the sender and its live siblings at the summit, `VoteLog.awaited_sites` unless it is empty."""
 
 
 class ContactProbe(Message, frozen=True):

@@ -9,6 +9,7 @@ Siblings exchange heartbeats. Only the active replica sends them to other sites,
 """
 
 import math
+from collections.abc import Collection
 from typing import NamedTuple
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
@@ -34,6 +35,7 @@ class ReplicaMonitor:
         self.siblings = [name for name in config.list_ledgers(self.site) if name != node_name]
         self.is_active = not self.siblings
         self.is_recovered, self.is_writable, self.is_abstaining = False, True, False
+        self.awaited_sites: tuple[str, ...] = ()
         """The state of this process, which its heartbeats report."""
         self._config = config
         self._outbox = outbox
@@ -87,6 +89,20 @@ class ReplicaMonitor:
         """Return the last heartbeat of `ledger`, however old it is."""
         return self._reports[ledger].heartbeat if ledger in self._reports else None
 
+    def is_summit_awaiting(self, site: str, incarnations: Collection[bytes]) -> bool:
+        """Return whether an image that names `incarnations` lacks the summit's votes until `site` returns."""
+        summit_site = self._config.get_site(SiteRole.SOURCE)
+        sender = self.node_name if self.site == summit_site else self.get_active_ledger(summit_site)
+        heartbeat = self._heartbeat if sender == self.node_name else self.get_heartbeat(sender)
+        if heartbeat is None or not heartbeat.awaited_sites:
+            return False
+        live = heartbeat.live_siblings | {sender: heartbeat.incarnation}
+        waiting_count = sum(
+            site in sites and live[name] not in incarnations
+            for name, sites in heartbeat.awaited_sites.items()
+        )
+        return waiting_count > 0 and 2 * (len(live) - waiting_count) <= heartbeat.site_size
+
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, heartbeat = envelope.source, envelope.message
         site = self._config.nodes[source].site
@@ -129,6 +145,10 @@ class ReplicaMonitor:
         return 1 + len(self.siblings) if site == self.site else heartbeat.site_size if heartbeat else 1
 
     def _create_heartbeat(self, live_siblings: list[str]) -> VoterHeartbeat:
+        awaited_sites = {
+            name: self._reports[name].heartbeat.awaited_sites.get(name) for name in live_siblings
+        }
+        awaited_sites[self.node_name] = self.awaited_sites
         return VoterHeartbeat(
             self.incarnation,
             self.is_active,
@@ -138,6 +158,7 @@ class ReplicaMonitor:
             is_writable=self.is_writable,
             silent_sites=tuple(site for site in self._quorum_peer_sites if not self.has_majority(site)),
             abstaining_ledgers=tuple(self.list_abstaining_ledgers(self.site)),
+            awaited_sites={name: sites for name, sites in awaited_sites.items() if sites},
         )
 
     def _is_sibling_live(self, name: str, now: float) -> bool:

@@ -37,6 +37,16 @@ def _format_completion_marker(partner: Partner) -> str:
     return f"complete/{partner}"
 
 
+def format_vote_wait(reader: str, site: str, cause: str, *, is_attestable: bool) -> str:
+    remedy = f"start most ledgers of {site} or repair the links to it"
+    if is_attestable:
+        remedy += ", or run `polaris attest --yes` if no summit host was restored or emptied"
+    return (
+        f"it waits until {reader} has read the votes of {site}, because {cause} and {site} may have "
+        f"committed the ID: {remedy}"
+    )
+
+
 class VoteLog:
     def __init__(
         self,
@@ -64,6 +74,12 @@ class VoteLog:
     def may_abstain(self) -> bool:
         """Whether `explain_wait` can have a result for any image."""
         return not all(map(self._knows_votes, Partner)) or self._log.write_error is not None
+
+    @property
+    def awaited_sites(self) -> tuple[str, ...]:
+        """Those whose votes the ledger needs for an image that is not fresh, until an operator attests."""
+        partners = (partner for partner in Partner if partner not in self._incomplete_partners)
+        return tuple(self._catch_ups[partner].site for partner in partners if not self._knows_votes(partner))
 
     def attest_disks(self) -> list[str]:
         """Trust the registers until this process exits, and return the sites that it still waits for.
@@ -94,14 +110,9 @@ class VoteLog:
     def explain_wait(self, partner: Partner, image_id: str, incarnations: Collection[bytes]) -> str | None:
         """Return why the ledger abstains from ballots on `image_id` with `partner`, or None."""
         if cause := self._find_wait_cause(partner.other, image_id, incarnations):
+            is_attestable = partner.other not in self._incomplete_partners
             site = self._catch_ups[partner.other].site
-            remedy = f"start most ledgers of {site} or repair the links to it"
-            if partner.other not in self._incomplete_partners:
-                remedy += ", or run `polaris attest --yes` if no summit host was restored or emptied"
-            return (
-                f"it waits until {self._node_name} has read the votes of {site}, because {cause} and {site} "
-                f"may have committed the ID: {remedy}"
-            )
+            return format_vote_wait(self._node_name, site, cause, is_attestable=is_attestable)
         if self._log.write_error and not self._has_image(image_id):
             return f"it waits for the vote log of {self._node_name}: {self._log.write_error}"
         return None

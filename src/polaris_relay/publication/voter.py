@@ -318,6 +318,7 @@ class Voter:
             self._decisions.request_decisions(offers, now)
         if self.vote_log:
             self.vote_log.advance_rebuild()
+            self._replicas.awaited_sites = self.vote_log.awaited_sites
 
     def _handle_catch_up_request(self, request: CatchUpRequest) -> None:
         origin = request.origin

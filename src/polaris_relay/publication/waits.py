@@ -8,7 +8,7 @@ from polaris_relay.model.partner import Partner
 from polaris_relay.publication.catch_up import CatchUp
 from polaris_relay.publication.peers import get_proposing_site, list_quorum_sites
 from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.publication.vote_log import VoteLog
+from polaris_relay.publication.vote_log import VoteLog, format_vote_wait
 
 
 def describe_partner(config: ClusterConfig, partner: Partner | None) -> str:
@@ -26,9 +26,13 @@ def explain_commit_wait(
     partner = manifest.partner or Partner.STANDBY
     if reason := explain_quorum_wait(config, replicas, catch_ups, partner):
         partner = partner.other
-    if vote_log is None or explain_quorum_wait(config, replicas, catch_ups, partner):
+    if explain_quorum_wait(config, replicas, catch_ups, partner):
         return reason
-    log_reason = vote_log.explain_wait(partner, manifest.object_id, manifest.incarnations or ())
+    incarnations, absent_site = manifest.incarnations or (), get_proposing_site(config, partner.other)
+    log_reason = vote_log.explain_wait(partner, manifest.object_id, incarnations) if vote_log else None
+    if log_reason is None and replicas.is_summit_awaiting(absent_site, incarnations):
+        cause = "the image has no token from after the summit's restart"
+        log_reason = format_vote_wait("the summit", absent_site, cause, is_attestable=True)
     if reason and log_reason:
         return f"{reason}; to commit with {get_proposing_site(config, partner)} instead, {log_reason}"
     return reason or log_reason
