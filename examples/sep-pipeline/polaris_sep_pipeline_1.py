@@ -57,4 +57,6 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     is_change = np.abs(flux) > np.hypot(
         threshold_sigma * flux_error, min_relative_change * scale * reference_flux
     )
-    return Detections(x[is_change], y[is_change], flux[is_change], flux_error[is_change])
+    limiting_flux = 5 * np.hypot(science_noise, scale * reference_noise) * np.sqrt(np.pi) * radius
+    columns = (column[is_change] for column in (x, y, flux, flux_error))
+    return Detections(*columns, limiting_flux=limiting_flux)
