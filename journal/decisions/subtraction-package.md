@@ -47,3 +47,8 @@ and stopped reading a second WCS that differs only in `CRPIX`. `benchmarks/pipel
 0.3.0 for 15 exposures each on a host at a load of 50 to 110 on 32 cores, then gave a median of 1.62 core-seconds per image
 (1.33 to 1.93) against 1.45 (1.10 to 1.76). That is +12% by the medians, +15% by the means and +21% by the fastest runs, so
 the limit of 15% is met only narrowly, if at all. A pair whose WCS differ in more than `CRPIX` costs about 5% more.
+
+## The import cycle
+
+`pipeline` imported the subtraction, which imported `pipeline.plugin`, `pipeline.jit` and `pipeline.simd`. Those three are now the package `plugin`, below both.
+The first two remain as the documented names. Loading the subtraction through an entry point would only have hidden the cycle.

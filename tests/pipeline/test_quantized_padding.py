@@ -187,13 +187,21 @@ def test_padding_with_an_unknown_compression_error_gives_only_flagged_alerts(
 
 @pytest.mark.parametrize("region", INEXACT_REGIONS)
 @pytest.mark.parametrize("tile_shape", [(1, SIDE), (100, 100)])
-def test_decompressed_zero_padding_far_below_the_sky_is_masked(tmp_path, region, tile_shape):
+@pytest.mark.parametrize("fill_value", [0, -99.7])
+def test_decompressed_padding_far_from_the_sky_is_masked(tmp_path, region, tile_shape, fill_value):
     is_padding = INEXACT_REGIONS[region]
     hdu = compress_pixels(
-        create_frames(STARS, 15)[1] * ~is_padding, is_decompressed=True, tile_shape=tile_shape
+        np.where(is_padding, fill_value, create_frames(STARS, 15)[1]),
+        is_decompressed=True,
+        tile_shape=tile_shape,
     )
     is_masked = np.isnan(read_masked_pixels(tmp_path, hdu))
     assert is_masked[is_padding].mean() > 0.995 and is_masked[~is_padding].mean() < 0.003
+
+
+def test_decompressed_bright_padding_at_the_border_is_masked(tmp_path):
+    hdu = compress_pixels(np.where(X < 70, 9999, create_frames(STARS, 15)[1]), is_decompressed=True)
+    assert np.mean(np.isnan(read_masked_pixels(tmp_path, hdu)) == (X < 70)) > 0.997
 
 
 @pytest.mark.parametrize("sky", [0, 200])

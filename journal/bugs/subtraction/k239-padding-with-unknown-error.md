@@ -30,3 +30,5 @@ stays unmasked and is named.
 **Open.** A narrow gap without a run resembles a dark lane, and stays unmasked without a warning (K301). HCOMPRESS with a scale mixes padding at the sky's level with the sky, in about two columns at its edge and in most of a narrow gap. It also
 spreads the dither of padding that is not zero beyond any run; the batch usually names both
 (`test_padding_that_hcompress_mixes_with_sky_or_dither_gives_no_alert`, which is expected to fail).
+
+**Later.** Such input is now [flagged or refused](../../decisions/lossy-input.md).

@@ -1,4 +1,4 @@
-# K322: HCOMPRESS with a scale turned undefined pixels into false alerts (partly open)
+# K322: HCOMPRESS with a scale turned undefined pixels into false alerts
 
 **Found by.** A review, as a lead.
 
@@ -20,3 +20,5 @@ Of a darker part of such a tile, 7 to 97% can be masked (K375, open). A faint in
 
 **Open.** If an integer sky's noise reaches within the scale of `BLANK`, changed markers look like sky and stay defined (K373), as they did before this fix
 (`test_block_of_blank_values_stays_undefined_with_an_hcompress_scale`).
+
+**Later.** Such input is now [flagged or refused](../../decisions/lossy-input.md).

@@ -1,4 +1,4 @@
-# K375: The darker part of a floating-point HCOMPRESS tile is masked (open)
+# K375: The darker part of a floating-point HCOMPRESS tile is masked
 
 **Found by.** An independent tester, at 9048708. It is a side effect of K322's fix.
 
@@ -13,3 +13,5 @@ and other files up to 1,000, whatever their sky. A local sky level is the next t
 **Cost.** Transients in the masked part are lost. Compression without a scale avoids it.
 
 **Test.** `tests/pipeline/test_difficult_frames.py::test_darker_part_of_a_floating_point_tile_stays_defined_with_an_hcompress_scale`, an expected failure.
+
+**Later.** Such input is now [flagged or refused](../../decisions/lossy-input.md).

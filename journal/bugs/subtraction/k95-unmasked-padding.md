@@ -26,3 +26,5 @@ that sky decodes to the padding's value, so a star behind the padding and a real
 At `-q 4`, a strip of one column at the sky's level is masked, but an isolated patch of 4 x 20 pixels is not, and has no warning
 (`test_small_patch_of_padding_at_the_sky_level_is_masked`). A core of 3 blocks instead of 8 masked that patch, and also 36 to 2,255 pixels of
 quiet sky in 17 of 48 unpadded images, of which none has a masked pixel now.
+
+**Later.** Such input is now [flagged or refused](../../decisions/lossy-input.md).

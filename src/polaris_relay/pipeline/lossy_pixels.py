@@ -1,10 +1,11 @@
 """Where lossy compression has left it unknown whether pixels are sky. Alerts there get LOSSY_PIXELS.
 
 A decompressed file does not state its quantization step, so its padding differs from sky only by its noise,
-which is low and uniform. Such pixels are searched, unless they are zeros far below the sky.
+which is low and uniform. Such pixels are searched, unless they are far from the sky's level.
 See journal/decisions/lossy-input.md.
 """
 
+import itertools
 from collections.abc import Callable, Iterable
 
 import numpy as np
@@ -26,6 +27,8 @@ _MAX_DITHER_KURTOSIS = 2.3
 """That of dither is 1.8. That of quiet sky, as beside a nebula, is 3."""
 _POOL_PIXELS = 64
 """The side of the squares in which the majority of the windows decides whether they are uniform."""
+_MIN_VOTE_COUNT = 8
+"""Fewer quiet windows in an image, as of one small patch, cannot show that their noise is Gaussian."""
 _CHUNK_PIXELS = 32
 _MIN_SKY_DISTANCE_SIGMA = 5
 _SAMPLE_ROW_COUNT = 32
@@ -81,52 +84,75 @@ def _measure_kurtosis(rows: Pixels) -> Pixels:
     return np.asarray(np.square(squares).mean(axis=1) / squares.mean(axis=1) ** 2)
 
 
-def _find_dither(pixels: Pixels, noise: float, is_quantized: bool) -> Iterable[tuple[NDArray[np.intp], ...]]:
-    """Yield the rows and the columns of the cells whose pixels may be one value with dither."""
-    for height, width, max_sigma in _QUIET_WINDOWS:
-        is_quiet = _flag_quiet_windows(pixels, height, width, max_sigma * noise)
-        if not is_quiet.any():
-            continue
-        # A tight limit on the range would select the windows of quiet sky that happen to look uniform.
-        rows, columns = np.nonzero(_flag_quiet_windows(pixels, height, width, 2 * max_sigma * noise))
-        row_count, column_count = is_quiet.shape
-        windows = pixels[: row_count * height, : column_count * width].reshape(row_count, height, -1, width)
-        kurtosis = _measure_kurtosis(windows[rows, :, columns].reshape(len(rows), -1))
-        # Without quantization, equal values are the data's own, such as those of a saturated star.
-        votes = np.where(np.isnan(kurtosis), is_quantized, np.sign(_MAX_DITHER_KURTOSIS - kurtosis))
-        tops, lefts = rows * height, columns * width
-        pools = tops // _POOL_PIXELS * pixels.shape[1] + lefts // _POOL_PIXELS
-        is_uniform = is_quiet[rows, columns] & (votes != 0) & (np.bincount(pools, votes) > 0)[pools]
-        for dy in range(0, height, _CELL_PIXELS):
-            for dx in range(0, width, _CELL_PIXELS):
-                yield (tops[is_uniform] + dy) // _CELL_PIXELS, (lefts[is_uniform] + dx) // _CELL_PIXELS
+def _take_windows(pixels: Pixels, is_taken: Mask, height: int, width: int) -> Pixels:
+    """Return the pixels of each window for which `is_taken` is set, as one row."""
+    (row_count, column_count), (rows, columns) = is_taken.shape, np.nonzero(is_taken)
+    windows = pixels[: row_count * height, : column_count * width].reshape(row_count, height, -1, width)
+    return windows[rows, :, columns].reshape(len(rows), -1)
 
 
-def _mask_dithered_zeros(pixels: Pixels, noise: float, cells: Mask) -> bool:
-    """Mask the dither around 0 that is connected to `cells`, if the sky is far from 0. Return whether any."""
-    is_zero, sample = np.abs(pixels) < _MAX_DITHER_SIGMA * noise, _sample_rows(pixels)
-    sky = sample[np.isfinite(sample) & (np.abs(sample) >= _MAX_DITHER_SIGMA * noise)]
-    if sky.size == 0 or np.median(sky) < _MIN_SKY_DISTANCE_SIGMA * noise:
-        return False
-    is_seed = (
-        is_zero & cells.repeat(_CELL_PIXELS, 0).repeat(_CELL_PIXELS, 1)[: len(pixels), : pixels.shape[1]]
+def _flag_uniform_windows(pixels: Pixels, height: int, width: int, max_range: float) -> Mask:
+    is_quiet = _flag_quiet_windows(pixels, height, width, max_range)
+    # Equal values have no dither. They are the data's own, such as those of a saturated star.
+    votes = np.nan_to_num(
+        np.sign(_MAX_DITHER_KURTOSIS - _measure_kurtosis(_take_windows(pixels, is_quiet, height, width)))
     )
-    labels, _ = label_components(is_zero)
-    is_padding = (np.bincount(labels[is_seed], minlength=labels.max() + 2) > 0)[labels]
-    chunks = _split_chunks(pixels[is_padding], _CHUNK_PIXELS)
-    if chunks.size == 0 or not np.median(_measure_kurtosis(chunks)) < _MAX_DITHER_KURTOSIS:
+    rows, columns = np.nonzero(is_quiet)
+    pools = rows * height // _POOL_PIXELS * pixels.shape[1] + columns * width // _POOL_PIXELS
+    is_quiet[rows, columns] = (votes != 0) & (
+        (np.bincount(pools, votes) > 0)[pools] | (len(votes) < _MIN_VOTE_COUNT)
+    )
+    return is_quiet
+
+
+def _flag_dither(pixels: Pixels, noise: float, errors: Pixels | None) -> Mask:
+    """Return the cells whose pixels may have been one value. `errors` are those of a known quantization."""
+    cells = _create_cells(pixels.shape)
+    for height, width, max_sigma in _QUIET_WINDOWS:
+        is_dither = _flag_quiet_windows(pixels, height, width, max_sigma * noise)
+        if not is_dither.any():
+            continue
+        if errors is None:
+            # The same limit would select those windows of quiet sky that happen to look uniform.
+            is_dither &= _flag_uniform_windows(pixels, height, width, 2 * max_sigma * noise)
+        else:
+            values, bounds = (_take_windows(array, is_dither, height, width) for array in (pixels, errors))
+            is_dither[is_dither.copy()] = (values - bounds).max(axis=1) <= (values + bounds).min(axis=1)
+        rows, columns = np.nonzero(is_dither)
+        for dy, dx in itertools.product(range(0, height, _CELL_PIXELS), range(0, width, _CELL_PIXELS)):
+            cells[(rows * height + dy) // _CELL_PIXELS, (columns * width + dx) // _CELL_PIXELS] = True
+    return cells
+
+
+def _mask_dither(pixels: Pixels, noise: float, cells: Mask) -> bool:
+    """Mask the dither that is connected to `cells`, if no sky is near its value. Return whether any."""
+    is_seed = cells.repeat(_CELL_PIXELS, 0).repeat(_CELL_PIXELS, 1)[: len(pixels), : pixels.shape[1]]
+    offsets = pixels - np.nanmedian(pixels[is_seed])
+    is_near, sample = np.abs(offsets) < _MAX_DITHER_SIGMA * noise, _sample_rows(offsets)
+    sky = sample[np.abs(sample) >= _MAX_DITHER_SIGMA * noise]
+    if sky.size == 0 or abs(sky_offset := np.median(sky)) < _MIN_SKY_DISTANCE_SIGMA * noise:
         return False
-    if not 0.4 < np.mean(chunks < 0) < 0.6:
+    labels, _ = label_components(is_near)
+    is_padding = (np.bincount(labels[is_seed & is_near], minlength=labels.max() + 2) > 0)[labels]
+    # A bright plateau is a saturated star, unless it lines the border.
+    if sky_offset < 0 and is_padding.sum() - is_padding[1:-1, 1:-1].sum() < min(pixels.shape) / 2:
+        return False
+    chunks = _split_chunks(offsets[is_padding], _CHUNK_PIXELS)
+    if chunks.size == 0 or not np.median(_measure_kurtosis(chunks)) < _MAX_DITHER_KURTOSIS:
         return False
     pixels[is_padding] = np.nan
     return True
+
+
+def _create_cells(shape: tuple[int, ...]) -> Mask:
+    return np.zeros([-(-length // _CELL_PIXELS) for length in shape], np.bool_)
 
 
 class LossyRegions:
     """The doubtful pixels of one image, in cells of _CELL_PIXELS a side."""
 
     def __init__(self, shape: tuple[int, ...], boxes: Iterable[Box] = ()) -> None:
-        self._cells = np.zeros([-(-length // _CELL_PIXELS) for length in shape], np.bool_)
+        self._cells = _create_cells(shape)
         for box in boxes:
             top, bottom, left, right = (bound // _CELL_PIXELS for bound in box)
             self._cells[top : bottom + 1, left : right + 1] = True
@@ -134,23 +160,19 @@ class LossyRegions:
     def __bool__(self) -> bool:
         return bool(self._cells.any())
 
-    def add_dithered_regions(self, pixels: Pixels, is_quantized: bool, has_noise: Callable[[], bool]) -> None:
+    def add_dithered_regions(
+        self, pixels: Pixels, errors: Pixels | None, has_noise: Callable[[], bool]
+    ) -> None:
         """Add the unmasked pixels that may be padding, and mask those that are.
 
         `has_noise` tells noise from the gradients of a simulated image, and is called only if needed.
         """
         noise = _measure_sky_noise(pixels)
         with np.errstate(all="ignore"):
-            if noise and (cells := self._flag_dither(pixels, noise, is_quantized)).any() and has_noise():
-                if not is_quantized and _mask_dithered_zeros(pixels, noise, cells):
-                    cells = self._flag_dither(pixels, noise, is_quantized)
+            if noise and (cells := _flag_dither(pixels, noise, errors)).any() and has_noise():
+                if errors is None and _mask_dither(pixels, noise, cells):
+                    cells = _flag_dither(pixels, noise, errors)
                 self._cells |= cells
-
-    def _flag_dither(self, pixels: Pixels, noise: float, is_quantized: bool) -> Mask:
-        cells = np.zeros_like(self._cells)
-        for indexes in _find_dither(pixels, noise, is_quantized):
-            cells[indexes] = True
-        return cells
 
     def flag_positions(self, x: NDArray[np.float64], y: NDArray[np.float64]) -> Mask:
         """Return whether a source at each position overlaps a doubtful pixel."""

@@ -244,6 +244,6 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
     # Only floating-point pixels are ever quantized.
     if (header.get_number("ZBITPIX") or header.get_number("BITPIX") or -32) < 0:
         regions.add_dithered_regions(
-            pixels, quantized is not None, lambda: _sample_noise(_sample_triples(pixels)) is not None
+            pixels, quantization_errors, lambda: _sample_noise(_sample_triples(pixels)) is not None
         )
     return MaskDoubts(describe_masked_boxes(masked) if masked else None, regions)
