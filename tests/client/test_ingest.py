@@ -5,7 +5,7 @@ import time
 from collections import Counter
 from functools import partial
 from pathlib import Path
-from unittest.mock import Mock, patch
+from unittest.mock import patch
 
 import msgspec
 import pytest
@@ -31,6 +31,7 @@ from polaris_relay.model.errors import (
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, ImageManifest
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.submissions import WAITS_PATH, WaitReply, WaitRequest, WaitState, WaitUpdate
 from polaris_relay.runtime.http import create_json_response
 from tests.client.fits_files import write_fits
 from tests.polling import wait_until
@@ -49,7 +50,9 @@ class ScriptedSummit:
         self.copies = {}
         self.waiting_reason = "no link is up"
         self.rank_relays = lambda name: RELAYS
+        self.waits, self.poll_count, self._sessions = [], 0, {}
         self.routes = [
+            web.post(WAITS_PATH, self.wait_for_submissions),
             web.get("/v1/incarnation", self.get_incarnation),
             web.get("/healthz", self.get_incarnation),
             web.post("/v1/declarations", self.declare_object),
@@ -74,7 +77,7 @@ class ScriptedSummit:
             api.Upload(name, name, self.rank_relays(name), stored.get(name), name not in stored)
             for name in names
         ]
-        return create_json_response(api.UploadPlan(uploads))
+        return create_json_response(api.UploadPlan(uploads, b"submission"))
 
     async def store_file(self, ticket, content, digest):
         if self.is_full:
@@ -82,20 +85,44 @@ class ScriptedSummit:
         assert digest == blake3(content).hexdigest()
         self.contents[ticket] = content
 
-    async def get_status(self, request):
+    async def wait_for_submissions(self, request):
+        """Lists the stored files once it has all declared ones, whatever files the wait names."""
+        body = msgspec.json.decode(await request.read(), type=WaitRequest)
+        session = self._sessions.setdefault(body.session_id, {"waits": {}, "poll_count": 0})
+        self.waits += body.waits.values()
+        session["waits"] |= {number: wait for number, wait in body.waits.items() if wait.object_key == KEY}
+        updates, end_time = {}, time.monotonic() + (body.timeout_s or 0)
+        if body.timeout_s is not None:
+            while not session["waits"] and time.monotonic() < end_time:
+                await asyncio.sleep(0.005)
+            waits, session["waits"] = session["waits"], {}
+            updates = {number: self.create_update(wait) for number, wait in waits.items()}
+            session["poll_count"] += 1
+            self.poll_count += 1
+        return create_json_response(WaitReply(0.0, session["poll_count"], updates))
+
+    def create_update(self, wait):
         self.before_status()
+        if (status := self.create_status()) is None:
+            return WaitUpdate(WaitState.DECLARE_AGAIN)
+        files = [(file.name, file.digest) for file in self.get_file_keys().values()]
+        is_reached = wait.milestone in status.milestones
+        return WaitUpdate(WaitState.REACHED if is_reached else WaitState.PENDING, files, [], status)
+
+    async def get_status(self, request):
+        status = self.create_status()
+        return create_json_response(status or api.ErrorBody("unknown image"), 200 if status else 404)
+
+    def create_status(self):
         exposure, files = self.declarations[-1].exposure, self.declarations[-1].files
         if len(self.contents) < len(files):
-            return create_json_response(api.ErrorBody("unknown image"), 404)
+            return None
         entries = tuple(FileEntry(file, 0) for file in self.get_file_keys().values())
         manifest = ImageManifest(
             sequence=SequenceNumber(1, 0), object_key=KEY, exposure=exposure, entries=entries
         )
         summary = api.ObjectSummary(KEY, exposure, manifest.total_bytes, self.copies, False, None)
-        status = api.ObjectStatus(
-            "summit", summary, [api.Milestone.HELD], [manifest], [], self.waiting_reason
-        )
-        return create_json_response(status)
+        return api.ObjectStatus("summit", summary, [api.Milestone.HELD], [manifest], [], self.waiting_reason)
 
 
 @pytest.fixture
@@ -122,6 +149,11 @@ async def client(config, tmp_path):
 @pytest.fixture
 def paths(tmp_path) -> list[Path]:
     return [write_fits(tmp_path / "image" / f"{index}.fits", CCDNUM=index) for index in range(6)]
+
+
+async def upload_once(client, declaration, paths):
+    """Unlike `upload_files`, it does not wait until the scripted ledger lists the files."""
+    await client.deliver_files(declaration, {path.name: path for path in paths})
 
 
 def read_contents(paths: list[Path]) -> dict[str, bytes]:
@@ -207,9 +239,12 @@ async def test_manifest_sealed_with_a_concurrent_clients_bytes_is_a_conflict(cli
 async def ingest_until_timeout(client, summit, paths, **options):
     """Let `timeout_s` expire after the first attempt has failed, however long that takes."""
     timeout, create_timeout, first_count = asyncio.timeout(None), asyncio.timeout, len(summit.declarations)
+    wait_count = len(summit.waits)
     with patch("asyncio.timeout", lambda delay_s: timeout if delay_s == 1.5 else create_timeout(delay_s)):
         ingest = asyncio.create_task(client.ingest_image(paths, "image-1", timeout_s=1.5, **options))
-        await wait_until(lambda: len(summit.declarations) >= first_count + 2)
+        await wait_until(
+            lambda: len(summit.declarations) >= first_count + 2 or len(summit.waits) > wait_count
+        )
     timeout.reschedule(0)
     await ingest
 
@@ -234,7 +269,7 @@ async def test_several_hosts_each_upload_a_subset(client, summit, paths):
     await client.upload_files(declaration, paths[:2])
     assert summit.contents == read_contents(paths[:2])
     await client.upload_files(declaration, paths[2:])
-    status = await client.wait_for_milestone(KEY, api.Milestone.HELD)
+    status = await client.wait_for_milestone(declaration, api.Milestone.HELD)
     assert len(status.manifests[0].entries) == len(paths)
 
 
@@ -304,7 +339,7 @@ async def test_overlapping_images_share_upload_slots_and_one_health_check(
     declarations = [
         create_declaration(KEY, paths, readout_time=time.time() - age_s) for age_s in (0, second_age_s)
     ]
-    uploads = asyncio.gather(*(client.upload_files(declaration, paths) for declaration in declarations))
+    uploads = asyncio.gather(*(upload_once(client, declaration, paths) for declaration in declarations))
     expected_counts = Counter(PUT=expected_group_count * MAX_UPLOADS_PER_RELAY, GET=1)
     async with asyncio.timeout(30):
         while not request_counts >= expected_counts:
@@ -329,7 +364,7 @@ async def test_science_image_overtakes_queued_calibration_frames(client, summit,
     for index, prefix in enumerate(["bias", "science"], 1):
         paths = [write_fits(tmp_path / f"{prefix}{n}.fits") for n in range(3 * MAX_UPLOADS_PER_RELAY)]
         declaration = create_declaration(KEY, paths, is_calibration=prefix == "bias")
-        uploads.append(asyncio.create_task(client.upload_files(declaration, paths)))
+        uploads.append(asyncio.create_task(upload_once(client, declaration, paths)))
         await wait_until(lambda count=index * MAX_UPLOADS_PER_RELAY: len(names) == count)
     is_released.set()
     await asyncio.gather(*uploads)
@@ -350,7 +385,7 @@ async def test_files_of_a_relay_that_falls_silent_are_uploaded_again(client, sum
         await asyncio.Event().wait()
 
     await serve_relay(RELAYS[0], answer_two_uploads, ignore_health_check)
-    await client.upload_files(create_declaration(KEY, paths), paths)
+    await upload_once(client, create_declaration(KEY, paths), paths)
     assert len(accepted_names) == 2
     assert summit.contents == read_contents(paths)
 
@@ -370,7 +405,7 @@ async def test_files_of_a_relay_that_falls_silent_after_the_call_are_uploaded_ag
 
     has_returned = False
     await serve_relay(RELAYS[0], accept_file, check_health)
-    await client.upload_files(create_declaration(KEY, paths), paths)
+    await upload_once(client, create_declaration(KEY, paths), paths)
     has_returned = True
     assert len(accepted_names) == len(paths) and not summit.contents
     await wait_until(lambda: summit.contents == read_contents(paths))
@@ -400,32 +435,6 @@ async def test_closing_client_watches_a_large_image_only_while_it_can_leave_the_
     await asyncio.wait_for(closing, WATCH_DURATION_S / 2)
 
 
-async def test_poll_interval_grows_with_the_files_of_all_waiting_images(client, summit, paths, monkeypatch):
-    scale_interval = Mock(return_value=1.0)
-    monkeypatch.setattr("polaris_relay.client.ingest.scale_retry_interval", scale_interval)
-    arguments = create_declaration(KEY, paths), paths, api.Milestone.HELD
-    await asyncio.gather(client.submit_object(*arguments), client.submit_object(*arguments))
-    await client.submit_object(*arguments)
-    file_counts = [call.args[1] for call in scale_interval.call_args_list]
-    assert (file_counts[0], file_counts[-1]) == (2 * len(paths), len(paths))
-
-
-async def test_polls_get_longer_while_an_image_waits(client, summit, paths, monkeypatch):
-    poll_timeouts_s, get_object_status = [], ConnectionPool.get_object_status
-
-    async def record_poll(pool, ledger, key, milestone, timeout_s):
-        poll_timeouts_s.append(timeout_s)
-        return await get_object_status(pool, ledger, key, milestone, timeout_s)
-
-    monkeypatch.setattr(ConnectionPool, "get_object_status", record_poll)
-    monkeypatch.setattr("polaris_relay.client.ingest._POLL_TIMEOUT_GROWTH", 50.0)
-    submission = asyncio.create_task(client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED))
-    await wait_until(lambda: 5.0 in poll_timeouts_s)
-    submission.cancel()
-    await asyncio.gather(submission, return_exceptions=True)
-    assert (poll_timeouts_s[0], max(poll_timeouts_s)) == (1.0, 5.0)
-
-
 async def test_failure_timeout_restarts_when_a_file_is_stored(
     client, summit, serve_relay, paths, monkeypatch
 ):
@@ -434,8 +443,28 @@ async def test_failure_timeout_restarts_when_a_file_is_stored(
             raise RetryableError("the connection was reset")
         await summit.store_file(ticket, content, digest)
 
-    monkeypatch.setattr("polaris_relay.client.ingest.FAILURE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("polaris_relay.client.retries.FAILURE_TIMEOUT_S", 0.0)
     await serve_relay(RELAYS[0], store_one_file_per_attempt, summit.get_incarnation)
     summit.rank_relays = lambda name: RELAYS[:1]
     await client.ingest_image(paths, "image-1")
     assert summit.contents == read_contents(paths)
+
+
+async def test_milestone_of_a_ledger_that_missed_a_declared_file_is_not_accepted(client, summit, paths):
+    declaration = await client.declare_object(create_declaration(KEY, paths))
+    handle = await client.upload_files(declaration, paths[:-1])
+    summit.declarations.append(create_declaration(KEY, paths[:-1]))
+    waiting = asyncio.create_task(client.wait_for_milestone(handle, api.Milestone.HELD))
+    await wait_until(lambda: len(summit.declarations[-1].files) == len(paths))
+    assert not waiting.done()
+    await client.upload_files(declaration, paths[-1:])
+    assert len((await waiting).digests) == len(paths)
+
+
+@pytest.mark.parametrize("submission", [KEY, "image-1", "undeclared"])
+async def test_call_that_names_no_submission_is_refused(client, paths, submission):
+    submission = create_declaration(KEY, paths) if submission == "undeclared" else submission
+    with pytest.raises(InvalidInputError, match="pass the result of declare_object or upload_files"):
+        await client.wait_for_milestone(submission, api.Milestone.SAVED)
+    with pytest.raises(InvalidInputError, match="abandon_files needs a submission"):
+        await client.abandon_files(submission)

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.client.watch.heartbeat import send_heartbeats
 from polaris_relay.config.file import load_config, write_config
@@ -16,7 +17,7 @@ from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.watchers import WATCHERS_PATH
 from tests.client.fits_files import write_fits
-from tests.client.test_ingest import KEY, RELAYS, ScriptedSummit, read_contents
+from tests.client.test_ingest import KEY, RELAYS, ScriptedSummit, read_contents, upload_once
 from tests.polling import wait_until
 
 
@@ -101,12 +102,12 @@ async def test_fresh_image_overtakes_one_that_has_become_late(
 
     def start_upload(paths, age_s):
         declaration = create_declaration(KEY, paths, readout_time=time.time() - age_s)
-        return asyncio.create_task(client.upload_files(declaration, paths))
+        return asyncio.create_task(upload_once(client, declaration, paths))
 
     monkeypatch.setattr("polaris_relay.client.upload.MAX_BATCH_FILES", 1)
     monkeypatch.setattr(
-        "polaris_relay.client.ingest.is_within_deadline",
-        lambda age_s, settings: age_s < 1000 or not has_passed_deadline.is_set(),
+        "polaris_relay.client.delivery._is_fresh",
+        lambda exposure, _: time.time() - exposure.readout_time < 1000 or not has_passed_deadline.is_set(),
     )
     summit, started_names = ScriptedSummit(), []
     has_passed_deadline, is_released = asyncio.Event(), asyncio.Event()
@@ -123,26 +124,20 @@ async def test_fresh_image_overtakes_one_that_has_become_late(
         await late
 
 
-async def test_waiting_images_leave_request_threads_for_a_fresh_one(
+async def test_waiting_images_share_one_request_and_are_sent_once(
     config, serve_node, serve_relay, tmp_path, monkeypatch
 ):
-    async def poll_status(request):
-        if float(request.query["timeout_s"]):
-            long_polls.add(request.path)
-        await asyncio.sleep(float(request.query["timeout_s"]))
-        return web.Response(status=503)
-
     monkeypatch.setattr("polaris_relay.client.connections._MAX_CONCURRENT_REQUESTS", 16)
-    monkeypatch.setattr("polaris_relay.client.ingest.scale_retry_interval", lambda *arguments: 600.0)
-    monkeypatch.setattr("polaris_relay.client.ingest._MAX_POLL_TIMEOUT_S", 600.0)
-    summit, long_polls = ScriptedSummit(), set()
-    await serve_node("summit-ledger", [*summit.routes, web.get("/v1/objects/image/old-{n}", poll_status)])
+    monkeypatch.setattr("polaris_relay.client.wait_sessions._POLL_TIMEOUT_S", 0.05)
+    summit = ScriptedSummit()
+    await serve_node("summit-ledger", summit.routes)
     await serve_relay(RELAYS[0], summit.store_file, summit.get_incarnation)
     async with AsyncIngestClient(config, tmp_path / "journal") as client:
-        keys = [ObjectKey(ObjectKind.IMAGE, f"old-{index}") for index in range(32)]
-        waits = [asyncio.create_task(client.wait_for_milestone(key, Milestone.SAVED)) for key in keys]
-        await wait_until(lambda: long_polls)
+        handles = [SubmissionHandle(ObjectKey(ObjectKind.IMAGE, f"old-{n}"), b"id") for n in range(600)]
+        waits = [asyncio.create_task(client.wait_for_milestone(item, Milestone.SAVED)) for item in handles]
         try:
+            await wait_until(lambda: summit.poll_count > 5 and len(summit.waits) >= len(handles))
+            assert (len(summit.waits), summit.declarations) == (len(handles), [])
             status = await client.ingest_image(write_files(tmp_path, "file"), "image-1", timeout_s=30)
         finally:
             await cancel_tasks(*waits)

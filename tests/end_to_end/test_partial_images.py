@@ -19,9 +19,9 @@ def test_partial_image_fails_every_check_until_its_files_arrive_or_are_abandoned
     key, paths = ObjectKey(ObjectKind.IMAGE, "partial"), sorted((cluster.frames_directory / "0").iterdir())
     missing_names = [path.name for path in paths[4:]]
     with IngestClient(load_config(Path(cluster.description["config"])), tmp_path / "journal") as camera:
-        camera.upload_files(camera.declare_object(create_declaration(key, paths)), paths[:4])
+        handle = camera.upload_files(camera.declare_object(create_declaration(key, paths)), paths[:4])
         with pytest.raises(RetryableError, match="not saved yet: partial: 2 declared files"):
-            camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=5)
+            camera.wait_for_milestone(handle, Milestone.SAVED, timeout_s=5)
     result = cluster.run_command("verify", "--image", "partial", "--json")
     assert result.returncode == 1
     problem = {"subject": "image/partial", "problem": "partial", "file_names": missing_names}
@@ -29,7 +29,9 @@ def test_partial_image_fails_every_check_until_its_files_arrive_or_are_abandoned
         problem.items() <= item.items() for item in json.loads(result.stdout)["sites"]["summit"]["problems"]
     )
     assert "partial" in cluster.read_error("fetch", "partial", "--output", tmp_path / "files")
-    assert "still lacks 1 more" in cluster.read_error("abandon", "partial", missing_names[0])
+    option = "--submission", handle.submission_id.hex()
+    assert " ".join(option) in cluster.read_error("abandon", "partial", missing_names[0])
+    assert "still lacks 1 more" in cluster.read_error("abandon", "partial", missing_names[0], *option)
 
     outcome = cluster.read_json("ingest", paths[5], "--image-id", "partial", "--wait", "saved")
     assert (outcome["file_count"], outcome["saved"], outcome["partial"]) == (5, True, True)

@@ -108,6 +108,6 @@ def test_image_with_late_files_is_saved_only_if_two_sites_each_have_all_of_it():
     with patch.object(status, "_is_distributed", return_value=False):
         report_receipts("main", 1, [first])
         report_receipts("base", 1, [late])
-        assert Milestone.SAVED not in status.list_milestones(core, sequences)
+        assert Milestone.SAVED not in core.milestones.list_milestones(sequences)
         report_receipts("base", 2, sequences)
-        assert Milestone.SAVED in status.list_milestones(core, sequences)
+        assert Milestone.SAVED in core.milestones.list_milestones(sequences)

@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
+import shutil
 import time
-from unittest.mock import AsyncMock
 
 import pytest
 from blake3 import blake3
@@ -11,21 +11,28 @@ from msgspec.structs import replace
 
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
+from polaris_relay.client.download import download_object
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.own_files import list_sealed_files
-from polaris_relay.client.upload import FileUploader
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import (
     DIGEST_HEADER,
     TICKET_HEADER,
+    Abandonment,
     Declaration,
     DeclaredFile,
     Milestone,
-    ObjectStatus,
     SummitIdentity,
     UploadPlan,
 )
-from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, RetryableError
-from polaris_relay.model.manifest import Exposure, FileEntry
+from polaris_relay.model.errors import (
+    ConflictError,
+    InvalidInputError,
+    PolarisError,
+    RetryableError,
+    UploadRequiredError,
+)
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.submissions import WAITS_PATH, Wait, WaitReply, WaitRequest, WaitState
 from tests.node.test_sealing import (
     SKY,
     TIMEOUT_S,
@@ -46,7 +53,7 @@ class HttpCamera:
 
     def __init__(self, pool, image_id, camera_id):
         self.pool, self.key, self.camera_id = pool, create_key(image_id), camera_id
-        self.ledger = "summit-ledger"
+        self.ledger, self.files = "summit-ledger", ()
 
     async def declare_image(self, **fields):
         summit = await self.request_json(Request("GET", "/v1/incarnation"), SummitIdentity)
@@ -61,9 +68,10 @@ class HttpCamera:
         )
         await self.repeat_declaration()
 
-    async def repeat_declaration(self, query=""):
-        request = Request.with_json("POST", "/v1/declarations" + query, self.declaration)
+    async def repeat_declaration(self):
+        request = Request.with_json("POST", "/v1/declarations", self.declaration)
         plan = await self.request_json(request, UploadPlan)
+        self.submission_id = plan.submission_id
         self.uploads = {upload.name: upload for upload in plan.uploads}
 
     def get_content(self, name):
@@ -75,248 +83,120 @@ class HttpCamera:
             headers = {TICKET_HEADER: self.uploads[name].ticket, DIGEST_HEADER: blake3(content).hexdigest()}
             request = Request("PUT", "/v1/files", headers=headers, body=content)
             await self.pool.send_request(self.uploads[name].relays[0], request)
+            self.files += ((name, blake3(content).digest()),)
 
-    async def request_saved_status(self, **query):
-        request = Request("GET", f"/v1/objects/{self.key}", {"wait": "saved", **query}, timeout_s=TIMEOUT_S)
-        return await self.request_json(request, ObjectStatus)
+    async def request_update(self):
+        body = WaitRequest({0: Wait(self.key, self.submission_id, files=self.files)})
+        reply = await self.request_json(Request.with_json("POST", WAITS_PATH, body, TIMEOUT_S), WaitReply)
+        return reply.updates.get(0)
 
-    async def wait_until_saved(self, **query):
-        status = await self.request_saved_status(**query)
-        assert Milestone.SAVED in status.milestones
-        return status
+    async def wait_until_saved(self):
+        async with asyncio.timeout(TIMEOUT_S):
+            while not (update := await self.request_update()) or update.state is not WaitState.REACHED:
+                with contextlib.suppress(RetryableError):
+                    await self.repeat_declaration()
+                await asyncio.sleep(0.05)
+        assert set(update.files) == set(self.files)
 
     async def request_json(self, request, reply_type):
         return await self.pool.request_json(self.ledger, request, reply_type)
 
 
-async def test_http_camera_that_loses_the_id_gets_an_error_before_any_milestone(tiny_cluster, tmp_path):
-    async def start_race(image_id, loser_names, **fields):
-        winner, loser = (HttpCamera(pool, image_id, camera_id) for camera_id in ("winner", "loser"))
-        await winner.declare_image()
-        await loser.declare_image(**fields)
-        await loser.upload_files(loser_names)
-        return winner, loser
-
+async def test_http_camera_that_loses_the_id_is_never_told_saved(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path):
         with contextlib.closing(ConnectionPool(tiny_cluster.config, "ingest")) as pool:
-            for last_name in NAMES[1:]:
-                winner, loser = await start_race(last_name, set(NAMES) - {last_name})
+            for index, (early_names, late_names) in enumerate(
+                [([], []), (NAMES[:1], []), (NAMES[:2], NAMES[2:])]
+            ):
+                winner, loser = (HttpCamera(pool, f"image-{index}", name) for name in ("winner", "loser"))
+                await winner.declare_image()
+                await loser.declare_image()
+                await loser.upload_files(early_names)
+                waiting = asyncio.create_task(loser.wait_until_saved())
                 await winner.upload_files(NAMES)
-                with pytest.raises((ConflictError, RetryableError)):
-                    await loser.upload_files([last_name])
-
-            winner, loser = await start_race("single-host", NAMES[:1], is_single_host=True)
-            await winner.upload_files(NAMES)
-            await winner.wait_until_saved()
-            with pytest.raises(ConflictError):
-                await loser.repeat_declaration()
-
-            winner, loser = await start_race("waiting-host", NAMES[:1])
-            waiting = asyncio.create_task(loser.wait_until_saved())
-            await winner.upload_files(NAMES)
-            with pytest.raises(RetryableError, match="repeat the declaration"):
-                await waiting
-            status = await winner.wait_until_saved(compares_digests=1)
-            await winner.repeat_declaration()
-            stored_files = {upload.stored for upload in winner.uploads.values()}
-            assert stored_files == list_sealed_files(status)
-            assert {file.digest for file in stored_files} == {
-                blake3(winner.get_content(name)).digest() for name in NAMES
-            }
-            # Without `compares_digests`, the two cameras send the same request.
-            for camera in (loser, winner):
-                with pytest.raises(RetryableError, match="repeat the declaration"):
-                    await camera.wait_until_saved()
-            with pytest.raises(ConflictError):
-                await loser.repeat_declaration()
-
-
-async def test_ledger_without_its_siblings_serves_only_clients_that_compare_digests(start_cluster, tmp_path):
-    cluster = await start_cluster(ledgers_per_site=3)
-    async with open_camera(cluster, tmp_path):
-        with contextlib.closing(ConnectionPool(cluster.config, "ingest")) as pool:
-            first, second = (HttpCamera(pool, image_id, "camera") for image_id in ("first", "second"))
-            _, *siblings = cluster.config.list_ledgers("summit")
-            await cluster.kill_nodes(siblings[0])
-            await first.declare_image()
-            await first.upload_files(NAMES)
-            await first.wait_until_saved()
-            await first.wait_until_saved(timeout_s=0)
-
-            await cluster.kill_nodes(siblings[1])
-            with pytest.raises(RetryableError, match="no other summit ledger"):
-                await second.declare_image()
-            await second.repeat_declaration("?compares_digests=1")
-            await second.upload_files(NAMES)
-            await second.wait_until_saved(compares_digests=1)
-            with pytest.raises(RetryableError, match="no other summit ledger"):
-                await second.wait_until_saved(timeout_s=0)
-
-
-async def test_abandoned_file_that_only_one_summit_host_knows_is_not_acknowledged(start_cluster, tmp_path):
-    cluster = await start_cluster(ledgers_per_site=3)
-    async with open_camera(cluster, tmp_path) as (client, _):
-        with contextlib.closing(ConnectionPool(cluster.config, "ingest")) as pool:
-            camera = HttpCamera(pool, "image", "camera")
-            await camera.declare_image()
-            await camera.upload_files(NAMES[1:])
-            await client.abandon_files("image", force=True)
-            await camera.wait_until_saved()
-
-            # When they return without the third host, the siblings report the image as saved.
-            for sibling in cluster.config.list_ledgers("summit")[1:]:
-                await cluster.kill_nodes(sibling)
-            with pytest.raises(RetryableError):
-                await camera.upload_files(NAMES[:1])
-            with pytest.raises(RetryableError, match="no other summit ledger"):
-                await camera.repeat_declaration()
-
-
-async def test_resumed_ledger_does_not_report_an_image_with_an_added_file_as_saved(start_cluster, tmp_path):
-    cluster = await start_cluster(ledgers_per_site=3)
-    async with open_camera(cluster, tmp_path):
-        with contextlib.closing(ConnectionPool(cluster.config, "ingest")) as pool:
-            camera, host = (HttpCamera(pool, "image", "camera") for _ in range(2))
-            host.ledger = cluster.config.list_ledgers("summit")[-1]
-            await camera.declare_image()
-            await camera.upload_files(NAMES)
-            await wait_for_batch(cluster, "image")
-            await host.wait_until_saved()
-
-            await cluster.pause_nodes(host.ledger)
-            await asyncio.sleep(1.05 * cluster.config.settings.link_timeout_s)  # Its peers disconnect.
-            camera.declaration = replace(camera.declaration, files=[DeclaredFile("c.fits")], adds_files=True)
-            await camera.repeat_declaration()
-            waiting = asyncio.create_task(host.request_saved_status(timeout_s=0))
-            await cluster.resume_nodes(host.ledger)
-            with contextlib.suppress(RetryableError):
-                assert (await waiting).milestones == []
-
-
-async def test_losing_http_host_that_waits_right_after_the_winners_declaration_gets_an_error(
-    tiny_cluster, tmp_path
-):
-    async with open_camera(tiny_cluster, tmp_path):
-        with contextlib.closing(ConnectionPool(tiny_cluster.config, "ingest")) as pool:
-            winner, loser = (HttpCamera(pool, "image", camera_id) for camera_id in ("winner", "loser"))
-            for camera, names in ((loser, NAMES[:1]), (winner, NAMES)):
-                await camera.declare_image()
-                await camera.upload_files(names)
-            with contextlib.suppress(RetryableError):
                 await winner.wait_until_saved()
-            await winner.repeat_declaration()
-            with pytest.raises((ConflictError, RetryableError)):
-                await loser.wait_until_saved()
+                await loser.upload_files(late_names)
+                assert (await loser.request_update()).state is WaitState.DECLARE_AGAIN
+                with pytest.raises(ConflictError):
+                    await waiting
+
+            path = f"/v1/objects/{winner.key}"
+            with pytest.raises(InvalidInputError, match="submission_id to /v1/waits"):
+                await pool.send_request(winner.ledger, Request("GET", path, {"wait": "saved"}))
+            with pytest.raises(InvalidInputError, match="upgrade the client"):
+                await pool.send_request(
+                    winner.ledger, Request.with_json("POST", f"{path}/abandonment", Abandonment())
+                )
+            # A client of release 0.6.0 refuses such a status, unless it has files to compare.
+            assert (
+                await pool.get_object_status(winner.ledger, winner.key, Milestone.SAVED)
+            ).has_other_exposures
+
+
+async def test_ledger_without_its_siblings_reports_the_saved_files(start_cluster, tmp_path):
+    cluster = await start_cluster(ledgers_per_site=3)
+    async with open_camera(cluster, tmp_path) as (client, paths):
+        for sibling in cluster.config.list_ledgers("summit")[1:]:
+            await cluster.kill_nodes(sibling)
+        status = await client.ingest_image(paths, "image", wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
+    assert status.digests == {path.name: blake3(path.read_bytes()).digest() for path in paths}
+
+
+async def test_handle_detects_a_file_that_the_summit_lost_after_its_abandonment(tiny_cluster, tmp_path):
+    """K371, K378 and K379: a new client with another journal knows only the handle."""
+    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
+        declaration = await camera.declare_object(create_declaration(create_key("image"), paths))
+        await camera.upload_files(declaration, paths[1:])
+        await camera.abandon_files(declaration)
+        await camera.wait_for_milestone(declaration, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        await wait_for_batch(tiny_cluster, "image")
+        await tiny_cluster.kill_nodes("base")
+        handle = await camera.upload_files(declaration, paths[:1])
+        await tiny_cluster.kill_nodes("summit")
+        for directory in tiny_cluster.list_data_directories("summit"):
+            shutil.rmtree(directory)
+        await asyncio.gather(tiny_cluster.start_nodes("summit"), tiny_cluster.start_nodes("base"))
+    async with AsyncIngestClient(tiny_cluster.config, tmp_path / "other-journal") as host:
+        status = await host.wait_for_milestone(declaration, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        assert status.digests.keys() == {path.name for path in paths[1:]}
+        with pytest.raises(UploadRequiredError) as raised:
+            await host.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        assert raised.value.file_names == (paths[0].name,)
+        await host.upload_files(declaration, paths[:1], timeout_s=TIMEOUT_S)
+        await host.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
+    assert await fetch_contents(tiny_cluster, "image") == read_contents(paths)
 
 
 async def test_coordinator_that_reuses_an_id_at_once_is_not_told_saved(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         files = [DeclaredFile(path.name) for path in paths]
+        other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
         for image_id, camera_id in (("journal-id", None), ("explicit-id", "camera")):
-            key = create_key(image_id)
             first, second = (
-                Declaration(key, Exposure(time.time() + offset_s), files, camera_id=camera_id)
+                Declaration(
+                    create_key(image_id), Exposure(time.time() + offset_s), files, camera_id=camera_id
+                )
                 for offset_s in (-1, 0)
             )
-            await camera.upload_files(await camera.declare_object(first), paths)
-            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            handle = await camera.upload_files(await camera.declare_object(first), paths)
+            await camera.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
             with pytest.raises(ConflictError, match="another camera or exposure"):
                 await camera.declare_object(second)
-            with pytest.raises(ConflictError, match="another camera or exposure"):
-                await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
             async with AsyncIngestClient(tiny_cluster.config, tmp_path / "journal") as restarted:
-                if camera_id is None:
-                    with pytest.raises(ConflictError, match="another camera or exposure"):
-                        await restarted.declare_object(second)
-                else:
+                with pytest.raises(ConflictError, match="another camera or exposure"):
                     await restarted.declare_object(second)
-                with pytest.raises(ConflictError, match="readout_time" if camera_id else "another camera"):
-                    await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-            await camera.declare_object(first)
-            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+                repeated = await restarted.declare_object(first)
+                await restarted.wait_for_milestone(repeated, Milestone.SAVED, timeout_s=TIMEOUT_S)
+                with pytest.raises(ConflictError, match="other bytes"):
+                    await restarted.upload_files(repeated, other_paths)
+            other_file = replace(handle.files[0], digest=bytes(32))
+            with pytest.raises(ConflictError, match="other bytes"):
+                await camera.wait_for_milestone(replace(handle, files=(other_file,)), Milestone.SAVED)
             with pytest.raises(ConflictError, match="is_calibration=False"):
                 await camera.ingest_image(paths, image_id, is_calibration=True)
 
 
-async def test_wait_after_an_unanswered_declaration_is_not_told_saved(tiny_cluster, tmp_path, monkeypatch):
-    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        key, files = create_key("image"), [DeclaredFile(path.name) for path in paths]
-        first, second = (
-            Declaration(key, Exposure(time.time() + offset_s), files, camera_id="camera")
-            for offset_s in (-1, 0)
-        )
-        await camera.upload_files(await camera.declare_object(first), paths)
-        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        for method in ("_request_plan", "_fetch_token"):
-            async with AsyncIngestClient(tiny_cluster.config, tmp_path / "journal") as restarted:
-                with monkeypatch.context() as patch, pytest.raises(RetryableError):
-                    patch.setattr(restarted, method, AsyncMock(side_effect=RetryableError("no reply")))
-                    await restarted.declare_object(second, timeout_s=0.2)
-                with pytest.raises(ConflictError):
-                    await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-                await restarted.declare_object(first)
-                await restarted.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-
-
-async def test_wait_after_unreadable_or_refused_files_is_not_told_saved(tiny_cluster, tmp_path):
-    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        key, other_paths = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths
-        files = [DeclaredFile(path.name) for path in paths]
-        declaration = await camera.declare_object(Declaration(key, Exposure(time.time()), files))
-        await camera.upload_files(declaration, paths)
-        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        absent_path = tmp_path / "absent.json"
-        calls = [
-            (InvalidInputError, lambda client: client.ingest_image([*other_paths, absent_path], "image")),
-            (
-                InvalidInputError,
-                lambda client: client.ingest_image(other_paths, "image", reference_id="a b/"),
-            ),
-            (ConflictError, lambda client: client.upload_files(declaration, other_paths)),
-        ]
-        for index, (expected_error, call) in enumerate(calls):
-            async with AsyncIngestClient(tiny_cluster.config, tmp_path / f"journal-{index}") as client:
-                with pytest.raises(expected_error):
-                    await call(client)
-                with pytest.raises(ConflictError):
-                    await client.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-                await client.upload_files(declaration, paths)
-                await client.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-
-
-async def test_wait_after_a_failed_submission_is_not_told_saved(tiny_cluster, tmp_path, monkeypatch):
-    async def fail_call(client, method, call):
-        with monkeypatch.context() as patch, pytest.raises(RetryableError):
-            patch.setattr(client, method, AsyncMock(side_effect=RetryableError("no reply")))
-            await call()
-
-    async def assert_conflict(client):
-        with pytest.raises(ConflictError):
-            await client.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-
-    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        key, other_paths = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths
-        # A call that fails only in its own wait has stored its files.
-        await fail_call(camera, "_poll_milestone", lambda: camera.ingest_image(paths, "image", timeout_s=5))
-        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        await fail_call(
-            camera, "_request_plan", lambda: camera.ingest_image(other_paths, "image", timeout_s=0.2)
-        )
-        await assert_conflict(camera)
-        await camera.ingest_image(paths, "image")
-        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        with pytest.raises(ConflictError):
-            await camera.ingest_image(other_paths, "image")
-        await assert_conflict(camera)
-        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "host-journal") as host:
-            retake = create_declaration(key, other_paths)
-            await fail_call(
-                host, "_request_plan", lambda: host.upload_files(retake, other_paths, timeout_s=0.2)
-            )
-            await assert_conflict(host)
-
-
-async def test_readout_host_of_the_losing_camera_is_not_told_saved(tiny_cluster, tmp_path):
+async def test_hosts_of_the_losing_camera_are_not_told_saved(tiny_cluster, tmp_path):
     async with (
         open_camera(tiny_cluster, tmp_path) as (camera, paths),
         AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as coordinator,
@@ -325,10 +205,11 @@ async def test_readout_host_of_the_losing_camera_is_not_told_saved(tiny_cluster,
         key, other_paths = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths
         winner = await camera.declare_object(create_declaration(key, paths))
         loser = await coordinator.declare_object(create_declaration(key, other_paths))
-        await host.upload_files(loser, other_paths[:1])
+        handle = await host.upload_files(loser, other_paths[:1])
         await camera.upload_files(winner, paths)
-        with pytest.raises(ConflictError):
-            await host.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        for submission in (handle, loser):
+            with pytest.raises(ConflictError):
+                await host.wait_for_milestone(submission, Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
 async def test_fetch_writes_the_files_of_an_unsealed_partial_image(tiny_cluster, tmp_path):
@@ -343,7 +224,7 @@ async def test_fetch_writes_the_files_of_an_unsealed_partial_image(tiny_cluster,
 async def upload_partial_exposure(client, paths, file_count, age_s):
     files = [DeclaredFile(path.name) for path in paths]
     declaration = Declaration(create_key("image"), Exposure(time.time() - age_s), files)
-    await client.upload_files(await client.declare_object(declaration), paths[:file_count])
+    return await client.upload_files(await client.declare_object(declaration), paths[:file_count])
 
 
 async def test_abandonment_does_not_apply_to_another_cameras_exposure(tiny_cluster, tmp_path):
@@ -351,22 +232,12 @@ async def test_abandonment_does_not_apply_to_another_cameras_exposure(tiny_clust
         open_camera(tiny_cluster, tmp_path) as (camera, paths),
         AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as other,
     ):
-        await upload_partial_exposure(camera, paths, 2, 3600)
-        await upload_partial_exposure(other, SKY.write_exposure(tmp_path / "other", 1).paths, 1, 3600)
-        await other.abandon_files("image")
+        handle = await upload_partial_exposure(camera, paths, 2, 3600)
+        other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
+        await other.abandon_files(await upload_partial_exposure(other, other_paths, 1, 3600))
         with pytest.raises((ConflictError, RetryableError)):
-            status = await camera.wait_for_milestone(create_key("image"), Milestone.HELD, timeout_s=5)
+            status = await camera.wait_for_milestone(handle, Milestone.HELD, timeout_s=5)
             assert not status.abandoned_files
-
-
-async def test_restarted_coordinator_of_the_losing_exposure_is_not_told_saved(tiny_cluster, tmp_path):
-    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as loser:
-            await upload_partial_exposure(loser, SKY.write_exposure(tmp_path / "other", 1).paths, 1, 3600)
-        await upload_partial_exposure(camera, paths, len(paths), 3600)
-        async with AsyncIngestClient(tiny_cluster.config, tmp_path / "coordinator") as restarted:
-            with pytest.raises(ConflictError):
-                await restarted.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
 
 
 async def test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_files(tiny_cluster, tmp_path):
@@ -382,8 +253,8 @@ async def test_coordinator_that_reuses_a_partial_images_id_at_once_mixes_no_file
             await camera.upload_files(await camera.declare_object(first), paths[:-1])
             await camera.upload_files(await camera.declare_object(second), retaken_paths[-1:])
             assert (await camera.get_object_status(key)).missing_files
-            await camera.upload_files(await camera.declare_object(second), retaken_paths[:-1])
-            await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            handle = await camera.upload_files(await camera.declare_object(second), retaken_paths[:-1])
+            await camera.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
             assert await fetch_contents(tiny_cluster, image_id) == read_contents(retaken_paths)
 
 
@@ -431,105 +302,37 @@ async def test_journal_of_a_readout_host_does_not_mix_a_retake(tiny_cluster, tmp
             await host.ingest_image(retaken_paths[-1:], "image")
 
 
-async def test_restarted_coordinator_repeats_the_declaration_of_its_retake(tiny_cluster, tmp_path):
+async def test_late_file_joins_the_sealed_retake_that_it_names(tiny_cluster, tmp_path):
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
         first, retake = create_retakes(paths, "camera")
         await camera.declare_object(first)
-        await camera.upload_files(await camera.declare_object(retake), paths)
-        await camera.wait_for_milestone(retake.object_key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        async with AsyncIngestClient(camera.config, camera.journal.path.parent) as restarted:
-            await restarted.declare_object(retake)
-            status = await restarted.wait_for_milestone(
-                retake.object_key, Milestone.SAVED, timeout_s=TIMEOUT_S
-            )
-        assert status.summary.saved
-
-
-async def test_resubmitted_file_joins_a_sealed_retake(tiny_cluster, tmp_path):
-    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        first, retake = create_retakes(paths)
-        await camera.declare_object(first)
         await camera.upload_files(await camera.declare_object(retake), paths[:-1])
-        await camera.abandon_files("image")
-        await camera.wait_for_milestone(retake.object_key, Milestone.SAVED, timeout_s=TIMEOUT_S)
-        status = await camera.ingest_image(paths[-1:], "image", resubmit=True, timeout_s=TIMEOUT_S)
+    async with AsyncIngestClient(camera.config, camera.journal.path.parent) as restarted:
+        handle = (await restarted.abandon_files(await restarted.declare_object(retake))).handle
+        await restarted.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        with pytest.raises(ConflictError, match=f"--submission {handle.submission_id.hex()}"):
+            await restarted.ingest_image(paths[-1:], "image", resubmit=True, timeout_s=TIMEOUT_S)
+        status = await restarted.ingest_image(
+            paths[-1:], "image", submission_id=handle.submission_id, timeout_s=TIMEOUT_S
+        )
         assert not status.missing_files and not status.abandoned_files
 
 
-async def test_wait_after_a_submission_covers_the_submitted_files(tiny_cluster, tmp_path, monkeypatch):
-    async def submit_without_summit(files):
-        """The summit holds `files`, and then loses them with its disks."""
-
-        async def read_files(declaration, uploader):
-            for file in uploader._files.values():
-                file.compute_digest()
-            entries = tuple(FileEntry(file, 0) for file in uploader.list_file_keys())
-            manifests = [replace(first_status.manifests[0], entries=entries)]
-            held_status = replace(first_status, milestones=[Milestone.HELD], manifests=manifests)
-            patch.setattr(camera, "_poll_milestone", AsyncMock(return_value=held_status))
-
-        with monkeypatch.context() as patch:
-            patch.setattr(camera, "_upload_declared_files", read_files)
-            await camera.ingest_image(files, "image")
-
-    async def wait_until_saved(timeout_s=TIMEOUT_S):
-        await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=timeout_s)
+async def test_each_file_and_version_of_a_keyed_image_is_saved_and_fetched(tiny_cluster, tmp_path):
+    async def deliver_file(name, path):
+        (file,) = create_declaration(key, [path]).files
+        file = replace(file, name=name, digest=blake3(path.read_bytes()).digest())
+        declaration = Declaration(key, replace(exposure, key="key"), [file])
+        return await camera.deliver_files(declaration, {name: path}, timeout_s=TIMEOUT_S)
 
     async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
-        first_status = await camera.ingest_image(paths[:-1], "image", wait=Milestone.SAVED)
-        await submit_without_summit(paths)
-        with pytest.raises(RetryableError):
-            await wait_until_saved(1)
-        await camera.ingest_image(paths, "image")
-        await wait_until_saved()
-
-        await submit_without_summit(other_paths)
-        with pytest.raises(ConflictError, match="other bytes"):
-            await wait_until_saved()
-
-
-async def test_abandonment_after_a_failed_submission_permits_a_wait_only_for_its_files(
-    tiny_cluster, tmp_path, monkeypatch
-):
-    async def fail_and_abandon(files, method, replacement):
-        with monkeypatch.context() as patch, pytest.raises(OSError):
-            patch.setattr(*method, replacement)
-            await camera.ingest_image(files, "image")
-        await camera.abandon_files("image")
-        return await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
-
-    async def upload_first_file(uploader, uploads):
-        await upload_files(uploader, uploads[:1])
-        while not (await camera.get_object_status(create_key("image"))).unsealed_files:
-            await asyncio.sleep(0.05)
-        raise OSError
-
-    upload_files = FileUploader.upload_files
-    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        status = await fail_and_abandon(paths, (FileUploader, "upload_files"), upload_first_file)
-        assert len(status.abandoned_files) == len(paths) - 1
-        other_paths = SKY.write_exposure(tmp_path / "other", 1).paths
-        with pytest.raises(ConflictError):
-            await fail_and_abandon(other_paths, (camera, "_request_plan"), AsyncMock(side_effect=OSError))
-
-
-async def test_milestone_from_a_ledger_that_missed_a_declared_file_is_not_accepted(
-    tiny_cluster, tmp_path, monkeypatch
-):
-    async with open_camera(tiny_cluster, tmp_path) as (camera, paths):
-        key = create_key("image")
-        stale_status = await camera.ingest_image(paths[:-1], "image", wait=Milestone.SAVED)
-        addition = Declaration(
-            key, stale_status.summary.exposure, [DeclaredFile(paths[-1].name)], adds_files=True
-        )
-        await camera.declare_object(addition)
-        with monkeypatch.context() as patch:
-            replies = [stale_status, OSError("second poll")] * 2
-            patch.setattr(camera, "_poll_milestone", AsyncMock(side_effect=replies))
-            with pytest.raises(OSError, match="second poll"):
-                await camera.wait_for_milestone(key, Milestone.SAVED)
-            with pytest.raises(OSError, match="second poll"):
-                await camera.ingest_image(paths[:1], "image", wait=Milestone.SAVED)
-        await camera.abandon_files("image")
-        await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+        key, version_path = create_key("image"), SKY.write_exposure(tmp_path / "other", 1).paths[0]
+        exposure = create_declaration(key, paths).exposure
+        handles = await asyncio.gather(*(deliver_file(path.name, path) for path in paths[:-1]))
+        assert (await camera.abandon_files(handles[0])).abandoned_files == [f"unnamed/{len(paths)}"]
+        handles.append(await deliver_file(paths[0].name, version_path))
+        await asyncio.gather(*(camera.wait_for_files(handle, timeout_s=TIMEOUT_S) for handle in handles))
+    async with AsyncOperatorClient(tiny_cluster.config) as operator:
+        await download_object(operator, key, directory := tmp_path / "fetched")
+    assert read_contents(directory.glob("*.fits*")) == read_contents(paths[:-1])
+    assert [path.read_bytes() for path in directory.glob("versions/*/*")] == [version_path.read_bytes()]

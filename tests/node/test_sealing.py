@@ -13,6 +13,7 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.download import download_object
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.client.upload import FileUploader
 from polaris_relay.model.api import Milestone
@@ -41,6 +42,12 @@ async def fetch_contents(cluster, image_id):
     async with AsyncOperatorClient(cluster.config) as operator:
         await download_object(operator, create_key(image_id), output_directory)
     return read_contents(output_directory.iterdir())
+
+
+async def find_handle(client, image_id):
+    """Return the submission that the status shows, as an operator would name it."""
+    key = create_key(image_id)
+    return SubmissionHandle(key, (await client.get_object_status(key, timeout_s=TIMEOUT_S)).submission_id)
 
 
 async def wait_for_batch(cluster, image_id):
@@ -79,7 +86,7 @@ async def test_files_uploaded_while_the_ledger_is_down_are_sealed_after_the_summ
         monkeypatch.setattr(FileUploader, "upload_files", upload_without_ledger)
         with pytest.raises(CameraExitError):
             await camera.upload_files(declaration, paths[2:], timeout_s=TIMEOUT_S)
-        status = await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
+        status = await camera.wait_for_milestone(declaration, Milestone.SAVED, timeout_s=TIMEOUT_S)
     assert [len(manifest.entries) for manifest in status.manifests] == [len(paths)]
     assert await fetch_contents(tiny_cluster, "image") == read_contents(paths)
 
@@ -120,8 +127,8 @@ async def test_camera_and_operator_move_between_three_replicas(start_cluster, tm
             declaration = await camera.declare_object(create_declaration(key, paths))
             await camera.upload_files(declaration, paths[:3])
             await inject_fault(ledger)
-            await camera.upload_files(declaration, paths[3:])
-            status = await camera.wait_for_milestone(key, Milestone.SAVED, timeout_s=TIMEOUT_S)
+            handle = await camera.upload_files(declaration, paths[3:])
+            status = await camera.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
             assert not status.summary.partial
             assert len(await operator.list_objects("summit", ObjectKind.IMAGE)) == index + 1
             assert (await operator.get_object_status("summit", key)).manifests
@@ -140,7 +147,8 @@ async def test_image_that_release_0_3_0_sealed_without_stored_files_is_completed
         LocalCluster(tmp_path, ClusterOptions(profile="tiny")) as cluster,
         AsyncIngestClient(cluster.config, tmp_path / "journal") as camera,
     ):
-        status = await camera.wait_for_milestone(create_key("image"), Milestone.SAVED, timeout_s=TIMEOUT_S)
+        handle = await find_handle(camera, "image")
+        status = await camera.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
         first_manifest, *late_manifests = status.manifests
         assert list(first_manifest.missing_files) == [path.name for path in paths[1:]]
         late_entries = [entry for manifest in late_manifests for entry in manifest.entries]

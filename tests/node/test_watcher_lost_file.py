@@ -13,6 +13,7 @@ from polaris_relay.model.api import Milestone
 from polaris_relay.runtime.tasks import TaskSet
 from tests.client.test_watch_delivery import replace_by_gzip
 from tests.node import test_recovery
+from tests.node.test_sealing import find_handle
 from tests.polling import wait_until
 
 start_observatory = test_recovery.start_observatory
@@ -60,9 +61,13 @@ async def test_lost_file_can_be_abandoned(damaged_image, tmp_path):
     observatory, lost_name, _ = damaged_image
     await observatory.wait_for_batch("summit", "image")
     async with AsyncIngestClient(observatory.ingest.config, tmp_path / "other-journal") as client:
-        status = await client.abandon_files("image", [lost_name], timeout_s=test_recovery.TIMEOUT_S)
+        status = await client.abandon_files(
+            await find_handle(client, "image"), [lost_name], timeout_s=test_recovery.TIMEOUT_S
+        )
         assert status.abandoned_files == [lost_name]
         key = status.summary.object_key
-        await client.wait_for_milestone(key, Milestone.DISTRIBUTED, timeout_s=test_recovery.TIMEOUT_S)
+        await client.wait_for_milestone(
+            status.handle, Milestone.DISTRIBUTED, timeout_s=test_recovery.TIMEOUT_S
+        )
     files = await download_object(observatory.operator, key, tmp_path / "fetched", site="base")
     assert {file.name for file in files} == {path.name for path in observatory.paths} - {lost_name}

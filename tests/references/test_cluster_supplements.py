@@ -199,7 +199,7 @@ async def test_late_files_without_detector_names_are_reached_as_after_release_0_
         await survey.camera.upload_files(declaration, paths[:2], timeout_s=TIMEOUT_S)
         parent = await survey.wait_for_batch(image_id)
         await survey.camera.upload_files(declaration, paths[2:], timeout_s=TIMEOUT_S)
-        await survey.camera.wait_for_milestone(declaration.object_key, Milestone.DISTRIBUTED)
+        await survey.camera.wait_for_milestone(declaration, Milestone.DISTRIBUTED)
         if paths is renamed_paths:
             assert len((await survey.read_json("reprocess", image_id))["detectors"]) == 4
         assert list_sources(parent, await survey.wait_for_batch(f"{image_id}+supp1")) == expected_sources

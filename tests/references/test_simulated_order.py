@@ -3,7 +3,6 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.own_files import OwnFiles, check_digests
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.sequence import SequenceNumber
@@ -53,9 +52,8 @@ def test_reference_from_an_emptied_summit_with_a_slow_clock_is_the_newest(refere
 
 def check_stored_digests(plan, submission):
     """Apply the client's check of an upload plan, which the simulated camera omits."""
-    own_files = OwnFiles(submission.declaration, submission.declaration.exposure)
-    own_files.uploaded_files.update(submission.files.values())
-    check_digests(own_files.uploaded_files, {upload.stored for upload in plan.uploads if upload.stored})
+    if any(upload.stored not in (None, submission.files[upload.name]) for upload in plan.uploads):
+        raise ConflictError(f"{submission.key} has other bytes")
 
 
 @pytest.mark.parametrize("name_prefix", ["", "other-"])

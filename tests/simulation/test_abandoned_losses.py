@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from polaris_relay.client.download import download_object
 from polaris_relay.config.cluster import Settings
-from polaris_relay.ledger.status import get_site_status, is_wait_ambiguous
+from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import Abandonment, CopyState, ObjectStatus
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -21,6 +21,7 @@ from tests.simulation.test_repair import cut_links
 from tests.simulation.test_rival_images import seal_labeled_rival, wait_for_image
 from tests.simulation.test_sealing import (
     RELAY,
+    abandon_files,
     get_status,
     list_files,
     list_manifests,
@@ -48,10 +49,6 @@ def lose_sealed_file(stalled=(), lost_names=(LOST_NAME,)):
         cluster.checker.failing_files.add(image.files[name])
     cut_links(cluster, [])
     return cluster, image
-
-
-def abandon_files(cluster, image, names):
-    cluster.ledgers[SUMMIT].machine.ingest.abandon_files(image.key, Abandonment(names), cluster.scheduler.now)
 
 
 def wait_for_loss(cluster, image):
@@ -121,7 +118,9 @@ async def test_reply_to_an_abandonment_names_the_other_lost_file(monkeypatch):
     cluster, image = lose_sealed_file(lost_names=NAMES[:2])
     wait_for_loss(cluster, image)
     assert get_status(cluster, image).lost_files == NAMES[:2]
-    monkeypatch.setattr(ledger_api, "read_json_body", AsyncMock(return_value=Abandonment(NAMES[:1])))
+    monkeypatch.setattr(
+        ledger_api, "read_json_body", AsyncMock(return_value=Abandonment(NAMES[:1], image.submission_id))
+    )
     api = ledger_api.LedgerApi(Mock(call_core=call_core), None, None)
     response = await api._abandon_files(Mock(match_info={"id": image.key.object_id}))
     status = msgspec.json.decode(response.body, type=ObjectStatus)
@@ -164,7 +163,7 @@ def test_rival_image_is_saved_without_a_lost_file_after_it_is_abandoned():
     cluster.relays[RELAY].corrupt_file(rival.files[LOST_NAME])
     cluster.checker.failing_files.add(rival.files[LOST_NAME])
     cluster.cut_links()
-    rival_image = Mock(key=ObjectKey(ObjectKind.IMAGE, rival_id))
+    rival_image = Mock(key=ObjectKey(ObjectKind.IMAGE, rival_id), submission_id=rival.submission_id)
     core = cluster.ledgers[SUMMIT].machine
     cluster.wait_until(
         lambda: core.batches.find_sequence(rival_id) and core.losses.find_lost(), "the loss", 120
@@ -175,7 +174,7 @@ def test_rival_image_is_saved_without_a_lost_file_after_it_is_abandoned():
     listed_files = {entry.file for manifest in status.manifests for entry in manifest.batch_entries}
     assert listed_files == {rival.files[name] for name in NAMES[1:]}
     assert status.abandoned_files == [LOST_NAME]
-    assert not is_wait_ambiguous(core, rival.key)
+    assert get_status(cluster, rival).summary.saved
     assert sorted(cluster.checker.published) == [rival.key.object_id, rival_id]
     for ledger in cluster.ledgers.values():
         site = get_site_status(ledger.machine, 0.0)

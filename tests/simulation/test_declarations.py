@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from polaris_relay.client.listing import merge_summaries
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.status import get_site_status, list_objects
-from polaris_relay.model.api import Abandonment, Declaration, DeclaredFile, Milestone
+from polaris_relay.model.api import Declaration, DeclaredFile, Milestone
 from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
@@ -25,6 +25,7 @@ from tests.simulation.test_sealing import (
     FILE_SIZES,
     RELAY,
     REPLICAS,
+    abandon_files,
     create_cluster,
     create_rival,
     get_status,
@@ -41,6 +42,13 @@ NAMES = sorted(FILE_SIZES)
 def create_subset(submission, names, **options):
     """Return the submission of a client with another journal, which has only the files `names`."""
     return Submission(submission.key, {name: submission.files[name] for name in names}, **options)
+
+
+def create_addition(cluster, submission, names):
+    """Return a submission that adds the files `names` to the one that `main` reports."""
+    wait_for_manifest(cluster, submission, MAIN)
+    submission_id = get_status(cluster, submission, MAIN).submission_id
+    return create_subset(submission, names, adds_files=True, submission_id=submission_id)
 
 
 def create_host(cluster, submission, readout_offset_s, **fields):
@@ -100,7 +108,7 @@ def test_another_camera_cannot_supply_the_missing_files(delay_s, has_fingerprint
     assert list_files(*list_manifests(cluster, submission)) == sorted(submission.files.values())
 
 
-def test_resubmission_supplies_missing_files_only_if_no_fingerprint_differs():
+def test_files_without_a_declared_fingerprint_join_only_a_named_submission():
     cluster = create_cluster()
     described = upload_once(cluster, stalled=NAMES[2:])
     with pytest.raises(ConflictError):
@@ -108,7 +116,11 @@ def test_resubmission_supplies_missing_files_only_if_no_fingerprint_differs():
     undescribed = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     undescribed.has_fingerprints = False
     upload_once(cluster, undescribed, stalled=NAMES[2:])
-    upload_once(cluster, create_subset(undescribed, NAMES[2:], is_first=False))
+    subset = create_subset(undescribed, NAMES[2:], is_first=False)
+    with pytest.raises(ConflictError, match=f"--submission {undescribed.submission_id.hex()}"):
+        upload_once(cluster, subset)
+    subset.declaration = replace(subset.declaration, submission_id=undescribed.submission_id)
+    upload_once(cluster, subset)
     assert wait_for_manifest(cluster, undescribed, timeout_s=1.0).missing_files == ()
 
 
@@ -120,12 +132,12 @@ def test_subsets_that_are_uploaded_at_the_same_time_complete_one_manifest():
     assert wait_for_manifest(cluster, submission, timeout_s=1.0).missing_files == ()
 
 
-@pytest.mark.parametrize("identity", ["camera_id", "fingerprints"])
+@pytest.mark.parametrize("identity", ["submission_id", "fingerprints"])
 def test_hosts_with_different_readout_times_share_a_submission_at_any_replica(identity):
     cluster = create_cluster(3)
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     files = [DeclaredFile(name, fingerprint=file.digest) for name, file in submission.files.items()]
-    fields = {"camera_id": "camera"} if identity == "camera_id" else {"files": files}
+    fields = {"submission_id": b"stated"} if identity == "submission_id" else {"files": files}
     for index in (0, 1):
         host = create_host(cluster, submission, index * 0.001, **fields)
         host.stalled_names = set(NAMES[index::2])
@@ -137,7 +149,7 @@ def test_anonymous_host_with_another_readout_time_gets_a_conflict():
     cluster = create_cluster()
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     upload_once(cluster, create_host(cluster, submission, 0), stalled=NAMES[2:])
-    with pytest.raises(ConflictError, match="use the declaration"):
+    with pytest.raises(ConflictError, match="state its submission ID"):
         upload_once(cluster, create_host(cluster, submission, 0.001), stalled=NAMES[:2])
 
 
@@ -164,19 +176,19 @@ def test_image_is_partial_until_it_has_the_declared_number_of_files(is_abandoned
     files = [DeclaredFile(name) for name in NAMES[:2]]
     upload_once(cluster, create_host(cluster, submission, 0, files=files, file_count=4))
     cluster.wait_until(lambda: submission.key.object_id in cluster.checker.published, "the batch", 5.0)
-    upload_once(cluster, create_subset(submission, NAMES[2:3], adds_files=True))
+    upload_once(cluster, create_addition(cluster, submission, NAMES[2:3]))
     cluster.scheduler.advance_clock(5.0)
     for ledger in (SUMMIT, MAIN):
         status = get_status(cluster, submission, ledger)
         assert (status.milestones, status.missing_files) == ([], ["unnamed/4"])
         assert "saved" not in [event.stage for event in status.events]
     if is_abandoned:
-        ingest = cluster.ledgers[SUMMIT].machine.ingest
-        ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+        abandon_files(cluster, submission)
     else:
-        upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True))
+        upload_once(cluster, create_addition(cluster, submission, NAMES[3:]))
     wait_until_saved(cluster, submission)
     assert get_status(cluster, submission).summary.partial == is_abandoned
+    cluster.scheduler.advance_clock(0.1)  # The stage is recorded at the end of the ledger's step.
     assert "saved" in [event.stage for event in get_status(cluster, submission).events]
 
 
@@ -186,15 +198,14 @@ def test_image_is_not_saved_while_an_added_file_is_missing(is_abandoned):
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     upload_once(cluster, create_subset(submission, NAMES[:3]))
     wait_until_saved(cluster, submission)
-    addition = upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True), stalled=NAMES[3:])
+    addition = upload_once(cluster, create_addition(cluster, submission, NAMES[3:]), stalled=NAMES[3:])
     cluster.scheduler.advance_clock(5.0)
     status = get_status(cluster, submission)
     assert status.missing_files == NAMES[3:]
     assert Milestone.SAVED not in status.milestones
     assert not status.summary.saved and not get_listed_summary(cluster, submission).saved
     if is_abandoned:
-        ingest = cluster.ledgers[SUMMIT].machine.ingest
-        ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+        abandon_files(cluster, submission)
     else:
         upload_once(cluster, addition)
     start_time = cluster.scheduler.now
@@ -208,9 +219,9 @@ def test_merged_summaries_are_not_saved_while_an_added_file_is_missing(has_aband
     cluster = create_cluster()
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     upload_once(cluster, create_subset(submission, NAMES[:3]), stalled=NAMES[2:3] * has_abandoned_file)
-    cluster.ledgers[SUMMIT].machine.ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+    abandon_files(cluster, submission)
     wait_until_saved(cluster, submission)
-    upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True), stalled=NAMES[3:])
+    upload_once(cluster, create_addition(cluster, submission, NAMES[3:]), stalled=NAMES[3:])
     cluster.scheduler.advance_clock(5.0)
     main_summary = get_status(cluster, submission, MAIN).summary
     assert main_summary.saved
@@ -223,12 +234,11 @@ def test_merged_summaries_are_not_saved_while_an_added_file_is_missing(has_aband
 def test_file_of_a_second_superset_is_missing_while_the_first_is_open(is_abandoned):
     cluster = create_cluster()
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
-    ingest = cluster.ledgers[SUMMIT].machine.ingest
     upload_once(cluster, create_subset(submission, NAMES[:2]))
     wait_until_saved(cluster, submission)
     upload_once(cluster, create_subset(submission, NAMES[:3]), stalled=NAMES[2:])
     if is_abandoned:
-        ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+        abandon_files(cluster, submission)
     superset = upload_once(cluster, create_subset(submission, NAMES), stalled=NAMES[2:])
     cluster.scheduler.advance_clock(5.0)
     status = get_status(cluster, submission)
@@ -249,7 +259,7 @@ def test_merged_summaries_are_not_saved_while_only_an_emptied_summit_has_an_addi
         process.replace_disk(None)
         process.start_process()
     cluster.scheduler.advance_clock(25.0)
-    addition = create_subset(submission, NAMES[3:], adds_files=True)
+    addition = create_addition(cluster, submission, NAMES[3:])
     upload_once(cluster, addition, stalled=NAMES[3:] * is_stalled)
     cluster.scheduler.advance_clock(5.0)
 
@@ -291,7 +301,7 @@ def test_status_names_the_cause_when_hosts_declare_as_different_cameras():
         upload_once(
             cluster, create_host(cluster, submission, 0, camera_id=str(index)), stalled=NAMES[index::2]
         )
-    assert "2 of them were uploaded under another camera_id" in get_status(cluster, submission).waiting_reason
+    assert "2 of them were uploaded for another submission" in get_status(cluster, submission).waiting_reason
 
 
 @pytest.mark.parametrize("is_single_host", [False, True])
@@ -328,13 +338,13 @@ FURTHER = DeclaredFile("c.fits", detector="C", header_names=("C",), fingerprint=
 SIDECAR = DeclaredFile("a.json", is_image=False, fingerprint=b"s" * 16)
 
 
-def declare_after_sealing(stored_files, files, kind=ObjectKind.IMAGE, *, is_single_host=True):
+def declare_after_sealing(stored_files, files, kind=ObjectKind.IMAGE):
     """Seal an object with `stored_files`, and return the plan for another camera's declaration of `files`."""
     cluster = create_cluster()
     submission = cluster.camera.create_submission(kind, {file.name: 1000 for file in stored_files})
     host = create_host(cluster, submission, 0, files=stored_files)
     wait_for_manifest(cluster, upload_once(cluster, host))
-    declaration = replace(host.declaration, files=files, camera_id="other", is_single_host=is_single_host)
+    declaration = replace(host.declaration, files=files, camera_id="other", is_single_host=True)
     return cluster.ledgers[SUMMIT].machine.ingest.declare_object(declaration, cluster.scheduler.now)
 
 
@@ -354,21 +364,20 @@ def test_superset_uploads_only_its_further_files():
     ],
 )
 def test_further_file_is_refused_without_a_verified_superset(files):
-    with pytest.raises(ConflictError, match="already exists with other files"):
+    with pytest.raises(ConflictError, match=r"with other (files|bytes)"):
         declare_after_sealing([STORED_A, STORED_B], files)
 
 
 @pytest.mark.parametrize(
-    ("stored_files", "kind", "is_single_host"),
+    ("stored_files", "kind"),
     [
-        pytest.param([SIDECAR, replace(STORED_A, fingerprint=None)], ObjectKind.IMAGE, True, id="sidecar"),
-        pytest.param([STORED_A, replace(STORED_B, fingerprint=None)], ObjectKind.IMAGE, False, id="hosts"),
-        pytest.param([STORED_A], ObjectKind.REFERENCE, True, id="reference"),
+        pytest.param([SIDECAR, replace(STORED_A, fingerprint=None)], ObjectKind.IMAGE, id="sidecar"),
+        pytest.param([STORED_A], ObjectKind.REFERENCE, id="reference"),
     ],
 )
-def test_superset_is_refused_for_a_reference_or_unverifiable_content(stored_files, kind, is_single_host):
+def test_superset_is_refused_for_a_reference_or_unverifiable_content(stored_files, kind):
     with pytest.raises(ConflictError, match="already exists with other files"):
-        declare_after_sealing(stored_files, [*stored_files, FURTHER], kind, is_single_host=is_single_host)
+        declare_after_sealing(stored_files, [*stored_files, FURTHER], kind)
 
 
 def test_resubmitted_subset_is_not_saved_while_the_summit_fetches_the_larger_declaration():

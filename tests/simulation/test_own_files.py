@@ -3,16 +3,23 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.model.api import Abandonment, CopyState, DeclaredFile
+from polaris_relay.model.api import CopyState, DeclaredFile
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.protocol.custody_messages import InventoryUpdate
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
-from tests.simulation.test_declarations import NAMES, create_host, create_subset, get_listed_summary
+from tests.simulation.test_declarations import (
+    NAMES,
+    create_addition,
+    create_host,
+    create_subset,
+    get_listed_summary,
+)
 from tests.simulation.test_rival_sidecar import SIDECAR_NAME, create_exposures, submit_files, wait_for_batch
 from tests.simulation.test_sealing import (
     FILE_SIZES,
+    abandon_files,
     create_cluster,
     create_rival,
     get_status,
@@ -21,10 +28,6 @@ from tests.simulation.test_sealing import (
     wait_for_manifest,
     wait_until_saved,
 )
-
-
-def abandon_files(cluster, submission):
-    cluster.ledgers[SUMMIT].machine.ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
 
 
 def set_field(host, field):
@@ -67,7 +70,7 @@ def test_added_file_stays_missing_until_it_is_abandoned():
     cluster = create_cluster(seal_timeout_s=20.0)
     submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     wait_until_saved(cluster, upload_once(cluster, create_subset(submission, NAMES[:3])))
-    upload_once(cluster, create_subset(submission, NAMES[3:], adds_files=True), stalled=NAMES[3:])
+    upload_once(cluster, create_addition(cluster, submission, NAMES[3:]), stalled=NAMES[3:])
     cluster.scheduler.advance_clock(60.0)
     for ledger in (SUMMIT, MAIN):
         status = get_status(cluster, submission, ledger)

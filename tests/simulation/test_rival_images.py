@@ -6,9 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.client.listing import merge_summaries
-from polaris_relay.ledger.ingest.sealing import Sealer
 from polaris_relay.ledger.ingest.tickets import decode_ticket
-from polaris_relay.ledger.status import get_object_status, is_wait_ambiguous
+from polaris_relay.ledger.status import get_object_status
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.model.api import CopyState, Milestone
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
@@ -17,7 +16,6 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.supplements import ReprocessRequest
 from polaris_relay.protocol.custody_messages import InventoryUpdate, ManifestDelivery, ProcessResults
-from polaris_relay.protocol.ingest_messages import UploadReport
 from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
@@ -28,7 +26,6 @@ from tests.simulation.test_declarations import (
     get_listed_summary,
     seal_rivals_at_two_replicas,
 )
-from tests.simulation.test_own_files import abandon_files
 from tests.simulation.test_rival_sidecar import (
     NAMES,
     SIDECAR_NAME,
@@ -39,10 +36,11 @@ from tests.simulation.test_rival_sidecar import (
 )
 from tests.simulation.test_sealing import (
     RELAY,
-    REPLICAS,
+    abandon_files,
     create_cluster,
     create_rival,
     get_status,
+    is_told_saved,
     list_files,
     list_manifests,
     upload_once,
@@ -136,21 +134,11 @@ def test_failed_detectors_of_a_rival_image_are_reprocessed():
     assert batch.decode_batch().parent_image_id == rival_id
 
 
-@pytest.mark.parametrize("was_ingested_again", [False, True])
-def test_rival_that_release_0_5_dismissed_becomes_an_image_without_repeated_alerts(was_ingested_again):
+def test_rival_that_release_0_5_dismissed_becomes_an_image():
     cluster, _, rival, rival_id = seal_rival_at_emptied_summit()
-    with (
-        mock.patch.object(SupplementSealer, "handle_tick"),
-        mock.patch.object(Sealer, "_find_repeated_digests", return_value=set()),
-    ):
+    with mock.patch.object(SupplementSealer, "handle_tick"):
         cluster.cut_links()
         cluster.scheduler.advance_clock(10.0)
-        if was_ingested_again:
-            key = ObjectKey(ObjectKind.IMAGE, "ingested-again")
-            copy = Submission(
-                key, {name: replace(file, object_key=key) for name, file in rival.files.items()}
-            )
-            submit_files(cluster, copy, copy.files, "second")
         for ledger in cluster.ledgers.values():
             (manifest,) = ledger.machine.contents.get_contents(rival.key).rivals
             sets = ledger.machine.context.sets
@@ -162,11 +150,11 @@ def test_rival_that_release_0_5_dismissed_becomes_an_image_without_repeated_aler
         ledger.start_process()
     status, batch = wait_for_image(cluster, rival_id)
     assert list_files(*status.manifests) == sorted(rival.files.values())
-    assert len(list_subtracted_files(batch)) == (0 if was_ingested_again else len(NAMES))
+    assert len(list_subtracted_files(batch)) == len(NAMES)
     assert not cluster.ledgers[MAIN].machine.context.sets.defeated
 
 
-def test_rival_that_its_camera_submits_again_under_another_id_gets_no_second_alerts():
+def test_two_explicit_ids_are_two_images_even_with_equal_bytes():
     cluster, _, rival, rival_id = seal_rival_at_emptied_summit()
     cluster.cut_links()
     wait_for_image(cluster, rival_id)
@@ -174,7 +162,8 @@ def test_rival_that_its_camera_submits_again_under_another_id_gets_no_second_ale
     copy = Submission(key, {name: replace(file, object_key=key) for name, file in rival.files.items()})
     submit_files(cluster, copy, copy.files, "second")
     status, batch = wait_for_image(cluster, key.object_id)
-    assert (list_files(*status.manifests), list_subtracted_files(batch)) == (sorted(copy.files.values()), [])
+    assert list_files(*status.manifests) == sorted(copy.files.values())
+    assert list_subtracted_files(batch) == [copy.files[name] for name in NAMES]
 
 
 def test_rival_whose_camera_compresses_its_files_gets_alerts():
@@ -206,7 +195,7 @@ def test_rival_image_names_its_abandoned_files_and_takes_them_later():
         upload = next(item for item in declare_again(cluster, rival, SUMMIT).uploads if item.is_needed)
         relay.run_event(relay.store_upload, rival.files[name], decode_ticket(upload.ticket))
         cluster.scheduler.advance_clock(0.5)
-        assert name == NAMES[-1] or get_status(cluster, rival).milestones == []
+        assert not is_told_saved(cluster, rival)
         _, batch = wait_for_image(cluster, f"{rival_id}+supp{number}")
         assert list_subtracted_files(batch) == [rival.files[name]]
     assert list_files(*wait_for_image(cluster, rival_id)[0].manifests) == sorted(rival.files.values())
@@ -218,7 +207,7 @@ def test_science_files_join_an_image_that_was_sealed_with_only_its_sidecar():
     submit_files(cluster, image, [SIDECAR_NAME], "first", absent=NAMES)
     wait_for_batch(cluster, image)
     empty_isolated_summit(cluster)
-    submit_files(cluster, image, image.files, "second")
+    submit_files(cluster, image, image.files, "second", submission_id=image.submission_id)
     cluster.cut_links()
     _, batch = wait_for_image(cluster, f"{image.key.object_id}+supp1")
     assert list_subtracted_files(batch) == [image.files[name] for name in NAMES]
@@ -226,7 +215,7 @@ def test_science_files_join_an_image_that_was_sealed_with_only_its_sidecar():
     assert get_status(cluster, image).rival_files == []
 
 
-def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
+def test_rival_with_a_lost_file_is_not_told_saved():
     cluster, _, rival, _ = seal_rival_at_emptied_summit()
     cluster.relays[RELAY].replace_disk(None)
     cluster.relays[RELAY].start_process()
@@ -234,10 +223,9 @@ def test_id_of_a_rival_with_a_lost_file_is_not_reported_as_saved():
     cluster.wait_until(cluster.ledgers[SUMMIT].machine.losses.find_lost, "the loss", 120)
     cluster.scheduler.advance_clock(60.0)
     core = cluster.ledgers[SUMMIT].machine
-    assert is_wait_ambiguous(core, rival.key)
+    assert not is_told_saved(cluster, rival)
     wait_until_saved(cluster, upload_once(cluster, rival))
     cluster.wait_until(lambda: not core.losses.find_lost(), "the repair")
-    assert not is_wait_ambiguous(core, rival.key)
 
 
 def submit_copy(cluster, rival, ledger=SUMMIT, **labels):
@@ -272,15 +260,6 @@ def test_mislabeled_rival_gets_its_alerts_when_it_is_submitted_with_the_right_la
     assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[name] for name in NAMES]
 
 
-def test_rival_gets_its_alerts_although_a_calibration_frame_has_its_bytes():
-    cluster, rival, rival_id = seal_labeled_rival()
-    submit_copy(cluster, rival, is_calibration=True)
-    cluster.cut_links()
-    assert list_subtracted_files(wait_for_image(cluster, rival_id)[1]) == [
-        rival.files[name] for name in NAMES
-    ]
-
-
 @pytest.mark.parametrize("offset_s", [1, 15])
 def test_late_file_of_a_rival_from_the_same_camera_stays_with_the_rival(offset_s):
     cluster, winner, rival = create_exposures()
@@ -296,74 +275,6 @@ def test_late_file_of_a_rival_from_the_same_camera_stays_with_the_rival(offset_s
     assert list_files(*get_status(cluster, winner).manifests) == [winner.files[name] for name in NAMES[:3]]
     _, batch = wait_for_image(cluster, f"{rival.key.object_id}+rival1")
     assert list_subtracted_files(batch) == [rival.files[name] for name in NAMES]
-
-
-def test_copy_of_a_rival_with_lost_files_gets_their_alerts_once():
-    cluster, rival, rival_id = seal_labeled_rival()
-    cluster.relays[RELAY].replace_disk(None)
-    cluster.relays[RELAY].start_process()
-    cluster.checker.failing_files.update(rival.files.values())
-    cluster.cut_links()
-    cluster.wait_until(lambda: rival_id in cluster.checker.published, "the batch without the files", 200)
-    copy = submit_copy(cluster, rival)
-    assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[name] for name in NAMES]
-    upload_once(cluster, rival)
-    assert list_subtracted_files(wait_for_image(cluster, f"{rival_id}+supp1")[1]) == []
-    cluster.scheduler.advance_clock(10.0)
-    assert f"{rival_id}+supp2" not in cluster.checker.published
-
-
-def test_copy_of_a_rival_gets_alerts_only_for_the_files_that_the_rival_abandoned():
-    cluster, winner, rival = create_exposures()
-    submit_files(cluster, winner, winner.files, "first")
-    wait_for_batch(cluster, winner)
-    empty_isolated_summit(cluster)
-    submit_files(cluster, rival, rival.files, "second", stalled=NAMES[3:])
-    abandon_files(cluster, rival)
-    cluster.scheduler.advance_clock(5.0)
-    cluster.cut_links()
-    wait_for_image(cluster, f"{rival.key.object_id}+rival1")
-    copy = submit_copy(cluster, rival)
-    assert list_subtracted_files(wait_for_image(cluster, "copy")[1]) == [copy.files[NAMES[3]]]
-
-
-def publish_rival_without_files(cluster, winner, rival, abandoned_names):
-    submit_files(cluster, winner, winner.files, "first")
-    wait_for_batch(cluster, winner)
-    empty_isolated_summit(cluster)
-    submit_files(cluster, rival, rival.files, "second", stalled=abandoned_names)
-    abandon_files(cluster, rival)
-    cluster.scheduler.advance_clock(5.0)
-    cluster.cut_links()
-    wait_for_image(cluster, f"{rival.key.object_id}+rival1")
-    cluster.scheduler.advance_clock(5.0)
-
-
-def list_subtracted_names(cluster, *image_ids):
-    batches = (wait_for_image(cluster, image_id)[1] for image_id in image_ids)
-    return sorted(file.name for batch in batches for file in list_subtracted_files(batch))
-
-
-def test_late_file_that_reaches_a_rival_just_before_its_copy_is_sealed_gets_alerts_once():
-    cluster, winner, rival = create_exposures()
-    publish_rival_without_files(cluster, winner, rival, NAMES[2:])
-    upload_once(cluster, rival, stalled=NAMES[3:])
-    submit_copy(cluster, rival)
-    assert list_subtracted_names(cluster, "copy", f"{rival.key.object_id}+rival1+supp1") == NAMES[2:]
-
-
-def test_late_file_of_a_rival_that_overtakes_the_manifest_of_its_copy_gets_alerts_once():
-    cluster, winner, rival = create_exposures()
-    publish_rival_without_files(cluster, winner, rival, NAMES[3:])
-    deliveries = cluster.network.add_filter(ManifestDelivery, source=SUMMIT)
-    submit_copy(cluster, rival)
-    upload_once(cluster, rival)
-    for destination, envelope in deliveries.withheld:
-        if envelope.message.manifest.object_key == rival.key:
-            cluster.network.deliver_message(destination, envelope)
-    cluster.scheduler.advance_clock(5.0)
-    cluster.network.filters.remove(deliveries)
-    assert list_subtracted_names(cluster, "copy", f"{rival.key.object_id}+rival1+supp1") == NAMES[3:]
 
 
 def test_merged_summaries_have_the_exposure_of_the_batch_while_a_rival_waits():
@@ -384,34 +295,3 @@ def test_summit_that_gets_the_batch_before_its_manifest_reports_the_winners_expo
     cluster.wait_until(lambda: get_status(cluster, winner).summary.batch, "the batch")
     for summary in (get_status(cluster, winner).summary, get_listed_summary(cluster, winner)):
         assert summary.exposure == winner.declaration.exposure
-
-
-def isolate_last_replica(cluster):
-    """Like a ledger on a host that is cut off, it gets no manifest from a relay either."""
-    cluster.isolate_only(REPLICAS[-1])
-    cluster.network.add_filter(ManifestDelivery, destination=REPLICAS[-1])
-    return cluster.network.add_filter(UploadReport, destination=REPLICAS[-1])
-
-
-@pytest.mark.parametrize(
-    "knows_rival",
-    [
-        True,
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="K336: it is like any new image")),
-    ],
-)
-def test_copy_of_a_rival_at_an_isolated_ledger_repeats_no_alerts(knows_rival):
-    cluster, winner, rival = create_exposures({"summit": 3})
-    if knows_rival:
-        publish_rival_without_files(cluster, winner, rival, NAMES[3:])
-        reports = isolate_last_replica(cluster)
-    else:
-        reports = isolate_last_replica(cluster)
-        publish_rival_without_files(cluster, winner, rival, NAMES[3:])
-    upload_once(cluster, rival)
-    wait_for_image(cluster, f"{rival.key.object_id}+rival1+supp1")
-    cluster.network.filters.remove(reports)
-    submit_copy(cluster, rival, ledger=REPLICAS[-1])
-    cluster.scheduler.advance_clock(5.0)
-    cluster.network.filters.clear()
-    assert list_subtracted_names(cluster, "copy") == []

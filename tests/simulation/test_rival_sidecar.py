@@ -69,7 +69,10 @@ def test_equal_late_sidecar_does_not_join_a_rival(adds_files):
         submit_files(cluster, submission, names, camera_id)
         for name in further_names:
             names = [name] if adds_files else [*names, name]
-            submit_files(cluster, submission, names, camera_id, adds_files=adds_files)
+            submission_id = submission.submission_id if adds_files else None
+            submit_files(
+                cluster, submission, names, camera_id, adds_files=adds_files, submission_id=submission_id
+            )
 
     submit_exposure(winner, "first", [SIDECAR_NAME])
     wait_for_batch(cluster, winner)
@@ -112,7 +115,7 @@ def test_rival_cannot_fill_the_placeholders_beside_an_equal_sidecar():
     wait_for_batch(cluster, winner)
     empty_isolated_summit(cluster)
     for names in ([SIDECAR_NAME], [SIDECAR_NAME, *NAMES[2:]]):
-        submit_files(cluster, rival, names, "second", file_count=3)
+        submit_files(cluster, rival, names, "second", file_count=3, submission_id=b"second")
     restore_links(cluster)
     status = get_status(cluster, winner, MAIN)
     assert list_files(*status.manifests) == [winner.files[name] for name in NAMES[:2]]

@@ -61,6 +61,17 @@ def wait_until_saved(cluster, submission, ledger=SUMMIT):
     cluster.wait_until(lambda: status.has_reached(core, submission.key, Milestone.SAVED), "the saved state")
 
 
+def abandon_files(cluster, submission, names=None, ledger=SUMMIT):
+    submission_id = submission.submission_id or get_status(cluster, submission, ledger).submission_id
+    abandonment = Abandonment(names, submission_id)
+    cluster.ledgers[ledger].machine.ingest.abandon_files(submission.key, abandonment, cluster.scheduler.now)
+
+
+def is_told_saved(cluster, submission, ledger=SUMMIT):
+    """Return whether a wait with the last plan's submission ID ends, without another declaration."""
+    return cluster.camera.has_reached(cluster.ledgers[ledger].machine, submission)
+
+
 def list_files(*manifests):
     return sorted(entry.file for manifest in manifests for entry in manifest.entries)
 
@@ -157,10 +168,9 @@ def test_image_is_saved_without_abandoned_files(delay_s):
     cluster = create_cluster(seal_timeout_s=100.0)
     submission = upload_once(cluster, stalled=["D3.fits"])
     cluster.scheduler.advance_clock(delay_s)
-    ingest = cluster.ledgers[SUMMIT].machine.ingest
     with pytest.raises(InvalidInputError, match="does not declare the file 'other'"):
-        ingest.abandon_files(submission.key, Abandonment(["other"]), cluster.scheduler.now)
-    ingest.abandon_files(submission.key, Abandonment(), cluster.scheduler.now)
+        abandon_files(cluster, submission, ["other"])
+    abandon_files(cluster, submission)
     cluster.scheduler.advance_clock(10.0)
     actual = get_status(cluster, submission, MAIN)
     assert (actual.missing_files, actual.abandoned_files) == ([], ["D3.fits"])
@@ -222,7 +232,7 @@ def test_camera_with_several_hosts_does_not_continue_the_upload_of_another(has_f
     loser.is_single_host, loser.has_fingerprints = False, has_fingerprints
     upload_once(cluster, loser, stalled=["D0.fits", "D1.fits", "D2.fits"])
     assert wait_for_manifest(cluster, winner).missing_files == ("D3.fits",)
-    with pytest.raises(ConflictError, match="files of another camera"):
+    with pytest.raises(ConflictError, match="of another camera"):
         upload_once(cluster, loser)
 
 
@@ -329,7 +339,7 @@ def test_listing_counts_no_copy_of_an_unreachable_site_as_saved():
 
 
 def test_partial_images_that_their_client_declares_again_do_not_block_a_new_image(monkeypatch):
-    monkeypatch.setattr("polaris_relay.ledger.ingest.core.MAX_OPEN_OBJECTS", 3)
+    monkeypatch.setattr("polaris_relay.ledger.ingest.declarations.MAX_OPEN_OBJECTS", 3)
     cluster = create_cluster()
     partial_submissions = [upload_once(cluster, stalled=["D3.fits"]) for _ in range(3)]
     for submission in partial_submissions:
@@ -356,9 +366,9 @@ def test_neither_of_two_sealed_cameras_is_refused_before_the_batch_decides():
     for ledger, submission in rivals.items():
         ingest = cluster.ledgers[ledger].machine.ingest
         plan = ingest.declare_object(submission.declaration, cluster.scheduler.now)
-        assert [(upload.stored, upload.is_needed) for upload in plan.uploads] == [(None, False)] * len(
-            FILE_SIZES
-        )
+        expected = [(file, False) for file in submission.files.values()]
+        assert [(upload.stored, upload.is_needed) for upload in plan.uploads] == expected
+        assert not is_told_saved(cluster, submission, ledger)
 
     cluster.network.filters.clear()
     wait_until_saved(cluster, first)

@@ -71,8 +71,8 @@ def add_report(claim, holders):
     return {"copy_reports": [CopyReport(claim, IMAGE_ID, "summit", 11, holders)]}
 
 
-def add_fault(kind, node_name):
-    return {"faults": [InjectedFault(Fault(kind, 0, 0, 0, (node_name,)), 20, 21)]}
+def add_fault(kind, *node_names):
+    return {"faults": [InjectedFault(Fault(kind, 0, 0, 0, node_names), 20, 21)]}
 
 
 def add_outage(start_s, stop_s):
@@ -101,7 +101,16 @@ def change_cameras(acknowledged, conflict_count, published):
     return change_submission(Disturbance.SECOND_CAMERA, conflict_count=conflict_count, **values)
 
 
-SUMMIT_LOSS = add_fault(FaultKind.EMPTY_DISK, "summit-ledger") | change_run(saved_s=30)
+SUMMIT_NODES = dict.fromkeys(("summit-ledger", "summit-ledger-1", "summit-relay-0"), NodeRecord(0, []))
+SUMMIT_LOSS = (
+    add_fault(FaultKind.EMPTY_DISK, *SUMMIT_NODES) | change_run(saved_s=30) | {"nodes": SUMMIT_NODES}
+)
+LESSER_SUMMIT_FAULTS = [
+    add_fault(FaultKind.PAUSE, *SUMMIT_NODES),
+    add_fault(FaultKind.CORRUPT_VOTES, *SUMMIT_NODES),
+    add_fault(FaultKind.DELETED_CATALOG, *SUMMIT_NODES),
+    *(add_fault(FaultKind.EMPTY_DISK, *SUMMIT_NODES.keys() - {name}) for name in SUMMIT_NODES),
+]
 NAMED_AS_MISSING = change_run(held_s=50) | change_batch(correct_detectors=["A"], problems={"B": MISSING})
 LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
 
@@ -126,11 +135,9 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (change_cameras([0], 1, {IMAGE_ID: 0, "rival": None}), ["Ingest"]),
         (change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1}), ["Ingest"]),
         (change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1}) | SUMMIT_LOSS, []),
-        (
-            change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1})
-            | SUMMIT_LOSS
-            | add_fault(FaultKind.PAUSE, "summit-ledger"),
-            ["Ingest"],
+        *(
+            (change_cameras([0, 1], 0, {IMAGE_ID: 0, "rival": 1}) | SUMMIT_LOSS | fault, ["Ingest"])
+            for fault in LESSER_SUMMIT_FAULTS
         ),
         (change_cameras([0, 1], 0, {IMAGE_ID: 0}) | SUMMIT_LOSS, ["Ingest"]),
         (add_supplement() | change_submission(punctual_detectors=["A"]), []),

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import time
 from pathlib import Path
 from typing import Annotated
 
@@ -31,6 +30,12 @@ FieldOption = Annotated[str | None, typer.Option(help="Sky field. Default: the F
 BandOption = Annotated[str | None, typer.Option(help="Filter band. Default: the FITS headers.")]
 InstrumentOption = Annotated[
     str | None, typer.Option(metavar="NAME", help="The camera, or '' for none. Default: INSTRUME.")
+]
+SubmissionOption = Annotated[
+    bytes | None,
+    typer.Option(
+        "--submission", parser=bytes.fromhex, metavar="HEX", help="The submission that a refusal has named."
+    ),
 ]
 WaitOption = Annotated[
     Milestone,
@@ -109,6 +114,7 @@ def ingest_image(
             help="Store without alerts or alarms. Default: by the frame type, such as FOCUS.",
         ),
     ] = None,
+    submission_id: SubmissionOption = None,
     wait: WaitOption = Milestone.HELD,
     resubmit: Annotated[
         bool,
@@ -192,7 +198,7 @@ def ingest_image(
         raise typer.BadParameter("--saved-directory requires --watch")
     if not paths or image_id is None:
         raise typer.BadParameter("expected PATH... with --image-id ID, or --watch DIRECTORY")
-    readout_unix_time = time.time() if readout_time is None else parse_time(readout_time, "--readout-time")
+    readout_unix_time = None if readout_time is None else parse_time(readout_time, "--readout-time")
     with (
         IngestClient(load_config(config_path), journal_directory) as client,
         show_progress(image_id) as update,
@@ -207,6 +213,7 @@ def ingest_image(
             is_calibration=is_calibration,
             instrument=instrument,
             archive_only=archive_only,
+            submission_id=submission_id,
             wait=wait,
             resubmit=resubmit,
             timeout_s=timeout_s,

@@ -13,6 +13,8 @@ if TYPE_CHECKING:
     from polaris_relay.client.operator import AsyncOperatorClient as AsyncOperatorClient
     from polaris_relay.client.sky_selections import read_region as read_region
     from polaris_relay.client.sky_selections import read_watchlist as read_watchlist
+    from polaris_relay.client.submission_handle import SubmissionHandle as SubmissionHandle
+    from polaris_relay.client.submission_handle import SubmissionStatus as SubmissionStatus
     from polaris_relay.client.subscriber import AsyncSubscriber as AsyncSubscriber
     from polaris_relay.client.subscriber import IncompleteListingError as IncompleteListingError
     from polaris_relay.client.subscriber import Subscriber as Subscriber
@@ -30,6 +32,7 @@ if TYPE_CHECKING:
     from polaris_relay.model.errors import NotFoundError as NotFoundError
     from polaris_relay.model.errors import PolarisError as PolarisError
     from polaris_relay.model.errors import RetryableError as RetryableError
+    from polaris_relay.model.errors import UploadRequiredError as UploadRequiredError
     from polaris_relay.model.identifiers import ObjectKey as ObjectKey
     from polaris_relay.model.identifiers import ObjectKind as ObjectKind
     from polaris_relay.model.manifest import Exposure as Exposure
@@ -39,6 +42,7 @@ _NAMES_BY_MODULE = {
     "client.ingest": ("AsyncIngestClient", "IngestClient"),
     "client.operator": ("AsyncOperatorClient",),
     "client.sky_selections": ("read_region", "read_watchlist"),
+    "client.submission_handle": ("SubmissionHandle", "SubmissionStatus"),
     "client.subscriber": ("AsyncSubscriber", "IncompleteListingError", "Subscriber"),
     "model.alerts": ("ALERT_SCHEMA", "Alert", "Packet"),
     "model.api": ("Declaration", "DeclaredFile", "Milestone"),
@@ -50,6 +54,7 @@ _NAMES_BY_MODULE = {
         "NotFoundError",
         "PolarisError",
         "RetryableError",
+        "UploadRequiredError",
     ),
     "model.identifiers": ("ObjectKey", "ObjectKind"),
     "gateway_api.image_selection": ("ImageSelection",),

@@ -75,8 +75,6 @@ class ConnectionPool:
     def __init__(self, config: ClusterConfig, credential_name: str, *, reloads_config: bool = False) -> None:
         self._config = config
         self._config_file = ReloadingConfig(config) if reloads_config else None
-        self.long_poll_slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUESTS // 4)
-        """A long poll can occupy a thread for each of three ledgers, and other requests need some too."""
         self.certificate_expiry_times: dict[str, float] = {}
         """By node, the Unix time at which the certificate of its latest reply expires."""
         self._credential_name = credential_name

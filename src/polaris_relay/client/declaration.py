@@ -27,6 +27,7 @@ from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
+from polaris_relay.model.submissions import create_provenance, is_same_submission
 
 logger = logging.getLogger(__name__)
 
@@ -166,12 +167,20 @@ def _choose_common_value(labels: Sequence[HeaderLabel], subject: str) -> str | N
 
 
 def complete_declaration(declaration: Declaration, earlier: Declaration) -> Declaration:
-    """Return `declaration` with the files and the camera of `earlier`, if it is a subset or adds files."""
+    """Return `declaration` with all files of `earlier`, if it is of that submission and has only some."""
     given = {file.name: file for file in declaration.files}
     earlier_names = {file.name for file in earlier.files}
     new_files = [file for file in declaration.files if file.name not in earlier_names]
-    unnamed_count = max(0, (earlier.file_count or 0) - len(earlier_names))
-    if given.keys() >= earlier_names or (len(new_files) > unnamed_count and not declaration.adds_files):
+    if declaration.adds_files and declaration.submission_id is None:
+        declaration = msgspec.structs.replace(declaration, submission_id=earlier.submission_id)
+    if (
+        given.keys() >= earlier_names
+        or (
+            len(earlier_names) + len(new_files) > max(earlier.file_count or 0, len(earlier_names))
+            and not declaration.adds_files
+        )
+        or not is_same_submission(create_provenance(declaration), [create_provenance(earlier)])
+    ):
         return declaration
 
     def describe_file(file: DeclaredFile) -> DeclaredFile:
@@ -188,5 +197,6 @@ def complete_declaration(declaration: Declaration, earlier: Declaration) -> Decl
         reference_id=declaration.reference_id or earlier.reference_id,
         camera_id=earlier.camera_id or declaration.camera_id,
         file_count=declaration.file_count or earlier.file_count,
+        submission_id=declaration.submission_id or earlier.submission_id,
         is_single_host=False,
     )

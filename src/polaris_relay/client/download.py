@@ -69,9 +69,8 @@ async def download_object(
         is_unknown = isinstance(error, NotFoundError)
         raise RetryableError(f"{object_key} has not reached site {site} yet") if is_unknown else error
     chosen = max(statuses.values(), key=_rank_status)
-    sealed_files = {entry.file for manifest in chosen.manifests for entry in manifest.batch_entries}
-    files = sorted(sealed_files.union(chosen.unsealed_files))
-    files = [file for file in files if file_names is None or file.name in file_names]
+    paths = _choose_paths(chosen, output_directory)
+    files = sorted(file for file in paths if file_names is None or file.name in file_names)
     is_all_abandoned = bool(chosen.manifests and chosen.abandoned_files) and file_names is None
     if not files and not is_all_abandoned:
         raise RetryableError(
@@ -92,7 +91,7 @@ async def download_object(
     semaphore = asyncio.Semaphore(_CONCURRENT_DOWNLOADS)
 
     async def ensure_file(file: FileKey) -> None:
-        path = output_directory / file.name
+        (path := paths[file]).parent.mkdir(parents=True, exist_ok=True)
         async with semaphore:
             if not path.exists():
                 await _download_file(client, sources, file, path)
@@ -115,14 +114,26 @@ async def download_object(
     return files
 
 
+def _choose_paths(status: ObjectStatus, output_directory: Path) -> dict[FileKey, Path]:
+    """The first file of each name has that name. Later versions go to versions/DIGEST/NAME."""
+    sealed_files = (entry.file for manifest in status.manifests for entry in manifest.batch_entries)
+    first_files: dict[str, FileKey] = {}
+    return {
+        file: output_directory / file.name
+        if first_files.setdefault(file.name, file) == file
+        else output_directory / "versions" / file.digest.hex()[:16] / file.name
+        for file in (*sealed_files, *status.unsealed_files)
+    }
+
+
 def _rank_status(status: ObjectStatus) -> tuple[int, int, bool, int]:
     """Prefer the site that knows most. Two sites' lists are never merged: they may name different bytes."""
-    file_names = {entry.file.name for manifest in status.manifests for entry in manifest.entries}
+    entries = [entry for manifest in status.manifests for entry in manifest.entries]
     return (
-        len(file_names.union(status.abandoned_files)),
+        len({entry.file.name for entry in entries}.union(status.abandoned_files)),
         len(status.abandoned_files),
         status.summary.batch is not None,
-        len(status.unsealed_files),
+        len(entries) + len(status.unsealed_files),  # A keyed image can have several files of one name.
     )
 
 

@@ -4,9 +4,9 @@ Invariants:
 - An image's token is durable before the image is first declared, and is never replaced by another token.
   A summit that has lost its disk therefore never mistakes a retry for a new image.
 - A resubmission erases the token permanently, so that later retries send none either.
-- The first accepted declaration of a recent image is kept, and only grows. A later submission of some of its
+- The last accepted declaration of a recent image is kept, and only grows. A later submission of some of its
   files therefore names all of them, even to a summit that has lost every disk.
-- After a retake, the declaration has no `camera_id`, because later files could be of either exposure.
+- It has no `submission_id` if the ID has had two submissions, because the ID then names neither.
 """
 
 import contextlib
@@ -53,17 +53,6 @@ def get_journal_path(config: ClusterConfig, journal_directory: Path | None) -> P
     return directory / f"ingest-v1-{cluster_id}.sqlite"
 
 
-def _is_other_exposure(declaration: Declaration, recorded: Declaration) -> bool:
-    """Return whether `declaration` has another `camera_id` and readout time, and no link to `recorded`."""
-    return (
-        declaration.camera_id != recorded.camera_id
-        and declaration.exposure.readout_time != recorded.exposure.readout_time
-        and declaration.token is not None
-        and not declaration.adds_files
-        and not any(file.fingerprint and file.is_image for file in declaration.files)
-    )
-
-
 class IngestJournal:
     """Several threads and processes may share one journal. Every method returns after its write is synced."""
 
@@ -98,20 +87,16 @@ class IngestJournal:
         with self._open_transaction() as database:
             database.execute("REPLACE INTO tokens VALUES (?, NULL)", (image_id,))
 
-    def record_declaration(self, declaration: Declaration, is_retake: bool = False) -> None:
+    def record_declaration(self, declaration: Declaration) -> None:
         """Keep `declaration`, which the summit has accepted, unless it adds no file to the recorded one."""
         image_id, recorded = declaration.object_key.object_id, self.find_declaration(declaration.object_key)
-        if recorded is not None:
-            is_retake |= _is_other_exposure(declaration, recorded)
-            if is_retake:
-                declaration = recorded
-            elif not {file.name for file in declaration.files} > {file.name for file in recorded.files}:
-                return
-            if is_retake or recorded.camera_id is None:
-                declaration = msgspec.structs.replace(declaration, camera_id=None)
-        # The fingerprint of a file that a later client does not have is no evidence about that client.
-        files = [msgspec.structs.replace(file, fingerprint=None) for file in declaration.files]
-        record = msgspec.msgpack.encode(msgspec.structs.replace(declaration, files=files, clocks=None))
+        if recorded is not None and recorded.submission_id != declaration.submission_id:
+            declaration = msgspec.structs.replace(declaration, submission_id=None)
+        elif recorded and not {file.name for file in declaration.files} > {
+            file.name for file in recorded.files
+        }:
+            return
+        record = msgspec.msgpack.encode(msgspec.structs.replace(declaration, clocks=None))
         with self._open_transaction() as database:
             database.execute("REPLACE INTO declarations VALUES (?, ?)", (image_id, zlib.compress(record, 1)))
             statement = "DELETE FROM declarations WHERE rowid <= last_insert_rowid() - ?"

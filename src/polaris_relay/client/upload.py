@@ -16,7 +16,7 @@ from weakref import WeakValueDictionary
 
 from polaris_relay.client.connections import ConnectionPool, UnreachableError
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
-from polaris_relay.model.api import Upload
+from polaris_relay.model.api import Upload, UploadPlan
 from polaris_relay.model.errors import (
     NODE_ERRORS,
     ConflictError,
@@ -157,7 +157,7 @@ class FileUploader:
         get_upload_class: Callable[[], UploadClass],
         object_key: ObjectKey,
         readout_time: float,
-        paths: Iterable[Path],
+        paths: Mapping[str, Path],
         on_progress: ProgressCallback | None,
         on_uploaded: Callable[[ObjectKey, "FileUploader"], None],
     ) -> None:
@@ -165,7 +165,9 @@ class FileUploader:
         self._on_uploaded = on_uploaded
         self._holders: dict[str, tuple[Upload, str]] = {}
         """By file name, the relay that last stored the file."""
-        self.paths_by_name = {path.name: path for path in paths}
+        self.paths_by_name = dict(paths)
+        self.submission_id = b""
+        """That of the last plan."""
         self._connections = connections
         self._on_progress = on_progress
         self._object_key = object_key
@@ -174,7 +176,7 @@ class FileUploader:
         self._hash_executor = ThreadPoolExecutor(_MAX_HASH_THREADS, thread_name_prefix="polaris-hash")
         """For the files that the summit already has, and that no upload therefore reads."""
         self._scheduler = scheduler
-        self._get_upload_class = get_upload_class
+        self.get_upload_class = get_upload_class
         self._relay_errors: dict[str, PolarisError] = {}
         """Relays that the current call of `upload_files` skips."""
         self._release_timer: asyncio.TimerHandle | None = None
@@ -217,15 +219,15 @@ class FileUploader:
             FileKey(self._object_key, name, file.size, file.digest) for name, file in files if file.digest
         }
 
-    async def check_plan(self, uploads: list[Upload]) -> None:
-        await self.check_digests(upload.stored for upload in uploads if upload.stored is not None)
+    async def check_plan(self, plan: UploadPlan) -> None:
+        await self.check_digests(upload.stored for upload in plan.uploads if upload.stored is not None)
+        self.submission_id = plan.submission_id
 
     async def upload_files(self, uploads: list[Upload]) -> None:
         """Upload the local files that `uploads` marks as needed, and return when each is durable.
 
         A file that no relay accepts raises RetryableError, but only after the other files are uploaded.
         """
-        await self.check_plan(uploads)
         try:
             self._relay_errors.clear()
             await self._upload_needed_files(uploads, self._on_progress)
@@ -274,7 +276,7 @@ class FileUploader:
                 total_count = len(self._files)
                 on_progress(total_count - len(local_uploads) + len(holders), total_count)
 
-        with self._scheduler.track_upload(self._get_upload_class()):
+        with self._scheduler.track_upload(self.get_upload_class()):
             while pending:
                 await self._upload_to_rank(pending, 0, shares, record_outcome)
                 # A relay that has stopped answering may not have forwarded the files that it took.
@@ -289,7 +291,7 @@ class FileUploader:
                         if self._relay_errors
                         else RetryableError("the summit names no relay")
                     )
-        if local_uploads and self._get_upload_class() is UploadClass.FRESH:
+        if local_uploads and self.get_upload_class() is UploadClass.FRESH:
             self._on_uploaded(self._object_key, self)
 
     def _list_silent_relays(self) -> list[str]:
@@ -343,9 +345,9 @@ class FileUploader:
     async def _acquire_slot(self, relay_name: str) -> AsyncIterator[_RelayQueue]:
         """Yield the queue that has admitted an upload. An image that has become late changes its queue."""
         while True:
-            queue = self._scheduler.get_queue(upload_class := self._get_upload_class(), relay_name)
+            queue = self._scheduler.get_queue(upload_class := self.get_upload_class(), relay_name)
             async with queue.acquire_slot(self._readout_time):
-                if upload_class is self._get_upload_class():
+                if upload_class is self.get_upload_class():
                     await self._scheduler.wait_for_turn(upload_class)
                     yield queue
                     return

@@ -41,12 +41,12 @@ class UploadGuard:
     def __init__(
         self,
         connections: ConnectionPool,
-        poll_saved: Callable[[ObjectKey], Awaitable[object]],
+        wait_until_saved: Callable[[ObjectKey, FileUploader], Awaitable[object]],
         get_status: Callable[[ObjectKey], Awaitable[ObjectStatus]],
     ) -> None:
-        """`poll_saved` returns when the image is saved, or raises PolarisError after a while."""
+        """`wait_until_saved` returns when two sites hold the uploader's files, or raises PolarisError."""
         self._connections = connections
-        self._poll_saved = poll_saved
+        self._wait_until_saved = wait_until_saved
         self._get_status = get_status
         self._watches: dict[ObjectKey, _Watch] = {}
         self._tasks = TaskSet()
@@ -75,7 +75,7 @@ class UploadGuard:
 
     async def _run_watch(self, key: ObjectKey, watch: _Watch) -> None:
         tasks = [
-            asyncio.create_task(self._wait_until_saved(key)),
+            asyncio.create_task(self._remove_saved_uploaders(key, watch)),
             asyncio.create_task(self._replace_relays(key, watch)),
         ]
         try:
@@ -86,12 +86,13 @@ class UploadGuard:
             for task in tasks:
                 task.cancel()
 
-    async def _wait_until_saved(self, key: ObjectKey) -> None:
-        while True:
+    async def _remove_saved_uploaders(self, key: ObjectKey, watch: _Watch) -> None:
+        while watch.uploaders:
             await asyncio.sleep(HEALTH_CHECK_INTERVAL_S)
             with contextlib.suppress(PolarisError):
-                await self._poll_saved(key)
-                return
+                for uploader in list(watch.uploaders):
+                    await self._wait_until_saved(key, uploader)
+                    watch.uploaders.discard(uploader)
 
     async def _replace_relays(self, key: ObjectKey, watch: _Watch) -> None:
         while time.monotonic() < watch.upload_end_time + watch.duration_s:

@@ -58,7 +58,6 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     object_store.BucketReply: Sender.LOCAL_RELAY,
     object_store.BucketFault: Sender.LOCAL_RELAY,
     ingest.UploadQuery: Sender.LOCAL_LEDGER,
-    ingest.UploadConfirmation: Sender.LOCAL_LEDGER,
     ingest.ObjectClosed: Sender.LOCAL_LEDGER,
     ingest.DeclarationQuery: Sender.LOCAL_LEDGER,
     ingest.DeclarationReport: Sender.LOCAL_RELAY,

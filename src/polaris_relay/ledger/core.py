@@ -19,7 +19,6 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.core import INGEST_MESSAGES, IngestCore
-from polaris_relay.ledger.ingest.pinning import Pinner
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.inventory_publisher import InventoryPublisher
@@ -28,6 +27,7 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.migration import Migration, delete_obsolete_state
+from polaris_relay.ledger.milestones import Milestones
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.overdue_images import OverdueImageFinder
@@ -45,12 +45,12 @@ from polaris_relay.ledger.stage_records import StageRecords
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
 from polaris_relay.ledger.supplements.withholding import WithheldImages
 from polaris_relay.ledger.timeline import Timeline
-from polaris_relay.model.api import VerifyProblem, VerifyReport
+from polaris_relay.model.api import Milestone, VerifyProblem, VerifyReport
 from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest, LateFilesManifest, Manifest
 from polaris_relay.model.retirement import RetirementReply
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import LOST_FILE_REASON, is_supplement_id
 from polaris_relay.protocol.custody_messages import (
     ComparisonReply,
@@ -137,7 +137,7 @@ class LedgerCore:
             share_queries,
             bucket,
             self._check_batch,
-            lambda: self.ingest.find_extended_manifests() if self.ingest else EMPTY_SEQUENCES,
+            self._find_extended_manifests,
         )
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
         self._inventory_publisher = InventoryPublisher(
@@ -145,6 +145,9 @@ class LedgerCore:
         )
 
         # Ingest.
+        self.milestones = Milestones(
+            context, manifests, holdings, inventories, images, offers, contents, self._find_extended_manifests
+        )
         self.ingest: IngestCore | None = None
         if context.role is SiteRole.SOURCE:
             self.ingest = IngestCore(
@@ -157,7 +160,7 @@ class LedgerCore:
                 references,
                 pipelines,
                 contents,
-                Pinner(context, inventories, offers, references, pipelines),
+                self.milestones,
                 self.acquirer,
                 losses,
                 self.sequences,
@@ -269,6 +272,8 @@ class LedgerCore:
         self._custodian.finish_step(now)
         self._update_state(now)
         self.context.sets.write_changes()
+        if self.ingest is not None:
+            self.ingest.waits.finish_step(now)
 
     @property
     def is_draining_backlog(self) -> bool:
@@ -348,6 +353,8 @@ class LedgerCore:
                 self.images.record_batch(key)
                 self._record_committed_manifest(key)
                 self.contents.examine_object(key)
+                if self.ingest is not None:
+                    self.ingest.waits.handle_change(key)
                 self._announce_batch(key)
                 self._record_commit_latency(key, now)
         self.images.update_states(now)
@@ -368,14 +375,15 @@ class LedgerCore:
             self.context.timeline.record_pending_stage("saved", self._is_object_saved, now)
 
     def _is_object_saved(self, sequence: SequenceNumber) -> bool:
-        """Whether two sites each have every declared file of the object that `sequence` belongs to."""
+        """Whether the object that `sequence` belongs to is saved. Most need no catalog read."""
         if not self.inventories.is_saved(sequence) or sequence in self.contents.incomplete:
             return False
-        if self.contents.has_single_complete_manifest(sequence):
-            return True
         manifest = self.manifests.get_manifest(sequence)
         sequences = self.contents.list_complete_sequences(manifest.object_key) if manifest else []
-        return bool(sequences) and self.inventories.is_saved(*sequences)
+        return Milestone.SAVED in self.milestones.list_copy_milestones(sequences)
+
+    def _find_extended_manifests(self) -> SequenceSet:
+        return self.ingest.find_extended_manifests() if self.ingest else EMPTY_SEQUENCES
 
     def _record_committed_manifest(self, key: ObjectKey) -> None:
         sequence = self.batches.find_sequence(key.object_id)

@@ -2,7 +2,6 @@
 
 import itertools
 import math
-from collections.abc import Callable
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import health_facts
@@ -11,7 +10,6 @@ from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.summaries import (
     CustodySnapshot,
-    SiteCopies,
     get_copy_states,
     list_object_rows,
     select_newest,
@@ -31,7 +29,7 @@ from polaris_relay.model.batch import Problem
 from polaris_relay.model.batch_outcome import has_detectors, list_detector_problems
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, Contention, Exposure, ImageManifest, Manifest
+from polaris_relay.model.manifest import BatchManifest, Exposure, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.publication.waits import describe_partner
 from polaris_relay.storage.catalog import CatalogRow
@@ -42,54 +40,8 @@ _MAX_LISTED_LOSSES = 32
 _MAX_LISTED_WAITS = 32
 
 
-def list_milestones(core: LedgerCore, sequences: list[SequenceNumber]) -> list[Milestone]:
-    if core.ingest and sequences:
-        # The camera of a sealed rival waits for the same ID.
-        if rivals := core.contents.find_rival_manifests(sequences[0]):
-            sequences = [*sequences, *(rivals - core.losses.find_lost())]
-        extended = core.ingest.find_extended_manifests()
-        if any(sequence in extended for sequence in sequences):
-            return []
-    conditions: dict[Milestone, Callable[[SequenceNumber], bool]] = {
-        Milestone.HELD: lambda sequence: (
-            sequence in core.holdings.receipts or core.inventories.was_saved(sequence)
-        ),
-        Milestone.SAVED: lambda sequence: (
-            core.inventories.is_saved(*sequences) and not _may_have_unknown_manifest(core, sequence)
-        ),
-        Milestone.DISTRIBUTED: lambda sequence: _is_distributed(core, sequence),
-    }
-    return [
-        milestone for milestone, is_met in conditions.items() if sequences and all(map(is_met, sequences))
-    ]
-
-
 def has_reached(core: LedgerCore, key: ObjectKey, milestone: Milestone) -> bool:
-    return milestone in list_milestones(core, core.contents.list_complete_sequences(key))
-
-
-def is_wait_ambiguous(core: LedgerCore, key: ObjectKey) -> bool:
-    """Whether a client may be waiting for `key` with files that the milestones of `key` do not cover."""
-    if core.ingest is None:
-        return False
-    contents = core.contents.get_contents(key)
-    if rivals := SequenceSet.from_numbers(manifest.sequence for manifest in contents.rivals):
-        rivals -= core.contents.find_rival_manifests(contents.sequences[0]) - core.losses.find_lost()
-        rivals -= core.context.sets.replaced
-    return bool(rivals) or core.ingest.find_contention(key, contents) is Contention.MULTI_HOST
-
-
-def _may_have_unknown_manifest(core: LedgerCore, sequence: SequenceNumber) -> bool:
-    """Whether a manifest that this ledger is fetching may declare more files of the image, or be a rival.
-
-    A batch excludes that, unless the image was resubmitted to a summit that did not know it.
-    """
-    if core.ingest is None or not core.offers.find_unknown_manifests():
-        return False
-    if not isinstance(manifest := core.manifests.get_manifest(sequence), ImageManifest):
-        return False
-    is_resubmission = manifest.provenance is not None and manifest.provenance.is_resubmission
-    return is_resubmission or sequence in core.images.without_local_batch
+    return core.milestones.has_reached(key, milestone)
 
 
 def check_bucket_restored(core: LedgerCore, key: ObjectKey) -> None:
@@ -120,8 +72,8 @@ def get_object_status(
             check_bucket_restored(core, key)
         raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
     missing_names, abandoned_names = list_absent_names(contents, submission)
-    files = submission.files.values() if submission else ()
-    unsealed_files = sorted(file for file in files if file.name not in contents.entries)
+    unsealed_files = sorted(set(submission.files.values()) - contents.files) if submission else []
+    provenances = contents.list_provenances() or ([submission.get_provenance()] if submission else [])
     reason: str | None = None
     if missing_names:
         reason = (
@@ -130,7 +82,7 @@ def get_object_status(
         if core.ingest and submission and core.ingest.is_waiting_for_space(key, now):
             reason = f"the disk is full, so the summit refuses uploads; {reason}"
         if core.ingest and (rival_count := core.ingest.count_rival_files(key, missing_names)):
-            reason += f"; {rival_count} of them were uploaded under another camera_id or declaration"
+            reason += f"; {rival_count} of them were uploaded for another submission"
     elif contents.is_contested:
         reason = "two cameras sent different bytes; the committed batch will decide between them"
     elif not contents.is_complete or unsealed_files:
@@ -146,7 +98,7 @@ def get_object_status(
     return ObjectStatus(
         site=core.context.site,
         summary=_summarize_contents(core, key, exposure, contents, submission),
-        milestones=list_milestones(core, contents.sequences if contents.is_complete else []),
+        milestones=core.milestones.list_milestones(contents.sequences if contents.is_complete else []),
         manifests=manifests,
         missing_files=missing_names,
         abandoned_files=abandoned_names,
@@ -162,7 +114,8 @@ def get_object_status(
             WithheldFile(file.name, file.digest.hex(), reason)
             for file, reason in core.withheld.list_files(key).items()
         ],
-        has_other_exposures=core.ingest is not None and core.ingest.has_other_exposures(key, contents),
+        has_other_exposures=bool(contents.rivals),
+        submission_id=provenances[0].submission_id if provenances else b"",
         rival_ids=[item.object_id for item in core.manifests.list_rival_keys(key)],
         rival_files=sorted(
             {entry.file.name for m in contents.rivals for entry in m.entries if entry.detector}
@@ -182,16 +135,8 @@ def list_objects(
     core: LedgerCore, kind: ObjectKind, since: float | None, until: float | None, limit: int
 ) -> list[ObjectSummary]:
     rows = list_object_rows(core.context.catalog, kind, since, until, limit)
-    summaries = summarize_rows(core, take_snapshot(core), rows)
+    summaries = summarize_rows(core, core.milestones.take_snapshot(), rows)
     return select_newest(summaries + list_stalled_objects(core, kind, since, until), limit)
-
-
-def take_snapshot(core: LedgerCore) -> CustodySnapshot:
-    """Applies `_may_have_unknown_manifest` to whole sets. `single_manifests` excludes resubmissions."""
-    is_fetching = core.ingest is not None and bool(core.offers.find_unknown_manifests())
-    unconfirmed = core.images.without_local_batch if is_fetching else EMPTY_SEQUENCES
-    extended = core.ingest.find_extended_manifests() if core.ingest else EMPTY_SEQUENCES
-    return CustodySnapshot(_get_site_copies(core), core.contents.single_manifests - extended, unconfirmed)
 
 
 def summarize_rows(
@@ -400,16 +345,6 @@ def _estimate_bytes(core: LedgerCore, sequences: SequenceSet) -> int:
     return core.context.catalog.sum_bytes(newest) * len(sequences) // _MAX_SUMMED_OBJECTS
 
 
-def _is_distributed(core: LedgerCore, sequence: SequenceNumber) -> bool:
-    if sequence in core.manifests.references:
-        return sequence in core.context.sets.distributed
-    sites = core.context.site, *core.inventories.current_sites
-    return all(
-        site in sites and sequence in core.inventories.get_inventory(site).receipts
-        for site in core.context.config.processing_sites
-    )
-
-
 def _list_lost_names(core: LedgerCore, sequence: SequenceNumber) -> list[str]:
     manifest = core.manifests.get_manifest(sequence)
     return [entry.file.name for entry in core.holdings.list_missing_entries(manifest)] if manifest else []
@@ -456,7 +391,7 @@ def _summarize_contents(
     summary = _summarize_object(core, key, exposure, sequences, total_bytes)
     summary.partial, summary.missing_file_count = bool(missing_names or abandoned_names), len(missing_names)
     if missing_names and contents.sequences:
-        copies = get_copy_states(_get_site_copies(core), contents.sequences)
+        copies = get_copy_states(core.milestones.get_site_copies(), contents.sequences)
         summary.partial_copies = [site for site, state in copies.items() if state is CopyState.HELD]
     assignments = submission.assignments.values() if submission else ()
     summary.has_detectors = any(map(has_detectors, contents.manifests)) or any(
@@ -478,21 +413,13 @@ def _summarize_object(
         object_key=key,
         exposure=exposure,
         total_bytes=total_bytes,
-        copies=get_copy_states(_get_site_copies(core), sequences),
-        saved=Milestone.SAVED in list_milestones(core, sequences),
+        copies=get_copy_states(core.milestones.get_site_copies(), sequences),
+        saved=Milestone.SAVED in core.milestones.list_milestones(sequences),
         batch=core.batches.get_summary(key.object_id) if key.kind is ObjectKind.IMAGE else None,
         retired=key.kind is ObjectKind.REFERENCE
         and len(sequences) > 1
         and core.references.is_retired(key.object_id),
     )
-
-
-def _get_site_copies(core: LedgerCore) -> dict[str, SiteCopies | None]:
-    copies: dict[str, SiteCopies | None] = dict.fromkeys(core.context.config.sites)
-    for site in (core.context.site, *core.inventories.current_sites):
-        inventory = core.inventories.get_inventory(site)
-        copies[site] = SiteCopies(inventory.receipts, inventory.unavailable, inventory.evicted)
-    return copies
 
 
 def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
@@ -524,7 +451,7 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
     if not core.inventories.is_saved(sequence):
         has_link = bool(list_neighbors(core.context.config, core.context.view.live_links, core.context.site))
         return f"no second site has confirmed a copy{'' if has_link else ', and no link is up'}"
-    if _may_have_unknown_manifest(core, sequence):
+    if core.milestones.is_unconfirmed(sequence):
         return "this ledger is fetching manifests, which may declare more files of the image"
     if sequence not in core.images.without_local_batch:
         return None

@@ -34,6 +34,17 @@ def get_copy_states(
     return {site: sets.get_state(sequences) if sets else CopyState.UNKNOWN for site, sets in copies.items()}
 
 
+def is_saved(
+    copies: dict[str, SiteCopies | None], sequences: list[SequenceNumber], *, is_confirmed: bool
+) -> bool:
+    """The definition of "saved": two sites that answer now each hold every manifest of `sequences`.
+
+    `is_confirmed` means that the object can have no further manifest which this ledger lacks.
+    """
+    held_count = list(get_copy_states(copies, sequences).values()).count(CopyState.HELD)
+    return is_confirmed and held_count >= SAVED_COPY_COUNT
+
+
 @dataclass(frozen=True)
 class CustodySnapshot:
     copies: dict[str, SiteCopies | None]
@@ -53,10 +64,9 @@ class CustodySnapshot:
         key = row.object_key
         batch = get_batch(key.object_id) if key.kind is ObjectKind.IMAGE else None
         copies = get_copy_states(self.copies, [row.sequence])
-        held_count = list(copies.values()).count(CopyState.HELD)
-        is_saved = held_count >= SAVED_COPY_COUNT and row.sequence not in self.unconfirmed
+        saved = is_saved(self.copies, [row.sequence], is_confirmed=row.sequence not in self.unconfirmed)
         return ObjectSummary(
-            key, row.exposure, row.total_bytes, copies, is_saved, batch, has_detectors=row.has_detectors
+            key, row.exposure, row.total_bytes, copies, saved, batch, has_detectors=row.has_detectors
         )
 
 

@@ -34,6 +34,8 @@ from polaris_relay.model.watchers import WatcherProblems
 TICKET_HEADER = "Polaris-Ticket"
 DIGEST_HEADER = "Polaris-Digest"
 
+SubmissionId = Annotated[bytes, msgspec.Meta(min_length=1, max_length=32)]
+
 
 class ErrorBody(msgspec.Struct):
     error: str
@@ -82,21 +84,25 @@ class Declaration(msgspec.Struct, frozen=True):
     clocks: ClockComparison | None = None
     """Gives the age of the image, whatever the summit's wall clock shows and however late this arrives."""
     camera_id: Annotated[str, msgspec.Meta(max_length=200)] | None = None
-    """Distinguishes cameras that send otherwise equal declarations, so that their files never mix."""
+    """Without `submission_id`, declarations with equal `camera_id` and `exposure` are one submission."""
     is_single_host: bool = False
     """The client has every declared file, and checks every `stored` digest before it uploads any.
 
-    If it declares every file of the image, it may therefore continue the upload of another `camera_id`.
+    If it declares every file of the image, it may therefore continue a submission that it cannot name.
     """
     total_bytes: Annotated[int, msgspec.Meta(ge=0, le=MAX_FILES_PER_OBJECT * MAX_FILE_BYTES)] | None = None
     """The expected size of all `files`, for which the summit reserves space. It may be an estimate."""
     adds_files: bool = False
-    """`files` join an existing image whose camera did not know their names when it declared the image."""
+    """`files` extend the submission, whose camera did not know their names when it declared the image."""
     file_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_FILES_PER_OBJECT)] | None = None
     """The image's number of files, if `files` cannot name all. It is partial until the others are added.
 
     In a keyed image it counts only detectors, and defaults to those of the reference.
     """
+    submission_id: SubmissionId | None = None
+    """Declarations with equal values are one submission. The summit derives one if it is None."""
+    is_readout_time_default: bool = False
+    """The caller stated no readout time, so that of an earlier declaration of the same exposure applies."""
 
 
 class Abandonment(msgspec.Struct, frozen=True):
@@ -104,10 +110,8 @@ class Abandonment(msgspec.Struct, frozen=True):
 
     file_names: Annotated[list[str], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)] | None = None
     """None means every file that is missing. It does not include `ObjectStatus.lost_files`."""
-    declaration: Declaration | None = None
-    """Identifies the exposure. An ID that has had several needs this or `force`."""
-    force: bool = False
-    """Without `declaration`, applies to the sealed exposure, or else to the one with the most files."""
+    submission_id: SubmissionId | None = None
+    """From the UploadPlan. A request without it is refused."""
 
 
 class Upload(msgspec.Struct):
@@ -125,7 +129,7 @@ class Upload(msgspec.Struct):
 class UploadPlan(msgspec.Struct):
     uploads: list[Upload]
     submission_id: bytes = b""
-    """An upload counts only for the submission of its ticket."""
+    """Named by every ticket of `uploads`, and by the client's waits and abandonments."""
 
 
 class Milestone(enum.StrEnum):
@@ -264,9 +268,11 @@ class ObjectStatus(msgspec.Struct):
     unsealed_files: list[FileKey] = []
     """Files that have reached the summit, and that no manifest lists yet."""
     has_other_exposures: bool = False
-    """Whether the summit knows that another exposure has been submitted under this ID."""
+    """Whether the ID has several sealed exposures. True in each reply to a wait that names only the ID."""
     lost_files: list[str] = []
     """Files of `manifests` of which no site has an intact copy, as the summit has determined."""
+    submission_id: bytes = b""
+    """The submission that this status describes."""
 
     def __post_init__(self) -> None:
         self.manifests = list(map(convert_record, self.manifests))

@@ -39,6 +39,14 @@ class MissingSelectionError(RetryableError):
     """The gateway lacks the watch list or region whose digest the message names (HTTP 424)."""
 
 
+class UploadRequiredError(RetryableError):
+    """The summit lacks the files `file_names`, which their host must upload again."""
+
+    def __init__(self, message: str, file_names: tuple[str, ...] = ()) -> None:
+        super().__init__(message)
+        self.file_names = file_names
+
+
 class StorageFullError(RetryableError):
     """A write was refused for lack of disk space."""
 

@@ -1,7 +1,6 @@
 """Manifests: the immutable description of an image or reference, or of a later change to it."""
 
 import enum
-from collections.abc import Iterable
 from typing import TYPE_CHECKING, Annotated, ClassVar, Literal
 
 import msgspec
@@ -45,18 +44,14 @@ class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
         """Whether the image is to be subtracted, and so has a deadline."""
         return not (self.is_calibration or self.is_archive_only)
 
-    def has_equal_labels(self, other: "Exposure") -> bool:
-        """Return whether the exposures differ at most in `readout_time`."""
-        return msgspec.structs.replace(self, readout_time=other.readout_time) == other
-
     def has_other_labels(self, other: "Exposure") -> bool:
-        """Return whether both exposures state a field, or a band, and disagree."""
-        pairs = (self.field, other.field), (self.band, other.band)
+        """Return whether both exposures state a field, a band or an instrument, and disagree."""
+        pairs = (self.field, other.field), (self.band, other.band), (self.instrument, other.instrument)
         return any(label and other_label and label != other_label for label, other_label in pairs)
 
 
 class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The part of a declaration that distinguishes one exposure from another with the same ID."""
+    """The part of a declaration that identifies its submission."""
 
     camera_id: str | None = None
     fingerprints: dict[str, Fingerprint] = {}
@@ -64,20 +59,13 @@ class Provenance(msgspec.Struct, frozen=True, omit_defaults=True):
     adds_files: bool = False
     """The camera has stated that the files belong to the existing image."""
     is_resubmission: bool = False
-    """The client lacks the camera's journal, and its operator has stated that the image is the same."""
+    """The declaration had no commit token, so another site may have an earlier one."""
     sidecar_names: tuple[str, ...] = ()
     """The files that are only archived. Two exposures can have equal ones."""
     declared_count: int = 0
     """The number of declared files, including placeholders and files without a fingerprint."""
-
-    def continues(self, earlier: "Provenance | None") -> bool:
-        """Return whether the files belong to the exposure of `earlier`, which is None before release 0.5."""
-        if earlier is None or self.adds_files:
-            return True
-        if self.has_other_files(earlier):
-            return False
-        is_same_camera = self.camera_id is not None and self.camera_id == earlier.camera_id
-        return self.has_equal_files(earlier) or self.is_resubmission or is_same_camera
+    submission_id: bytes = b""
+    """Empty up to release 0.6.0. See `model.submissions.complete_provenance`."""
 
     def has_other_files(self, other: "Provenance | None") -> bool:
         """Return whether a file has another fingerprint in `other`."""
@@ -147,16 +135,6 @@ class ReferenceSelection(enum.StrEnum):
     """The newest reference of the image's field and band."""
 
 
-class Contention(enum.IntEnum):
-    """Which clients have submitted another exposure under an ID, without it being sealed."""
-
-    NONE = 0
-    SINGLE_HOST = 1
-    """Only clients that upload every file. Their uploads fail before they wait for a milestone."""
-    MULTI_HOST = 2
-    """A coordinator or a readout host, which may be waiting for a milestone of the ID."""
-
-
 class Rulings(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a processing site has decided about stored files of a keyed image, by their digests."""
 
@@ -166,8 +144,6 @@ class Rulings(msgspec.Struct, frozen=True, omit_defaults=True):
     dismissed: tuple[bytes, ...] = ()
 
 
-Readout = tuple[str, float]
-"""The `camera_id` and the readout time of a declaration."""
 Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]
 
 
@@ -225,9 +201,6 @@ class ImageManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="image"):
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Set by the proposer of a resubmitted image: the reference's detectors that it has no file for."""
-    contention: Contention | msgspec.UnsetType = msgspec.UNSET
-    equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
-    """The declarations with another readout time whose hosts had uploaded exactly the sealed files."""
     parent_image_id: ClassVar[None] = None
 
 
@@ -237,8 +210,6 @@ class LateFilesManifest(_BaseManifest, frozen=True, kw_only=True, tag="late_file
     missing_files: tuple[str, ...] = ()
     abandoned_files: tuple[str, ...] = ()
     provenance: Provenance | None = None
-    contention: Contention | msgspec.UnsetType = msgspec.UNSET
-    equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
     replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
     """Manifests with a file that was lost and then abandoned. `entries` has all their other files."""
     rulings: Rulings | msgspec.UnsetType = msgspec.UNSET
@@ -272,7 +243,6 @@ class ReferenceManifest(_BaseManifest, frozen=True, kw_only=True, tag="reference
     replaced_ids: tuple[str, ...] | None = None
     """The references of the same field and band that precede this one. None before release 0.6.0."""
     provenance: Provenance | None = None
-    contention: Contention | msgspec.UnsetType = msgspec.UNSET
 
 
 class RetirementManifest(_BaseManifest, frozen=True, kw_only=True, tag="retirement"):
@@ -293,15 +263,6 @@ Manifest = BatchManifest | AmendingManifest | ReferenceManifest
 
 def get_parent_id(manifest: Manifest) -> str | None:
     return manifest.parent_image_id if isinstance(manifest, SupplementaryManifest) else None
-
-
-def has_equal_readout(manifests: Iterable[Manifest], camera_id: str | None, exposure: Exposure) -> bool:
-    """Return whether one of `manifests` has recorded its files as those of `camera_id` and `exposure`."""
-    return any(
-        (camera_id, exposure.readout_time) in item.equal_readouts and exposure.has_equal_labels(item.exposure)
-        for item in manifests
-        if isinstance(item, ImageManifest | LateFilesManifest) and isinstance(item.equal_readouts, tuple)
-    )
 
 
 class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -328,8 +289,6 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     incarnations: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    contention: Contention | msgspec.UnsetType = msgspec.UNSET
-    equal_readouts: tuple[Readout, ...] | msgspec.UnsetType = msgspec.UNSET
     replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
     rulings: Rulings | msgspec.UnsetType = msgspec.UNSET
 

@@ -1,6 +1,8 @@
 """HTTP routes of a ledger. docs/http-api.md describes them."""
 
 import asyncio
+import contextlib
+import secrets
 import time
 from collections.abc import Awaitable, Callable
 
@@ -10,16 +12,15 @@ from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.core import IngestCore
+from polaris_relay.ledger.ingest.waits import Session
 from polaris_relay.ledger.verification import Verification
 from polaris_relay.model.api import (
     Abandonment,
     Declaration,
     Milestone,
-    ObjectStatus,
     PipelineActivation,
     SiteStatus,
     SummitIdentity,
-    UploadPlan,
     VerifyProblem,
     VerifyReport,
     VerifyRequest,
@@ -27,6 +28,7 @@ from polaris_relay.model.api import (
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH, WaitReply, WaitRequest, WaitState
 from polaris_relay.model.watchers import IMAGE_LOOKUPS_PATH, ImageLookup
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
@@ -40,12 +42,7 @@ from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.credentials import CredentialRole
 
-MAX_WAIT_S = 60.0
-_AMBIGUOUS_WAIT_DELAY_S = 1.0
-"""Limits the request rate of a client that repeats a refused wait at once."""
 _REPLICATION_TIMEOUT_S = 2.0
-_SIBLING_TIMEOUT_S = 1.0
-"""Time that a request waits for a sibling's confirmation. It is below the request timeout of a client."""
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
 MAX_LIST_LIMIT = 10_000
@@ -84,6 +81,7 @@ class LedgerApi:
         return [
             web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
             web.post("/v1/declarations", require_role(self._declare_object, ingest)),
+            web.post(WAITS_PATH, require_role(self._wait_for_submissions, ingest)),
             web.post(IMAGE_LOOKUPS_PATH, require_role(self._find_image_ids, ingest)),
             web.post("/v1/reference-predictions", require_role(self._predict_reference, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
@@ -101,30 +99,44 @@ class LedgerApi:
 
     async def _declare_object(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
-        relies_on_id = "compares_digests" not in request.query
-
-        def declare_object(core: LedgerCore, now: float) -> UploadPlan:
-            return _require_ingest(core).declare_object(declaration, now, needs_majority=relies_on_id)
-
-        def is_replicated(core: LedgerCore) -> bool:
-            """A plan with a stored file acknowledges its upload, and the client may wait at a sibling."""
-            ingest, key = _require_ingest(core), declaration.object_key
-            return ingest.is_declaration_replicated(key, plan.submission_id) and (
-                not any(upload.stored for upload in plan.uploads) or ingest.are_manifests_replicated(key)
-            )
-
-        plan = await self._driver.call_core(declare_object, is_write=True)
-        if not relies_on_id:
-            return create_json_response(plan)
-        if not await self._driver.call_core(lambda core, now: is_replicated(core)):
-            await self._driver.wait_until(is_replicated, _SIBLING_TIMEOUT_S)
-            plan = await self._driver.call_core(declare_object, is_write=True)  # It may have lost meanwhile.
-            if not await self._driver.call_core(lambda core, now: is_replicated(core)):
-                raise RetryableError(
-                    f"no other summit ledger has confirmed the declaration of {declaration.object_key}: "
-                    "repeat it, or declare and wait with compares_digests=1"
-                )
+        plan = await self._driver.call_core(
+            lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
+        )
         return create_json_response(plan)
+
+    async def _wait_for_submissions(self, request: web.Request) -> web.Response:
+        body = await read_json_body(request, WaitRequest)
+        session_id, loop, has_changes = (
+            body.session_id or secrets.token_hex(),
+            asyncio.get_running_loop(),
+            asyncio.Event(),
+        )
+
+        def update_session(core: LedgerCore, now: float) -> Session:
+            session = _require_ingest(core).waits.update_session(session_id, body, now)
+            if body.timeout_s is not None:
+                session.notify = lambda: loop.call_soon_threadsafe(has_changes.set)
+                if session.changed:
+                    session.notify()
+            return session
+
+        def take_updates(core: LedgerCore, now: float) -> None:
+            waits = _require_ingest(core).waits
+            for number, wait, update in waits.take_updates(session, now):
+                reply.updates[number] = update
+                if wait.includes_status and update.state is WaitState.REACHED:
+                    update.status = ledger_status.get_object_status(core, wait.object_key, now)
+            reply.poll_count = session.poll_count
+            if body.session_id is None:
+                waits.close_session(session)
+
+        session = await self._driver.call_core(update_session)
+        reply = WaitReply(session.start_time, 0, {})
+        if body.timeout_s is not None:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(has_changes.wait(), body.timeout_s)
+            await self._driver.call_core(take_updates)
+        return create_json_response(reply)
 
     async def _predict_reference(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
@@ -160,45 +172,26 @@ class LedgerApi:
 
     async def _get_object(self, request: web.Request) -> web.Response:
         key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
-        relies_on_id = "wait" in request.query and "compares_digests" not in request.query
-        start_time, is_confirmed = time.monotonic(), not relies_on_id
-
-        def confirm_state(core: LedgerCore) -> bool:
-            nonlocal is_confirmed
-            is_confirmed = is_confirmed or not core.ingest or core.ingest.has_majority_state(key, start_time)
-            return is_confirmed
-
         if (wait := request.query.get("wait")) is not None:
             if wait not in list(Milestone):
                 raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
+            if "compares_digests" not in request.query:
+                raise InvalidInputError(
+                    f"a wait that names only {key} may describe another exposure: post the "
+                    f"plan's submission_id to {WAITS_PATH}, and compare the digests of the reply"
+                )
             await self._driver.wait_until(
-                lambda core: ledger_status.has_reached(core, key, Milestone(wait)) and confirm_state(core),
+                lambda core: core.milestones.has_reached(key, Milestone(wait)),
                 MAX_WAIT_S if timeout_s is None else timeout_s,
             )
-        if not is_confirmed:  # `timeout_s` may be shorter than the interval of a sibling's heartbeats.
-            await self._driver.wait_until(
-                lambda core: confirm_state(core) or not core.manifests.list_sequences(key), _SIBLING_TIMEOUT_S
+        requires_complete = "requires_complete" in request.query
+        status = await self._driver.call_core(
+            lambda core, now: ledger_status.get_object_status(
+                core, key, now, requires_complete=requires_complete
             )
-
-        def get_status(core: LedgerCore, now: float) -> tuple[ObjectStatus, bool]:
-            requires_complete = "requires_complete" in request.query
-            status = ledger_status.get_object_status(core, key, now, requires_complete=requires_complete)
-            if status.milestones and not confirm_state(core):
-                raise RetryableError(
-                    f"no other summit ledger has confirmed the state of {key}: repeat the wait, or wait with "
-                    "compares_digests=1"
-                )
-            return status, relies_on_id and bool(status.milestones) and ledger_status.is_wait_ambiguous(
-                core, key
-            )
-
-        status, is_ambiguous = await self._driver.call_core(get_status)
-        if is_ambiguous:
-            await asyncio.sleep(_AMBIGUOUS_WAIT_DELAY_S)
-            raise RetryableError(
-                f"{key} has had several exposures: wait with compares_digests=1, then repeat the declaration "
-                "and compare its digests, as clients do from release 0.6.0"
-            )
+        )
+        # A client of release 0.6.0 then accepts the milestones only for files that it has compared.
+        status.has_other_exposures |= wait is not None
         return create_json_response(status)
 
     async def _list_objects(self, request: web.Request) -> web.StreamResponse:

@@ -91,7 +91,7 @@ class LedgerLister:
     ) -> tuple[object, ...]:
         snapshot, summaries = await self._driver.call_core(
             lambda core, now: (
-                status.take_snapshot(core),
+                core.milestones.take_snapshot(),
                 status.list_stalled_objects(core, kind, since, until),
             )
         )

@@ -95,11 +95,6 @@ class RelayApi:
         start = FileStart(request.headers.get(TICKET_HEADER, ""), size, digest)
         async with self._store.memory.reserve_transfer(compute_upload_memory(size)):
             await self.store_file(start, _read_parts(request.content, size), lambda: start.digest)
-        ticket = decode_ticket(start.ticket)
-        file = _identify_file(ticket, size, digest)
-        await self._get_uploads().confirmations.confirm_upload(
-            ticket.submission_id, file, needs_majority=ticket.needs_majority
-        )
         return web.Response(status=204)
 
     async def store_file(

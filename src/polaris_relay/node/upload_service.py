@@ -14,7 +14,6 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.node.migration import find_unlogged_files
-from polaris_relay.node.upload_confirmations import UploadConfirmations
 from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     DeclarationReport,
@@ -61,7 +60,6 @@ class UploadService:
         self._running_requests: set[tuple[str, Message]] = set()
         self._failing_objects: TTLCache[ObjectKey, None] = TTLCache(_MAX_FAILING_OBJECTS, _WRITE_ERROR_TTL_S)
         self._tasks = TaskSet()
-        self.confirmations = UploadConfirmations(config, node.site, send)
 
     async def close(self) -> None:
         await self._tasks.close()
@@ -89,7 +87,6 @@ class UploadService:
 
     def handle_message(self, envelope: Envelope) -> None:
         ledger, message = envelope.source, envelope.message
-        self.confirmations.handle_message(ledger, message)
         is_request = isinstance(message, UploadQuery | DeclarationQuery | ObjectClosed)
         if is_request and ledger in self._ledgers and (ledger, message) not in self._running_requests:
             self._running_requests.add((ledger, message))

@@ -17,8 +17,6 @@ class UploadQuery(Message, frozen=True):
     """Files that the image was sealed without. The relay looks for them among its unlogged files."""
     declarations: tuple[tuple[bytes, bytes], ...] = ()
     """The ID and the record of each open submission. The relay stores the first record of each ID."""
-    confirms_uploads: bool = False
-    """Set with `declarations` by a ledger that answers `UploadReport.request_id`."""
 
 
 class ObjectClosed(Message, frozen=True):
@@ -55,20 +53,6 @@ class UploadReport(Message, frozen=True):
     unlogged_files: tuple[UnloggedFile, ...] = ()
     has_write_errors: bool = False
     """An upload of this object has just failed with an I/O error, so its camera has not stalled."""
-    request_id: bytes = b""
-    """If set, the report lists one file, and is repeated until the ledger sends an UploadConfirmation."""
-
-
-class UploadConfirmation(Message, frozen=True):
-    """Summit ledger to a relay: what has become of the file of an UploadReport."""
-
-    request_id: bytes
-    is_recorded: bool
-    """The file is sealed, or belongs to a submission that lacks other files and can still be sealed."""
-    is_conflict: bool = False
-    """The ID finally names other bytes."""
-    is_contested: bool = False
-    """Another submission is sealed, or may be sealed first. Overrides `is_recorded` of any other ledger."""
 
 
 class SubmissionUpdate(Message, frozen=True):

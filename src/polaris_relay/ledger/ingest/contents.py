@@ -6,13 +6,13 @@ from dataclasses import dataclass, replace
 from msgspec import structs
 
 from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.ingest import keyed_files
+from polaris_relay.ledger.ingest.stored_grouping import CameraManifest, find_completion, joins_manifests
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.references.order import find_refused_references
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import (
     AmendingManifest,
-    Contention,
-    Exposure,
     FileEntry,
     ImageManifest,
     LateFilesManifest,
@@ -23,12 +23,8 @@ from polaris_relay.model.manifest import (
 )
 from polaris_relay.model.rival_ids import is_rival_id
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.submissions import get_provenance, is_same_submission
 from polaris_relay.model.unnamed_files import fit_placeholders
-
-MAX_READOUT_DIFFERENCE_S = 10.0
-"""Exceeds the difference between the clocks of one camera's hosts, and is less than its cadence."""
-
-_CameraManifest = ImageManifest | LateFilesManifest
 
 
 def _get_replaced_sequences(manifest: Manifest) -> tuple[SequenceNumber, ...]:
@@ -42,7 +38,7 @@ class ObjectContents:
     manifests: list[Manifest]
     """The manifests of one exposure. The first describes the object, and is no AmendingManifest."""
     entries: dict[str, FileEntry]
-    """By file name."""
+    """By label, which is the file name unless the image is keyed. See `keyed_files.get_label`."""
     missing_names: frozenset[str]
     """Declared files that no manifest lists and that are not abandoned."""
     abandoned_names: frozenset[str]
@@ -72,6 +68,25 @@ class ObjectContents:
         return self.missing_names | self.abandoned_names
 
     @property
+    def is_keyed(self) -> bool:
+        return self.is_sealed and self.manifests[0].exposure.key is not None
+
+    @property
+    def files(self) -> set[FileKey]:
+        return {entry.file for entry in self.entries.values()}
+
+    def list_provenances(self) -> list[Provenance]:
+        """Each has a `submission_id`. Equal fingerprints can join manifests that have different ones."""
+        return [get_provenance(item) for item in self.manifests if isinstance(item, SubmittedManifest)]
+
+    def find_exposure(self, submission_id: bytes) -> "ObjectContents | None":
+        """Return these contents or the complete rival in them that was sealed from `submission_id`."""
+        for exposure in (self, *self.list_complete_rivals()):
+            if any(item.submission_id == submission_id for item in exposure.list_provenances()):
+                return exposure
+        return None
+
+    @property
     def provenance(self) -> Provenance | None:
         return next((item.provenance for item in self.manifests if isinstance(item, SubmittedManifest)), None)
 
@@ -85,20 +100,13 @@ class ObjectContents:
     def replaced_sequences(self) -> set[SequenceNumber]:
         return {sequence for item in self.manifests for sequence in _get_replaced_sequences(item)}
 
-    @property
-    def contention(self) -> Contention:
-        """The highest that a manifest of any exposure has recorded."""
-        known = (item for item in (*self.manifests, *self.rivals) if isinstance(item, SubmittedManifest))
-        levels = (item.contention for item in known if isinstance(item.contention, Contention))
-        return max(levels, default=Contention.NONE)
-
     def list_complete_rivals(self) -> list["ObjectContents"]:
-        """Return each other image in `rivals` that has had all its files, and so may have been held."""
+        """Return each other image in `rivals` that is keyed or has had all its files, and so may be held."""
         exposures, rival = [], self
         while (rival := _merge_manifests(rival.rivals, None)).is_sealed:
-            stages = [item for item in rival.manifests if isinstance(item, _CameraManifest)]
+            stages = [item for item in rival.manifests if isinstance(item, CameraManifest)]
             was_complete = any(len(item.missing_files) == len(item.abandoned_files) for item in stages)
-            if stages and (was_complete or not rival.missing_names):
+            if stages and (was_complete or rival.is_keyed or not rival.missing_names):
                 exposures.append(rival)
         return exposures
 
@@ -118,97 +126,21 @@ def find_conflict(entries: dict[str, FileEntry], files: Iterable[FileKey]) -> Fi
     return next((file for file in files if file.name in entries and entries[file.name].file != file), None)
 
 
-def is_retake(
-    provenance: Provenance, exposure: Exposure, earlier: Provenance | None, earlier_exposure: Exposure
-) -> bool:
-    """Return whether a declaration of every file has an `exposure` that contradicts `earlier_exposure`.
-
-    Equal fingerprints take precedence, and so does the client's statement that the image is the same.
-    """
-    if provenance.adds_files or provenance.is_resubmission or provenance.has_equal_files(earlier):
-        return False
-    if earlier and provenance.declared_count < earlier.declared_count:
-        return False
-    is_simultaneous = abs(exposure.readout_time - earlier_exposure.readout_time) <= MAX_READOUT_DIFFERENCE_S
-    return not is_simultaneous or exposure.has_other_labels(earlier_exposure)
+def _has_submission_id(manifest: Manifest) -> bool:
+    provenance = manifest.provenance if isinstance(manifest, SubmittedManifest) else None
+    return provenance is not None and bool(provenance.submission_id)
 
 
-def _is_continuation(manifest: _CameraManifest, earlier: _CameraManifest) -> bool:
-    """Return whether `manifest`, which has no science file in common with `earlier`, adds files to it."""
-    provenance, is_late = manifest.provenance, isinstance(manifest, LateFilesManifest)
-    is_declared = not {entry.file.name for entry in manifest.entries}.isdisjoint(earlier.missing_files)
-    if provenance is None:
-        # Release 0.4 did not record `adds_files`. A file without a detector header may be a renamed copy.
-        has_unnamed_detector = any(entry.detector == entry.file.name for entry in manifest.entries)
-        return is_declared or is_late or (earlier.provenance is None and not has_unnamed_detector)
-    if manifest.exposure.has_other_labels(earlier.exposure):  # As in `identity.can_join`.
-        provenance = structs.replace(provenance, is_resubmission=False)
-    if earlier.provenance and is_retake(provenance, manifest.exposure, earlier.provenance, earlier.exposure):
-        return False
-    if provenance.adds_files or (is_late and provenance == earlier.provenance):
-        return True
-    return is_declared and provenance.continues(earlier.provenance)
-
-
-def _is_duplicate(manifest: _CameraManifest, other: _CameraManifest) -> bool:
-    """Return whether two ledgers sealed one submission. Two exposures can have equal sidecars."""
-    files, other_files = ({entry.file for entry in item.entries} for item in (manifest, other))
-    return files == other_files and manifest.provenance == other.provenance
-
-
-def _amends_any(manifest: Manifest, manifests: list[Manifest]) -> bool:
-    """Return whether `manifest` lists late files, with the exposure and provenance of one of `manifests`."""
-    return isinstance(manifest, LateFilesManifest) and any(
-        isinstance(item, ImageManifest)
-        and (item.exposure, item.provenance) == (manifest.exposure, manifest.provenance)
-        for item in manifests
+def _belongs_with(manifest: CameraManifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
+    """Return whether `manifest` is of the submission of `manifests`, whose files are `entries`."""
+    provenance = get_provenance(manifest)
+    others = [get_provenance(item) for item in manifests if isinstance(item, SubmittedManifest)]
+    has_equal_science_file = any(entry.detector and entry.file.name in entries for entry in manifest.entries)
+    return is_same_submission(provenance, others) or (
+        has_equal_science_file
+        and manifest.exposure.key is None
+        and not any(map(provenance.has_other_files, others))
     )
-
-
-def _is_same_exposure(manifest: Manifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
-    """Return whether `manifest` belongs with `manifests`, whose files are `entries`."""
-    if find_conflict(entries, (entry.file for entry in manifest.entries)):
-        return False
-    if not manifests or not isinstance(manifest, _CameraManifest):
-        return True
-    if any(entry.detector and entry.file.name in entries for entry in manifest.entries):
-        return True
-    detectors = {(entry.detector, entry.header_names) for entry in entries.values() if entry.detector}
-    if any((entry.detector, entry.header_names) in detectors for entry in manifest.entries):
-        return False  # An exposure has each detector once.
-
-    def completes_subset(other: _CameraManifest) -> bool:
-        # A subset without a science file fits several exposures, so only the first of them joins it.
-        is_distinctive = not detectors or any(entry.detector for entry in other.entries)
-        return isinstance(other, ImageManifest) and is_distinctive and _is_continuation(other, manifest)
-
-    return any(
-        _is_duplicate(manifest, other) or _is_continuation(manifest, other) or completes_subset(other)
-        for other in manifests
-        if isinstance(other, _CameraManifest)
-    )
-
-
-def _find_completion(
-    manifests: list[Manifest], entries: dict[str, FileEntry], rivals: list[Manifest]
-) -> Manifest | None:
-    """Return the rival that has every file of an image which is sealed with only sidecars.
-
-    A summit that knew the image would have let it join. Late files of the first camera take precedence.
-    """
-    first = next(iter(manifests), None)
-    if not rivals or not isinstance(first, ImageManifest) or any(e.detector for e in entries.values()):
-        return None
-    for rival in (item for item in rivals if isinstance(item, ImageManifest) and first.missing_files):
-        files = {entry.file.name: entry.file for entry in rival.entries}
-        if (
-            fit_placeholders({*first.missing_files, *entries, *files}) == files.keys()
-            and not find_conflict(entries, files.values())
-            and not (rival.provenance and rival.provenance.has_other_files(first.provenance))
-            and not rival.exposure.has_other_labels(first.exposure)
-        ):
-            return rival
-    return None
 
 
 def _omit_dropped_files(known: list[Manifest]) -> list[Manifest]:
@@ -241,18 +173,27 @@ def _merge_manifests(known: list[Manifest], committed_sequence: SequenceNumber |
     rivals: list[Manifest] = []
     entries: dict[str, FileEntry] = {}
     for manifest in candidates:
-        amends_rival = _amends_any(manifest, rivals) and not _amends_any(manifest, manifests)
-        if not amends_rival and _is_same_exposure(manifest, manifests, entries):
-            manifests.append(manifest)
-            entries = {entry.file.name: entry for entry in manifest.entries} | entries
+        if find_conflict(entries, (entry.file for entry in manifest.entries)):
+            is_member = False
+        elif not manifests or not isinstance(manifest, CameraManifest):
+            is_member = True
+        elif _has_submission_id(manifest) or manifests[0].exposure.key is not None:
+            is_member = _belongs_with(manifest, manifests, entries)
         else:
-            rivals.append(manifest)
-    if whole := _find_completion(manifests, entries, rivals):
+            is_member = joins_manifests(manifest, manifests, entries, rivals)
+        (manifests if is_member else rivals).append(manifest)
+        for entry in manifest.entries if is_member else ():
+            entries.setdefault(keyed_files.get_label(entry.file, manifests[0].exposure), entry)
+    if manifests and not _has_submission_id(manifests[0]) and (whole := find_completion(manifests, rivals)):
         rest = _merge_manifests(rivals, whole.sequence)
         manifests, entries, rivals = manifests + rest.manifests, rest.entries | entries, rest.rivals
-    partial = [manifest for manifest in manifests if isinstance(manifest, _CameraManifest)]
-    declared_names = fit_placeholders({name for m in partial for name in m.missing_files} | entries.keys())
-    absent_names = declared_names.difference(entries)
+    partial = [manifest for manifest in manifests if isinstance(manifest, CameraManifest)]
+    missing_names, present = {name for m in partial for name in m.missing_files}, set(entries)
+    if manifests and manifests[0].exposure.key is not None:
+        entries = dict(zip(entries, keyed_files.classify_entries(entries.values()), strict=True))
+        missing_names -= {entry.file.name for entry in entries.values()}
+        present = keyed_files.list_counted_labels(entries.values())
+    absent_names = fit_placeholders(missing_names | present) - present
     abandoned_names = absent_names & {name for m in partial for name in m.abandoned_files}
     has_batch = bool(manifests) and manifests[0].sequence == committed_sequence
     return ObjectContents(
@@ -282,6 +223,10 @@ class ContentsIndex:
     def single_manifests(self) -> SequenceSet:
         """Every sequence number for which `has_single_complete_manifest` is true."""
         return self._context.sets.examined - self._context.sets.needing_manifest_merge
+
+    def list_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
+        """Return the manifests of every exposure with the ID."""
+        return self._manifests.list_sequences(key)
 
     def get_contents(self, key: ObjectKey) -> ObjectContents:
         return self.merge_manifests(key, self._find_committed(key.object_id))
@@ -318,7 +263,7 @@ class ContentsIndex:
     def _find_dropped_files(self, contents: ObjectContents) -> frozenset[FileKey]:
         replaced = filter(None, map(self._manifests.get_manifest, contents.replaced_sequences))
         files = frozenset(entry.file for item in replaced for entry in item.entries)
-        return files and files - {entry.file for entry in contents.entries.values()}
+        return files and files - contents.files
 
     def find_rival_id(self, rival: ObjectContents) -> str | None:
         """Return the committed rival image of `rival`, which is from `list_complete_rivals`."""

@@ -11,15 +11,15 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 import msgspec
-from cachetools import FIFOCache
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
-from polaris_relay.ledger.ingest.contention import compute_contention
-from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents, find_conflict
+from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
-from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Contention, scale_retry_interval
+from polaris_relay.ledger.ingest.timers import Timers
+from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.model.manifest import scale_retry_interval
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     ObjectClosed,
@@ -34,6 +34,8 @@ _SUBMISSION_PREFIX = "submission/"
 _MIN_QUERY_INTERVAL_S = 0.5
 _MAX_QUERY_INTERVAL_S = 5.0
 _QUERY_INTERVAL_PER_IDLE_S = 0.125
+_UPDATE_DELAY_S = 0.1
+"""The declarations of a keyed image within this time share one write and one message to each node."""
 
 
 @dataclass(eq=False)
@@ -47,19 +49,13 @@ class OpenObject:
     """By submission ID, oldest first."""
     files_by_relay: dict[str, set[FileKey]] = field(default_factory=dict)
     """The current report of each answering relay."""
-    replicated_ids: set[tuple[bytes, bool]] = field(default_factory=set)
-    """The ID and `is_single_host` of each submission that a sibling has stored."""
     has_report: bool = False
     """Whether a relay has answered a query of this process."""
-    query_time: float = -math.inf
-    """When the relays were last queried."""
     declaration_time: float = -math.inf
     """When a client last opened a submission at this process."""
     is_known_to_active: bool = False
     """Whether the active replica has sent an update of the object, which follows those of earlier ones."""
     has_unsaved_changes: bool = False
-    check_time: float = -math.inf
-    """When the sealer next decides whether to seal."""
     due_time: float | None = None
     """Since when a manifest has been due."""
 
@@ -81,6 +77,9 @@ class OpenObject:
     def find_leading_submission(self) -> Submission | None:
         return next(iter(self.list_extending_submissions()), None)
 
+    def find_submission(self, submission_id: bytes) -> Submission | None:
+        return next((item for item in self.submissions.values() if item.has_id(submission_id)), None)
+
     def inherit_sealed_files(self) -> None:
         """Add the sealed files to each submission of the same exposure, and remove the dropped ones."""
         if not self.contents.is_sealed:
@@ -88,9 +87,9 @@ class OpenObject:
         sealed = convert_contents(self.contents)
         for item in self.submissions.values():
             for file in self.contents.dropped_files:
-                if item.files.get(file.name) == file and self.is_dropped(file):
-                    del item.files[file.name]
-            if item.is_same_exposure(sealed):
+                if item.files.get(item.get_label(file)) == file and self.is_dropped(file):
+                    del item.files[item.get_label(file)]
+            if item.can_inherit(self.contents):
                 item.assignments |= sealed.assignments
                 item.files |= sealed.files
 
@@ -100,28 +99,7 @@ class OpenObject:
             file in files for files in self.files_by_relay.values()
         )
 
-    def find_contention(self) -> Contention:
-        """Before an image is sealed, a file outside its submissions shows one that only a sibling knows."""
-        submissions = self.submissions.values()
-        if self.key.kind is ObjectKind.IMAGE and not self.contents.is_sealed:
-            known_files = {file for item in submissions for file in item.files.values()}
-            if not all(files <= known_files for files in self.files_by_relay.values()):
-                return Contention.MULTI_HOST
-        return compute_contention(submissions, self.find_leading_submission(), self.contents)
-
-    def has_unrecorded_contention(self) -> bool:
-        """Whether the replica that sealed the image did not know a submission that has lost."""
-        is_sealed_image = self.key.kind is ObjectKind.IMAGE and self.contents.is_sealed
-        return (
-            is_sealed_image
-            and self.key == self.storage_key
-            and self.find_contention() > self.contents.contention
-        )
-
     def needs_manifest(self) -> bool:
-        return self.has_unsealed_files() or self.has_unrecorded_contention()
-
-    def has_unsealed_files(self) -> bool:
         """Whether the object lacks a declared file, or a submission that can be sealed declares another."""
         names = self.contents.entries.keys()
         has_additions = any(item.assignments.keys() > names for item in self.list_extending_submissions())
@@ -136,22 +114,19 @@ class OpenObject:
         if len(item.files) > len(contents.entries) or not self.has_report:
             return True
         known_names = contents.entries.keys() | contents.abandoned_names | item.abandoned_names
-        return not item.assignments.keys() <= known_names
+        return not item.is_keyed and not item.assignments.keys() <= known_names
 
     def is_fully_recorded(self) -> bool:
         """Whether the manifests already list every name, file and abandonment of the submissions."""
         contents = self.contents
-        if not contents.is_sealed or self.has_unrecorded_contention():
+        if not contents.is_sealed:
             return False
         return all(
             item.files.keys() <= contents.entries.keys()
-            and item.assignments.keys() <= contents.entries.keys() | contents.absent_names
+            and (item.is_keyed or item.assignments.keys() <= contents.entries.keys() | contents.absent_names)
             and item.abandoned_names.isdisjoint(contents.missing_names)
             for item in self.list_extending_submissions()
         )
-
-    def record_progress(self, now: float) -> None:
-        self.progress_time, self.check_time, self.has_unsaved_changes = now, now, True
 
 
 def _get_state_key(submission: Submission) -> str:
@@ -169,10 +144,13 @@ class OpenObjects:
         self.objects: dict[ObjectKey, OpenObject] = {}
         self._rival_images: dict[ObjectKey, OpenObject] = {}
         """Those of `objects` whose files are stored under another key."""
-        self.conflicts: FIFOCache[tuple[ObjectKey, bytes], Submission] = FIFOCache(MAX_OPEN_OBJECTS)
-        """By object and declaration digest, each recent submission that lost, with one conflicting file."""
-        self.sealed_submissions: FIFOCache[tuple[ObjectKey, bytes], None] = FIFOCache(MAX_OPEN_OBJECTS)
-        """The object and the ID of each recently closed submission whose files are all sealed."""
+        self.checks = Timers[OpenObject]()
+        """When the sealer next decides whether to seal each object."""
+        self._queries = Timers[OpenObject]()
+        self._changed_objects: set[OpenObject] = set()
+        self._extended_sequences: dict[OpenObject, list[SequenceNumber]] = {}
+        """The manifests of each object with pending additions, unless it is in `_changed_objects`."""
+        self._extended: SequenceSet | None = None
         self._unanswered_since: dict[str, float] = {}
         """For each relay that has not sent its DeclarationReport, when it was first asked."""
         self._recovered_relays: set[str] = set()
@@ -195,8 +173,38 @@ class OpenObjects:
             self._rival_images[key] = open_object
         open_object.inherit_sealed_files()
         self._context.catalog.put_state(_get_state_key(submission), msgspec.msgpack.encode(submission))
-        open_object.query_time = open_object.check_time = -math.inf
+        self._queries.schedule_item(open_object, -math.inf)
+        self._record_change(open_object)
         return open_object
+
+    def find_leading_submission(self, key: ObjectKey) -> Submission | None:
+        """Return the most advanced submission of `key`, if the object is waiting for files."""
+        open_object = self.objects.get(key)
+        return open_object.find_leading_submission() if open_object else None
+
+    def record_progress(self, open_object: OpenObject, now: float) -> None:
+        open_object.progress_time, open_object.has_unsaved_changes = now, True
+        self._record_change(open_object)
+
+    def request_query(self, open_object: OpenObject, now: float) -> None:
+        self._queries.schedule_item(open_object, now + _UPDATE_DELAY_S)
+
+    def _record_change(self, open_object: OpenObject) -> None:
+        self.checks.schedule_item(open_object, -math.inf)
+        self._changed_objects.add(open_object)
+
+    def find_extended_manifests(self) -> SequenceSet:
+        """Return the manifests of the objects with pending additions. Only changed objects are examined."""
+        while self._changed_objects:
+            open_object = self._changed_objects.pop()
+            if open_object.has_pending_additions():
+                self._extended_sequences[open_object], self._extended = open_object.contents.sequences, None
+            elif self._extended_sequences.pop(open_object, None):
+                self._extended = None
+        if self._extended is None:
+            sequences = self._extended_sequences.values()
+            self._extended = SequenceSet.from_numbers(item for items in sequences for item in items)
+        return self._extended
 
     def list_objects(self, storage_key: ObjectKey) -> list[OpenObject]:
         """Return the open objects whose files are stored under `storage_key`."""
@@ -210,12 +218,11 @@ class OpenObjects:
             self._context.outbox.send(relay, ObjectClosed(open_object.storage_key))
         for submission in open_object.submissions.values():
             self._context.catalog.delete_state(_get_state_key(submission))
-            if file := find_conflict(open_object.contents.entries, submission.files.values()):
-                self.conflicts[open_object.key, submission.declaration_digest] = msgspec.structs.replace(
-                    submission, assignments={}, files={file.name: submission.files[file.name]}
-                )
-            elif submission.files and submission.files.keys() == open_object.contents.entries.keys():
-                self.sealed_submissions[open_object.storage_key, submission.submission_id] = None
+        self.checks.cancel_item(open_object)
+        self._queries.cancel_item(open_object)
+        self._changed_objects.discard(open_object)
+        if self._extended_sequences.pop(open_object, None):
+            self._extended = None
 
     def close_idle_object(self) -> bool:
         """Close the least recently active object whose manifests hold all of its progress, if there is one.
@@ -235,7 +242,8 @@ class OpenObjects:
         contents = self._contents.get_contents(key)
         if contents.sequences == open_object.contents.sequences:
             return False
-        open_object.contents, open_object.check_time, open_object.due_time = contents, -math.inf, None
+        open_object.contents, open_object.due_time = contents, None
+        self._record_change(open_object)
         open_object.inherit_sealed_files()
         if not open_object.needs_manifest():
             self.close_object(open_object)
@@ -250,6 +258,7 @@ class OpenObjects:
             open_object.progress_time = now
         if report.is_complete:
             open_object.files_by_relay[relay], open_object.has_report = set(), True
+            self._changed_objects.add(open_object)
         for submission_id, files in report.files_by_submission.items():
             open_object.files_by_relay.setdefault(relay, set()).update(files)
             if submission := open_object.submissions.get(submission_id):
@@ -267,17 +276,20 @@ class OpenObjects:
     ) -> None:
         open_object = self.objects.get(received.object_key)
         if open_object and (submission := open_object.submissions.get(received.submission_id)):
-            submission.assignments = received.assignments | submission.assignments
+            if not received.assignments.keys() <= submission.assignments.keys():
+                submission.assignments = received.assignments | submission.assignments
+                submission.file_count = submission.file_count or received.file_count
+                open_object.has_unsaved_changes = True
+                self._record_change(open_object)
+                self.request_query(open_object, now)  # A relay may have reported such a file already.
             self._add_files(open_object, submission, received.files.values(), now)
             if submission.is_single_host and not received.is_single_host:
                 submission.is_single_host, open_object.has_unsaved_changes = False, True
             if received.abandoned_names - submission.abandoned_names:
                 submission.abandoned_names |= received.abandoned_names
-                open_object.record_progress(now)
+                self.record_progress(open_object, now)
         elif update.idle_s < self._context.config.settings.seal_timeout_s:
             self._adopt_submission(received, sent_time - update.idle_s)
-        if open_object := self.objects.get(received.object_key):
-            open_object.replicated_ids.add((received.submission_id, received.is_single_host))
 
     def recover_submissions(self, relay: str, records: list[bytes], now: float) -> None:
         """Open the submissions that `relay` has stored and that this ledger does not know."""
@@ -287,8 +299,6 @@ class OpenObjects:
             stored = msgspec.msgpack.decode(record, type=Submission)
             open_object = self.objects.get(stored.object_key)
             if open_object is None or stored.submission_id not in open_object.submissions:
-                # A relay keeps only the first record, so other hosts may have joined an unsealed object.
-                stored.is_single_host &= self._contents.get_contents(stored.object_key).is_sealed
                 self._adopt_submission(stored, now)
             if stored.object_key not in self.objects:
                 self._context.outbox.send(relay, ObjectClosed(stored.storage_key))
@@ -300,12 +310,11 @@ class OpenObjects:
         return [
             key
             for key, item in self.objects.items()
-            if relay not in item.files_by_relay
-            or any(file.name not in item.contents.entries for file in item.files_by_relay[relay])
+            if relay not in item.files_by_relay or not item.files_by_relay[relay] <= item.contents.files
         ]
 
     def has_recovered(self, now: float) -> bool:
-        """Whether the relays that answer have sent their declarations. One of release 0.4 never does."""
+        """Whether the relays that answer have sent their declarations."""
         timeout_s, relays = self._context.config.settings.link_timeout_s, self._holdings.reports
         return bool(self._recovered_relays or self._unanswered_since) and all(
             relay in self._recovered_relays or now > self._unanswered_since.get(relay, now) + timeout_s
@@ -326,23 +335,26 @@ class OpenObjects:
         self._query_declarations(now)
         live_peers = self._context.view.live_peers
         has_new_peer, self._live_peers = bool(live_peers - self._live_peers), live_peers
-        for open_object in self.objects.values():
-            idle_s = now - open_object.progress_time
-            file_count = max(len(submission.assignments) for submission in open_object.submissions.values())
-            interval_s = min(
-                _MIN_QUERY_INTERVAL_S + idle_s * _QUERY_INTERVAL_PER_IDLE_S, _MAX_QUERY_INTERVAL_S
-            )
-            if has_new_peer or now >= open_object.query_time + scale_retry_interval(interval_s, file_count):
-                self.send_query(open_object, now)
+        due_objects = self._queries.take_due_items(now)
+        for open_object in self.objects.values() if has_new_peer else due_objects:
+            self.send_query(open_object, now)
 
     def send_query(self, open_object: OpenObject, now: float) -> None:
-        open_object.query_time = now
+        idle_s = now - open_object.progress_time
+        file_count = max(len(submission.assignments) for submission in open_object.submissions.values())
+        interval_s = min(_MIN_QUERY_INTERVAL_S + idle_s * _QUERY_INTERVAL_PER_IDLE_S, _MAX_QUERY_INTERVAL_S)
+        if idle_s > _MIN_QUERY_INTERVAL_S and not any(
+            item.files for item in open_object.submissions.values()
+        ):
+            interval_s = (
+                _MAX_QUERY_INTERVAL_S if open_object.has_report else interval_s
+            )  # Its client is queued.
+        self._queries.cancel_item(open_object)
+        self._queries.schedule_item(open_object, now + scale_retry_interval(interval_s, file_count))
         records = {key: msgspec.msgpack.encode(item) for key, item in open_object.submissions.items()}
         for relay in self._relays:
             if relay in self._context.view.live_peers:
-                query = UploadQuery(
-                    open_object.storage_key, (), tuple(records.items()), confirms_uploads=True
-                )
+                query = UploadQuery(open_object.storage_key, (), tuple(records.items()))
                 self._context.outbox.send(relay, query)
             else:
                 open_object.files_by_relay.pop(relay, None)
@@ -367,7 +379,11 @@ class OpenObjects:
         self, open_object: OpenObject, submission: Submission, files: Iterable[FileKey], now: float
     ) -> None:
         for file in files:
-            is_new = file.name in submission.assignments and file.name not in submission.files
-            if is_new and not open_object.is_dropped(file):
-                submission.files[file.name] = file
-                open_object.record_progress(now)
+            label = submission.get_label(file)
+            if (
+                label in submission.assignments
+                and label not in submission.files
+                and not open_object.is_dropped(file)
+            ):
+                submission.files[label] = file
+                self.record_progress(open_object, now)

@@ -22,6 +22,7 @@ import msgspec
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
 from polaris_relay.fits.keywords import DETECTOR_KEYWORDS, DETECTOR_RANGE_SEPARATOR
 from polaris_relay.model.api import Declaration, DeclaredFile
+from polaris_relay.model.file_origin import FileOrigin
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, HeaderKeywords, HeaderNames, ReferenceManifest
 
@@ -38,10 +39,12 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     reference: FileKey | None
     header_names: HeaderNames = ()
     header_keywords: HeaderKeywords = ()
+    origin: FileOrigin | None = None
 
     @classmethod
     def from_entry(cls, entry: FileEntry) -> "Assignment":
-        return cls(**{name: getattr(entry, name) for name in cls.__struct_fields__})
+        assignment = cls(**{name: getattr(entry, name) for name in cls.__struct_fields__})
+        return msgspec.structs.replace(assignment, detector=entry.detector or entry.archived_detector)
 
     def create_entry(self, file: FileKey) -> FileEntry:
         return FileEntry(file, **msgspec.structs.asdict(self))
@@ -213,7 +216,9 @@ def assign_files(
     if ignored_detectors and declaration.object_key.kind is ObjectKind.IMAGE:
         ignored = _find_ignored_files(science, others, _ReferenceIndex(reference, False), ignored_detectors)
         science = [file for file in science if file.name not in ignored]
-    pairs = _pair_files(science, others, _ReferenceIndex(reference, len(science) + len(others) == 1))
+    expected_count = declaration.file_count if declaration.exposure.key is not None else None
+    is_lone_image = max(len(science) + len(others), expected_count or 0) == 1
+    pairs = _pair_files(science, others, _ReferenceIndex(reference, is_lone_image))
     science_names = {file.name for file in (*science, *others)}
     names = sorted([*assignments, *new_files], key=lambda name: (name not in science_names, name))
     for placement_index, name in enumerate(

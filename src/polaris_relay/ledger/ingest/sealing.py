@@ -3,7 +3,6 @@
 Invariants:
 - A manifest lists the files of one submission, which also has every file that was sealed before.
 - Any replica may seal. They take turns only to avoid duplicate manifests, which are harmless.
-- A rival's late files, and a copy of a rival, are sealed only by a replica that has a sibling's manifests.
 - An image is sealed without a declared file only if that is abandoned, or if its camera has stopped and the
   deadline is near or `seal_timeout_s` has passed. Only the relays' reports show that a camera has stopped.
   No time counts in which the summit cannot take files, or is taking those of an earlier image.
@@ -12,34 +11,29 @@ Invariants:
 
 import logging
 import math
-from collections.abc import Callable
 from weakref import WeakKeyDictionary
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.custody.relay.slow_uploads import STALL_TIMEOUT_S as STALL_TIMEOUT_S
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
-from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
+from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
-from polaris_relay.ledger.ingest.submission import Submission, convert_contents, list_absent_names
+from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.references.order import list_replaced_ids, list_versions
 from polaris_relay.ledger.sequences import SequenceAllocator
-from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.manifest import (
     ImageManifest,
     LateFilesManifest,
     Manifest,
-    Readout,
     ReferenceManifest,
-    ReferenceSelection,
 )
 from polaris_relay.model.partner import decode_incarnations, decode_partner
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
 
 logger = logging.getLogger(__name__)
 
@@ -51,29 +45,8 @@ _RANK_OFFSET_S = TAKEOVER_DELAY_S / 4
 _CATCH_UP_TURN_COUNT = 4
 """Further delays for a replica that is still fetching manifests, one of which may be of the same object."""
 _CHECK_INTERVAL_S = 0.25
-_EMPTY_CHECK_INTERVAL_S = 4.0
-"""For an object without files, which can only time out. Its first file makes the check due at once."""
-
-
-def _get_labels(submission: Submission) -> tuple[object, ...]:
-    """Return what the camera has stated about how to process the files."""
-    exposure, is_named = submission.exposure, submission.reference_selection is ReferenceSelection.NAMED
-    return exposure.field, exposure.band, exposure.is_calibration, is_named and submission.reference_id
-
-
-def _list_equal_readouts(open_object: OpenObject, sealed: Submission) -> tuple[Readout, ...]:
-    """Return the declarations with another readout time that have every file of `sealed`, and no other."""
-    contents = open_object.contents
-    exposure = contents.manifests[0].exposure if contents.is_sealed else sealed.exposure
-    if not any(sealed.assignments[name].detector for name in sealed.files):
-        return ()  # Two exposures can have equal sidecars.
-    return tuple(
-        (item.provenance.camera_id, item.exposure.readout_time)
-        for item in open_object.submissions.values()
-        if item.provenance and item.provenance.camera_id and not item.is_single_host
-        if item.exposure != exposure and item.exposure.has_equal_labels(exposure)
-        if item.files == sealed.files and item.assignments.keys() == sealed.assignments.keys()
-    )
+_IDLE_CHECK_INTERVAL_S = 4.0
+"""For an object with nothing to seal, which can only time out. A new file makes the check due at once."""
 
 
 class Sealer:
@@ -84,31 +57,22 @@ class Sealer:
         holdings: SiteHoldings,
         images: ImageTracker,
         offers: ManifestOffers,
-        contents: ContentsIndex,
         open_objects: OpenObjects,
         sequences: SequenceAllocator,
-        find_lost_files: Callable[[ObjectContents], set[FileKey]],
-        has_sibling_manifests: Callable[[float], bool],
     ) -> None:
         self._context = context
         self._manifests = manifests
         self._holdings = holdings
         self._images = images
         self._offers = offers
-        self._contents = contents
         self._open_objects = open_objects
         self._sequences = sequences
-        self._find_lost_files = find_lost_files
-        self._has_sibling_manifests = has_sibling_manifests
         self._ledgers = context.config.list_ledgers(context.site)
         self._step_time = context.start_time
         self._resume_time = context.start_time
         """When this process started or last resumed from a pause."""
         self._queue_times: WeakKeyDictionary[OpenObject, float] = WeakKeyDictionary()
         """When the files of each image last may have been queued behind those of an earlier image."""
-        self._rival_sequences = EMPTY_SEQUENCES
-        self._rival_keys: dict[bytes, ObjectKey] = {}
-        """By digest, the object of each science file of `_rival_sequences`."""
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
         """Return the new manifests. Call this in every step."""
@@ -116,26 +80,24 @@ class Sealer:
             self._resume_time = now
         was_paused = now > self._step_time + STALL_TIMEOUT_S
         self._step_time = now
+        for open_object in self._open_objects.objects.values() if was_paused else ():
+            open_object.progress_time, open_object.due_time = now, None
         sealed = []
-        for open_object in list(self._open_objects.objects.values()):
-            if was_paused:
-                open_object.progress_time, open_object.due_time = now, None
-            if now >= open_object.check_time:
-                open_object.check_time = now + _CHECK_INTERVAL_S
-                if submission := self._choose_submission(open_object, now):
-                    sealed.append(self._seal_submission(open_object, submission))
+        for open_object in self._open_objects.checks.take_due_items(now):
+            if submission := self._choose_submission(open_object, now):
+                sealed.append(self._seal_submission(open_object, submission))
         return sealed
 
     def seal_replacement(self, contents: ObjectContents, lost_files: set[FileKey]) -> None:
         """Abandon `lost_files`, with a manifest of the other files of each manifest that lists one."""
         first, names = contents.manifests[0], {file.name for file in lost_files}
         replaced = [item for item in contents.manifests if any(e.file in lost_files for e in item.entries)]
-        kept_names = {entry.file.name for item in replaced for entry in item.entries} - names
+        kept = {e.file: e for item in reversed(replaced) for e in item.entries if e.file not in lost_files}
         manifest = LateFilesManifest(
             sequence=self._sequences.create_sequence(needs_batch=False),
             object_key=replaced[0].object_key,  # For a rival image, it is the original ID.
             exposure=first.exposure,
-            entries=tuple(contents.entries[name] for name in sorted(kept_names)),
+            entries=tuple(kept[file] for file in sorted(kept)),
             missing_files=tuple(sorted(contents.absent_names | names)),
             abandoned_files=tuple(sorted(contents.abandoned_names | names)),
             provenance=contents.provenance,
@@ -152,13 +114,12 @@ class Sealer:
         if submission and self._is_upload_blocked(submission):
             open_object.progress_time = now
         idle_s, timeout_s = now - open_object.progress_time, self._context.config.settings.seal_timeout_s
-        if submission and not submission.files and not open_object.contents.is_sealed:
-            open_object.check_time = now + min(_EMPTY_CHECK_INTERVAL_S, max(timeout_s - idle_s, 0.0))
+        contents, checks = open_object.contents, self._open_objects.checks
+        has_new_files = submission is not None and len(submission.files) > len(contents.entries)
+        is_idle = not has_new_files and (not contents.is_sealed or open_object.is_fully_recorded())
+        interval_s = min(_IDLE_CHECK_INTERVAL_S, timeout_s - idle_s) if is_idle else 0.0
+        checks.schedule_item(open_object, now + max(interval_s, _CHECK_INTERVAL_S))
         if submission is None or not self._is_manifest_due(open_object, submission, idle_s, now):
-            submission = (
-                convert_contents(open_object.contents) if open_object.has_unrecorded_contention() else None
-            )
-        if submission is None:
             open_object.due_time = None
             if idle_s >= timeout_s and not self._awaits_first_manifest(open_object):
                 # An empty image or a partial reference is useless, and a later declaration opens it again.
@@ -166,11 +127,7 @@ class Sealer:
             return None
         open_object.due_time = now if open_object.due_time is None else open_object.due_time
         if now < (turn_time := self._compute_turn_time(open_object, submission, open_object.due_time)):
-            open_object.check_time = min(open_object.check_time, turn_time)
-            return None
-        if self._shares_files_with_rival(submission) and not self._has_sibling_manifests(
-            open_object.due_time
-        ):
+            checks.schedule_item(open_object, turn_time)
             return None
         if self._open_objects.refresh_contents(open_object.key):
             return None  # Another replica's manifest has arrived in this step.
@@ -180,25 +137,19 @@ class Sealer:
         leading = None if open_object.contents.is_sealed else open_object.find_leading_submission()
         return bool(leading and leading.files) and open_object.key.kind is ObjectKind.IMAGE
 
-    def _shares_files_with_rival(self, submission: Submission) -> bool:
-        return submission.storage_key != submission.object_key or bool(
-            self._find_repeated_digests(submission)
-        )
-
     def _is_manifest_due(
         self, open_object: OpenObject, submission: Submission, idle_s: float, now: float
     ) -> bool:
         contents, settings = open_object.contents, self._context.config.settings
-        file_count, declared_count = len(submission.files), len(submission.assignments)
-        has_new_files = file_count > len(contents.entries)
-        if has_new_files and file_count == declared_count:
+        has_new_files = len(submission.files) > len(contents.entries)
+        if has_new_files and submission.has_every_file(contents):
             return True
         is_stalled = idle_s >= min(STALL_TIMEOUT_S, settings.seal_timeout_s)
         if not is_stalled or open_object.key.kind is ObjectKind.REFERENCE:
             return False
         deadline_s = self._context.config.get_deadline_s(submission.exposure.instrument)
         if contents.is_sealed:
-            new_names = submission.assignments.keys() - contents.entries.keys() - contents.absent_names
+            new_names = submission.list_absent_names(contents) - contents.absent_names
             return (
                 has_new_files
                 or not submission.abandoned_names.isdisjoint(contents.missing_names)
@@ -206,13 +157,13 @@ class Sealer:
             )
         if not has_new_files:
             return False
-        if submission.assignments.keys() - submission.files.keys() <= submission.abandoned_names:
+        if not (awaited_names := submission.list_awaited_names(contents)):
             return True
         if not self._has_camera_stopped(open_object, submission, now):
             return False
         age_s = self._context.timeline.estimate_age(open_object.key, submission.exposure, now)
         # After an outage that outlasted the deadline, a camera gets that long again to send most files.
-        is_resuming = age_s >= deadline_s and 2 * file_count <= declared_count
+        is_resuming = age_s >= deadline_s and len(submission.files) <= len(awaited_names)
         waited_s = idle_s if is_resuming or submission.was_declared_late else age_s
         unqueued_s = now - self._queue_times.get(open_object, -math.inf)
         is_deadline_near = min(waited_s, unqueued_s) >= deadline_s * (1 - DEADLINE_RESERVE_SHARE)
@@ -264,40 +215,25 @@ class Sealer:
         is_waiting = is_full and bool(awaited_names and holdings.stored - self._manifests.references)
         return is_waiting and holdings.find_blocking_partial_image() is None
 
-    def _find_repeated_digests(self, submission: Submission) -> set[bytes]:
-        """Return the digests that a rival image publishes. A conflict makes older clients take another ID."""
-        rivals = self._context.sets.complete_rivals
-        if rivals != self._rival_sequences:
-            manifests = filter(None, map(self._manifests.get_manifest, rivals))
-            entries = (entry for item in manifests for entry in item.entries if entry.detector)
-            self._rival_keys = {entry.file.digest: entry.file.object_key for entry in entries}
-            self._rival_sequences = rivals
-        digests = {
-            file.digest for name, file in submission.files.items() if submission.assignments[name].detector
-        }
-        return {
-            file.digest
-            for key in {self._rival_keys[digest] for digest in digests & self._rival_keys.keys()}
-            for rival in self._contents.get_contents(key).list_complete_rivals()
-            if _get_labels(convert_contents(rival)) == _get_labels(submission)
-            for file in {entry.file for entry in rival.entries.values()} - self._find_lost_files(rival)
-        }
-
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         key, contents = open_object.key, open_object.contents
-        new_files = sorted(file for name, file in submission.files.items() if name not in contents.entries)
+        # A manifest has each name once. A further version of a name follows in the next one.
+        new_files = {
+            file.name: file
+            for label, file in reversed(submission.files.items())
+            if label not in contents.entries
+        }
+        files = {
+            label: file
+            for label, file in submission.files.items()
+            if label in contents.entries or new_files[file.name] == file
+        }
+        submission = replace(submission, files=files)
         missing_names, abandoned_names = list_absent_names(contents, submission)
         absent_names = tuple(sorted([*missing_names, *abandoned_names]))
-        entries = tuple(submission.assignments[file.name].create_entry(file) for file in new_files)
+        entries = submission.create_entries(contents)
         is_image = key.kind is ObjectKind.IMAGE
-        if is_image and key == submission.storage_key:
-            digests = self._find_repeated_digests(submission)
-            entries = tuple(
-                replace(entry, detector=None, reference=None) if entry.file.digest in digests else entry
-                for entry in entries
-            )
         sequence = self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed)
-        contention = open_object.find_contention() or UNSET
         manifest: Manifest
         if not is_image:
             manifest = ReferenceManifest(
@@ -310,7 +246,6 @@ class Sealer:
                     list_versions(self._context, self._manifests, submission.exposure)
                 ),
                 provenance=submission.provenance,
-                contention=contention,
             )
         elif contents.is_sealed:
             manifest = LateFilesManifest(
@@ -321,8 +256,6 @@ class Sealer:
                 missing_files=absent_names,
                 abandoned_files=tuple(abandoned_names),
                 provenance=contents.provenance,
-                contention=contention,
-                equal_readouts=_list_equal_readouts(open_object, submission) or UNSET,
             )
         else:
             manifest = ImageManifest(
@@ -333,8 +266,6 @@ class Sealer:
                 missing_files=absent_names,
                 abandoned_files=tuple(abandoned_names),
                 provenance=submission.provenance,
-                contention=contention,
-                equal_readouts=_list_equal_readouts(open_object, submission) or UNSET,
                 reference_id=submission.reference_id,
                 reference_selection=submission.reference_selection,
                 pipeline_id=submission.pipeline_id,

@@ -27,8 +27,6 @@ class Ticket(msgspec.Struct, frozen=True, array_like=True):
     """The relay logs the file under this ID, and reports it with the file."""
     digest: bytes | None = None
     """Set if the submission already has bytes under this name. The relay refuses others."""
-    needs_majority: bool = False
-    """Whether most ledgers must record the upload, because its client compares no digest after its wait."""
 
     @property
     def urgency(self) -> Urgency:

@@ -13,21 +13,16 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.ledger.ingest.contents import ObjectContents
-from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import (
     BatchManifest,
     FileEntry,
     ImageManifest,
-    Provenance,
     SupplementaryManifest,
 )
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.storage.catalog import Catalog
 
 _COMPRESSION_SUFFIX_PATTERN = re.compile(r"\.(fz|gz|bz2)\Z")
-_MAX_READOUT_ERROR_S = 86_400.0
-"""A copy under another ID may have a readout time this much earlier."""
 
 
 def convert_to_image(manifest: BatchManifest) -> ImageManifest:
@@ -37,29 +32,6 @@ def convert_to_image(manifest: BatchManifest) -> ImageManifest:
     names = set(ImageManifest.__struct_fields__).intersection(manifest.__struct_fields__)
     image = ImageManifest(**{name: getattr(manifest, name) for name in names})
     return replace(image, entries=manifest.parent_entries)
-
-
-def find_resubmitted_digests(
-    rival: ObjectContents, catalog: Catalog, manifests: ManifestIndex, *, is_amended: bool
-) -> set[bytes]:
-    """Return the science digests of the images with another ID that may be the same exposure as `rival`.
-
-    A camera that got a conflict may have submitted it again. Only images with its labels are read, and only
-    those of its size unless it has absent files or `is_amended`, in which case either may be partial.
-    """
-    keys, exposure = {manifest.object_key for manifest in rival.manifests}, rival.manifests[0].exposure
-    total_bytes = sum(entry.file.size for entry in rival.entries.values())
-    rows = catalog.list_objects(ObjectKind.IMAGE, exposure.readout_time - _MAX_READOUT_ERROR_S, None, None)
-    sequences = (
-        row.sequence
-        for row in rows
-        if row.object_key not in keys
-        and (is_amended or rival.absent_names or row.total_bytes == total_bytes)
-        and (row.exposure.field, row.exposure.band, row.exposure.is_calibration)
-        == (exposure.field, exposure.band, exposure.is_calibration)
-    )
-    candidates = filter(None, map(manifests.get_manifest, sequences))
-    return {entry.file.digest for manifest in candidates for entry in manifest.entries if entry.detector}
 
 
 def create_rival_manifest(
@@ -74,7 +46,7 @@ def create_rival_manifest(
     assert isinstance(first, ImageManifest) and isinstance(committed, ImageManifest)
     # Names alone do not show a copy, because another camera may compress its files.
     is_same_exposure = first.exposure.readout_time == committed.exposure.readout_time or (
-        first.provenance is not None and first.provenance.continues(committed.provenance or Provenance())
+        first.provenance is not None and first.provenance.is_resubmission and first.exposure.key is None
     )
     stems = {_COMPRESSION_SUFFIX_PATTERN.sub("", name) for name in winner.entries if is_same_exposure}
 

@@ -36,7 +36,6 @@ from polaris_relay.ledger.supplements.coverage import Coverage
 from polaris_relay.ledger.supplements.rivals import (
     convert_to_image,
     create_rival_manifest,
-    find_resubmitted_digests,
 )
 from polaris_relay.ledger.supplements.slots import SlotCoverage, SupplementPlan, pair_named_files
 from polaris_relay.ledger.supplements.withholding import MergedRulings, list_withheld_files
@@ -54,7 +53,7 @@ from polaris_relay.model.manifest import (
     SupplementaryManifest,
     get_parent_id,
 )
-from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id, is_rival_id
+from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import (
     ReprocessReply,
@@ -307,7 +306,8 @@ class SupplementSealer:
             return
         self._check_preconditions()
         if chain.parent.exposure.key:
-            self._publish_owed_slots(sequence, chain)
+            if not self._seal_rival_images(chain):
+                self._publish_owed_slots(sequence, chain)
             return
         coverage = Coverage(chain.batches)
         if self._seal_owed_files(chain, coverage) or self._seal_rival_images(chain):
@@ -433,7 +433,6 @@ class SupplementSealer:
         if rivals and not self._manifests.list_manifests(key):
             entries = (entry for batch in batches for entry in batch.manifest.batch_entries)
             digests = {entry.file.digest for entry in entries if entry.detector}
-            digests |= self._find_resubmitted_digests(rivals[0], is_amended=len(rivals[0].manifests) > 1)
             sequence = self._sequences.create_sequence(needs_batch=True)
             self._manifests.add_manifest(create_rival_manifest(sequence, key, rivals[0], winner, digests))
             logger.warning("sealed %s", key, extra={"image_id": parent.object_id})
@@ -449,13 +448,6 @@ class SupplementSealer:
         entries += [coverage.attempted[name] for name in recovered_names if name not in late_names]
         if not entries:
             return False
-        if is_rival_id(parent.object_id):
-            rival = self._contents.get_contents(parent.object_key)
-            digests = self._find_resubmitted_digests(rival, is_amended=True)
-            entries = [
-                replace(entry, detector=None, reference=None) if entry.file.digest in digests else entry
-                for entry in entries
-            ]
         self._seal_files(chain, coverage, entries, *self._select_default_inputs(parent))
         return True
 
@@ -468,19 +460,6 @@ class SupplementSealer:
         if pipeline_id is None or (installed_ids and pipeline_id not in installed_ids):
             pipeline_id = self._pipelines.get_active_pipeline(parent.exposure.instrument)
         return reference, pipeline_id
-
-    def _find_resubmitted_digests(self, rival: ObjectContents, *, is_amended: bool) -> set[bytes]:
-        """Raises RetryableError while this ledger may lack a manifest that the summit sealed before `rival`.
-
-        The summit itself omits the files of `rival` from the batch of a copy that it seals later.
-        """
-        inventory = self._inventories.get_inventory(self._context.config.get_site(SiteRole.SOURCE))
-        stored = (item for item in rival.manifests if item.entries)
-        if inventory.manifests - self._manifests.sequences or any(
-            item.sequence not in inventory.manifests for item in stored
-        ):
-            raise RetryableError("this ledger may lack manifests of the summit")
-        return find_resubmitted_digests(rival, self._context.catalog, self._manifests, is_amended=is_amended)
 
     def _load_chain(self, parent_id: str, stop_id: str | None = None) -> SupplementChain:
         """The chain ends before `stop_id`, even if that image has a batch."""

@@ -36,6 +36,7 @@ from polaris_relay.testbed.sky import PROFILES
 _HOST_COUNT = 3
 _FIRST_FILE_POLL_INTERVAL_S = 0.005
 _UPLOAD_RETRY_INTERVAL_S = 5.0
+_STATUS_INTERVAL_S = 0.25
 _SUBSET_INTERVAL_S = 2.0
 _COMMAND_TIMEOUT_S = 86_400
 _LATE_HOST_COUNTS = {Disturbance.STALL: 2, Disturbance.STRAGGLER: 1, Disturbance.DEAD_READOUT_HOST: 1}
@@ -300,20 +301,17 @@ class Cameras:
                 await stack.enter_async_context(self._run_watcher(name, len(paths)))
             writer = tasks.create_task(write_late_files()) if late_count else None
             await self._watcher_reports[image_id].wait()
-            while not await self._try_saving(image_id, []):
-                pass
+            while not await self._programs["camera"].call_method("is_saved", image_id=image_id):
+                await asyncio.sleep(_STATUS_INTERVAL_S)
             if writer is not None and not writer.done():
                 await self._claims.record_claim(plan.key, "saved")
                 self._exit_stack.push_async_exit(stack.pop_all())  # It has yet to send the late files.
 
-    async def _try_saving(self, image_id: str, abandoned_names: list[str]) -> bool:
+    async def _try_saving(self, declaration: str, abandoned_names: list[str]) -> bool:
         """Abandon `abandoned_names`, and return whether the image is saved within a timeout."""
-        coordinator = self._programs["camera"]
-        options: dict[str, Any] = {"image_id": image_id, "timeout_s": _UPLOAD_RETRY_INTERVAL_S}
+        options: dict[str, Any] = {"abandoned_names": abandoned_names, "timeout_s": _UPLOAD_RETRY_INTERVAL_S}
         try:
-            if abandoned_names:
-                await coordinator.call_method("abandon_files", file_names=abandoned_names, **options)
-            await coordinator.call_method("wait_until_saved", **options)
+            await self._programs["camera"].call_method("wait_until_saved", declaration=declaration, **options)
         except ClientError as error:
             if error.error_type not in ("RetryableError", "NotFoundError"):
                 raise
@@ -350,7 +348,7 @@ class Cameras:
 
         async with asyncio.TaskGroup() as tasks:
             hosts = [tasks.create_task(run_host(index)) for index in range(_HOST_COUNT)]
-            while not await self._try_saving(image_id, abandoned_names):
+            while not await self._try_saving(declaration, abandoned_names):
                 await asyncio.gather(*map(upload_share, ready_hosts))
             if not all(host.done() for host in hosts):
                 await self._claims.record_claim(plan.key, "saved")  # The disks may not be complete yet.

@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Iterator
 
 from msgspec.structs import replace
 
@@ -16,7 +16,8 @@ from polaris_relay.testbed.scenario.record import ImageRecord, PathChange, RunRe
 
 DEADLINE_S = 60.0
 """The limit of P4. No setting or default of the product changes it."""
-_DATABASE_FAULTS = (FaultKind.CORRUPT_CATALOG, FaultKind.DELETED_CATALOG, FaultKind.CORRUPT_VOTES)
+_CATALOG_FAULTS = (FaultKind.CORRUPT_CATALOG, FaultKind.DELETED_CATALOG)
+_DATABASE_FAULTS = (*_CATALOG_FAULTS, FaultKind.CORRUPT_VOTES)
 _DISK_LOSSES = (
     FaultKind.EMPTY_DISK,
     FaultKind.ROLLED_BACK_DISK,
@@ -65,16 +66,28 @@ def _has_summit_fault(
     record: AuditRecord,
     image: ImageRecord,
     stop_s: float | None = None,
-    kinds: Collection[FaultKind] = tuple(FaultKind),
 ) -> bool:
     """Whether a summit node had a fault between the readout and `stop_s`, or else the last "saved" reply."""
     return any(
         name.startswith("summit")
         for injected in record.faults
-        if injected.fault.kind in kinds
-        and image.readout_s < injected.stop_s
-        and injected.start_s < (stop_s or image.saved_s or math.inf)
+        if image.readout_s < injected.stop_s and injected.start_s < (stop_s or image.saved_s or math.inf)
         for name in injected.fault.nodes
+    )
+
+
+def _has_summit_lost_state(record: AuditRecord, image: ImageRecord) -> bool:
+    """Whether every summit ledger and relay forgot `image`. Any one of them restores the others."""
+    stop_s, ledger_kinds = image.saved_s or math.inf, (*_DISK_LOSSES, *_CATALOG_FAULTS)
+    faults = [item.fault for item in record.faults if image.readout_s < item.stop_s and item.start_s < stop_s]
+    kinds_by_node = {
+        name: ledger_kinds if name.startswith("summit-ledger") else _DISK_LOSSES
+        for name in record.nodes
+        if name.startswith(("summit-ledger", "summit-relay"))
+    }
+    return bool(kinds_by_node) and all(
+        any(name in fault.nodes and fault.kind in kinds for fault in faults)
+        for name, kinds in kinds_by_node.items()
     )
 
 
@@ -85,8 +98,8 @@ def check_ingests(record: AuditRecord) -> Iterator[str]:
         acknowledged, published = submission.acknowledged_cameras, list(submission.published_cameras.values())
         is_contested = submission.plan.disturbance is Disturbance.SECOND_CAMERA
         # Both cameras succeed only if the summit has forgotten the first, and then both must be published.
-        may_both_succeed = len(acknowledged) == 2 and _has_summit_fault(
-            record, record.run.images[image_id], kinds=_DISK_LOSSES + _DATABASE_FAULTS
+        may_both_succeed = len(acknowledged) == 2 and _has_summit_lost_state(
+            record, record.run.images[image_id]
         )
         if submission.conflict_count != is_contested and not (
             may_both_succeed and not submission.conflict_count

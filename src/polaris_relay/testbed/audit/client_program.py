@@ -8,6 +8,7 @@ output line has that `request_id` and one of `result`, `event`, or `error` with 
 """
 
 import asyncio
+import contextlib
 import json
 import math
 import sys
@@ -26,6 +27,7 @@ from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Declaration, Milestone
 from polaris_relay.model.batch import DETECTION_FIELDS
+from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import DetectorTask, Exposure
 
@@ -61,12 +63,22 @@ class RequestHandler:
         decoded = msgspec.json.decode(declaration, type=Declaration)
         await self._client.upload_files(decoded, paths, timeout_s=math.inf)
 
-    async def abandon_files(self, image_id: str, file_names: list[str], timeout_s: float) -> None:
-        await self._client.abandon_files(image_id, file_names, timeout_s=timeout_s)
+    async def wait_until_saved(self, declaration: str, abandoned_names: list[str], timeout_s: float) -> None:
+        decoded = msgspec.json.decode(declaration, type=Declaration)
+        names_submission = hasattr(decoded, "submission_id")  # Release 0.6.0 takes the ID.
+        target: Any
+        if abandoned_names:
+            target = decoded if names_submission else decoded.object_key.object_id
+            await self._client.abandon_files(target, abandoned_names, timeout_s=timeout_s)
+        target = decoded if names_submission else decoded.object_key
+        await self._client.wait_for_milestone(target, Milestone.SAVED, timeout_s=timeout_s)
 
-    async def wait_until_saved(self, image_id: str, timeout_s: float) -> None:
-        key = ObjectKey(ObjectKind.IMAGE, image_id)
-        await self._client.wait_for_milestone(key, Milestone.SAVED, timeout_s=timeout_s)
+    async def is_saved(self, image_id: str) -> bool:
+        """Ask for the status, as an operator does. A watcher's submission has no handle."""
+        with contextlib.suppress(NotFoundError, RetryableError):
+            status = await self._client.get_object_status(ObjectKey(ObjectKind.IMAGE, image_id))
+            return Milestone.SAVED in status.milestones
+        return False
 
     async def receive_batches(
         self,

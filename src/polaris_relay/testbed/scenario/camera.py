@@ -33,14 +33,14 @@ class Camera:
                 key = get_image_key(index)
                 image = ImageRecord(key.object_id, index % len(self._frames), self._clock.elapsed_s)
                 record.images[image.image_id] = image
-                submissions.create_task(self._submit_image(key, image))
+                submissions.create_task(self._submit_image(image))
 
-    async def _submit_image(self, key: ObjectKey, image: ImageRecord) -> None:
+    async def _submit_image(self, image: ImageRecord) -> None:
         frame = self._frames[image.frame_index]
-        await self._client.ingest_image(
+        status = await self._client.ingest_image(
             frame.exposure.paths, image.image_id, is_calibration=frame.is_calibration, timeout_s=math.inf
         )
         image.held_s = self._clock.elapsed_s
-        await self._client.wait_for_milestone(key, Milestone.SAVED, timeout_s=math.inf)
+        await self._client.wait_for_milestone(status.handle, Milestone.SAVED, timeout_s=math.inf)
         image.saved_s = self._clock.elapsed_s
         await asyncio.to_thread(self._monitor.inspect_image, image, image.saved_s)

@@ -6,11 +6,11 @@ from msgspec.structs import replace
 
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.tickets import decode_ticket
-from polaris_relay.ledger.status import has_reached
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, UploadPlan
 from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, FileEntry
+from polaris_relay.model.submissions import Wait, WaitState
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.ledger_process import LedgerProcess
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
@@ -45,6 +45,8 @@ class Submission:
     adds_files: bool = False
     """Whether the first declaration lacked `subset_names`."""
     instrument: str | None = None
+    submission_id: bytes | None = None
+    """That of the last plan."""
 
 
 class SimulatedCamera:
@@ -145,12 +147,23 @@ class SimulatedCamera:
             core.seal_image(submission.key, exposure, entries, submission.token)
             submission.is_finished = ledger.batches.find_header(submission.key.object_id) is not None
             return
-        is_image = submission.key.kind is ObjectKind.IMAGE
-        milestone = Milestone.SAVED if is_image else Milestone.DISTRIBUTED
-        submission.is_finished = has_reached(core, submission.key, milestone)
-        self._upload_files(ledger, core, submission, refusing_names)
+        submission.is_finished = False
+        if plan := self._request_plan(ledger, core, submission, refusing_names):
+            submission.submission_id = plan.submission_id
+            submission.is_finished = self.has_reached(core, submission)
+            self._start_uploads(plan, submission)
         if submission.is_finished:
             self._checker.check_declared_files(submission.files.values())
+
+    def has_reached(self, core: LedgerCore, submission: Submission) -> bool:
+        """Whether a wait of the running client would end, because the reply lists each of its files."""
+        assert core.ingest is not None and submission.submission_id is not None
+        milestone = Milestone.SAVED if submission.key.kind is ObjectKind.IMAGE else Milestone.DISTRIBUTED
+        names = submission.subset_names or submission.files.keys() - submission.stalled_names
+        files = tuple((name, submission.files[name].digest) for name in sorted(names))
+        wait = Wait(submission.key, submission.submission_id, milestone, files)
+        update = core.ingest.waits.examine_wait(wait, self._scheduler.now)
+        return update.state is WaitState.REACHED and set(update.files).issuperset(files)
 
     def _prepare_declaration(self, submission: Submission) -> Declaration:
         if submission.declaration is None:
@@ -170,35 +183,37 @@ class SimulatedCamera:
                 is_single_host=submission.is_single_host,
                 total_bytes=sum(file.size for file in submission.files.values()),
                 adds_files=submission.adds_files,
+                submission_id=submission.submission_id if submission.adds_files else None,
             )
         return replace(submission.declaration, token=submission.token)
 
-    def _upload_files(
+    def _request_plan(
         self, ledger: LedgerProcess, core: LedgerCore, submission: Submission, refusing_names: tuple[str, ...]
-    ) -> None:
+    ) -> UploadPlan | None:
         assert core.ingest is not None
         try:
             plan = core.ingest.declare_object(self._prepare_declaration(submission), self._scheduler.now)
             ledger.disk.check_space()
+            for upload in plan.uploads:
+                if upload.stored and upload.stored != submission.files.get(upload.name, upload.stored):
+                    raise ConflictError(
+                        f"{submission.key} already has a file {upload.name!r} with other bytes"
+                    )
         except RetryableError:
-            submission.is_finished = False
             refusing_names += (ledger.name,)
             unasked = (
                 item for item in self.ledgers if item.is_responsive and item.name not in refusing_names
             )
             if next_ledger := next(unasked, None):
                 self._scheduler.call_later(0, self.submit_once, submission, next_ledger, refusing_names)
-            return
+            return None
         except ConflictError:
             if submission.subset_names is None or submission.adds_files:
                 raise
             # The summit may refuse a subset, and must then accept the whole image.
-            submission.is_finished, submission.subset_names, submission.declaration = False, None, None
-            return
-        if submission.adds_files:  # The image was saved before, so the client waits for these files too.
-            sealed = {entry.file for item in ledger.disk.manifests.values() for entry in item.entries}
-            submission.is_finished &= sealed.issuperset(submission.files.values())
-        self._start_uploads(plan, submission)
+            submission.subset_names, submission.declaration = None, None
+            return None
+        return plan
 
     def _start_uploads(self, plan: UploadPlan, submission: Submission) -> None:
         for upload in (upload for upload in plan.uploads if upload.is_needed):

@@ -1,0 +1,121 @@
+"""The files of a keyed image, which grows file by file.
+
+A file is identified by its name and digest. Of a detector's files, the first that is not withheld is
+processed, and each later one is a version, which is only archived. Sidecars never count toward completeness.
+"""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
+from polaris_relay.ledger.ingest.pairing import Assignment, assign_files
+from polaris_relay.model.api import Declaration, DeclaredFile
+from polaris_relay.model.file_origin import FileOrigin, WithheldReason, is_other_exposure
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import Exposure, FileEntry, ReferenceManifest
+
+
+def get_label(file: FileKey | DeclaredFile, exposure: Exposure) -> str:
+    """Return what distinguishes `file` from the other files of the image with `exposure`."""
+    return file.name if exposure.key is None else _format_label(file)
+
+
+def get_file_name(label: str) -> str:
+    return label.rpartition("/")[2]
+
+
+def _format_label(file: FileKey | DeclaredFile) -> str:
+    return f"{(file.digest or b'').hex()}/{file.name}"
+
+
+def _get_withheld_reason(origin: FileOrigin | None) -> WithheldReason | None:
+    return origin.withheld if origin else None
+
+
+def _mark_key_reused(origin: FileOrigin | None) -> FileOrigin:
+    return replace(origin or FileOrigin(), withheld=_get_withheld_reason(origin) or WithheldReason.KEY_REUSED)
+
+
+def _contradicts(origin: FileOrigin | None, first: FileOrigin | None) -> bool:
+    if origin is None or first is None:
+        return False
+    labels, first_labels = (Exposure(0.0, item.field, item.band) for item in (origin, first))
+    return is_other_exposure(origin, first) or labels.has_other_labels(first_labels)
+
+
+def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
+    """Yield `entries`, which are in the order of arrival. Versions and withheld files lose `detector`."""
+    first: FileEntry | None = None
+    processed: set[str] = set()
+    for entry in entries:
+        if (detector := entry.detector or entry.archived_detector) is None:
+            yield entry
+            continue
+        origin = entry.origin
+        if first is not None and _contradicts(origin, first.origin):
+            origin = _mark_key_reused(origin)
+        elif first is None and _get_withheld_reason(origin) is not WithheldReason.KEY_REUSED:
+            first = entry
+        if entry.detector is None or detector in processed or _get_withheld_reason(origin):
+            yield replace(entry, detector=None, reference=None, origin=origin, archived_detector=detector)
+        else:
+            processed.add(detector)
+            yield entry
+
+
+def list_counted_labels(entries: Iterable[FileEntry]) -> set[str]:
+    """Return the label of one file of each detector that has arrived. `entries` are classified."""
+    files = {
+        detector: entry.file
+        for entry in entries
+        if (detector := entry.detector or entry.archived_detector)
+        and _get_withheld_reason(entry.origin) is not WithheldReason.KEY_REUSED
+    }
+    return set(map(_format_label, files.values()))
+
+
+def _is_same_detector(label: str, assignment: Assignment, other_label: str, other: Assignment) -> bool:
+    """Without a reference, equal cards show nothing, because all detectors of a camera may share them."""
+    if assignment.reference and other.reference:
+        return assignment.reference == other.reference
+    if assignment.header_names != other.header_names:
+        return False
+    stem, other_stem = (FITS_SUFFIX_PATTERN.sub("", get_file_name(item)) for item in (label, other_label))
+    digest, other_digest = (item.origin and item.origin.data_digest for item in (assignment, other))
+    is_equal = assignment.detector == other.detector or (bool(digest) and digest == other_digest)
+    return stem == other_stem or (is_equal and not any(assignment.header_names))
+
+
+def assign_keyed_files(
+    declaration: Declaration,
+    exposure: Exposure,
+    reference: ReferenceManifest | None,
+    earlier: Mapping[str, Assignment],
+    ignored_detectors: Sequence[str],
+) -> dict[str, Assignment]:
+    """Return `earlier`, and an assignment for each further file. `exposure` is that of the image.
+
+    Each file is paired alone, so its detector does not depend on which files have arrived.
+    """
+    assignments = dict(earlier)
+    for file in declaration.files:
+        if (label := _format_label(file)) in assignments:
+            continue
+        assignment = assign_files(replace(declaration, files=[file]), reference, None, ignored_detectors)[
+            file.name
+        ]
+        assignment = replace(assignment, origin=file.origin)
+        if assignment.reference is None:
+            assignment = replace(assignment, placement_index=assignment.placement_index + len(assignments))
+        if assignment.detector:
+            science = {key: item for key, item in assignments.items() if item.detector}
+            same = (item for key, item in science.items() if _is_same_detector(label, assignment, key, item))
+            if first := next(same, None):
+                assignment = replace(assignment, detector=first.detector)
+            elif any(item.detector == assignment.detector for item in science.values()):
+                assignment = replace(assignment, detector=file.name)  # The detectors share that header value.
+            if declaration.exposure.has_other_labels(exposure):
+                assignment = replace(assignment, origin=_mark_key_reused(file.origin))
+        assignments[label] = assignment
+    return assignments

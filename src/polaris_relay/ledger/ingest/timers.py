@@ -1,0 +1,36 @@
+"""Due times for many items, so that a step visits only those that are due."""
+
+import heapq
+import itertools
+import math
+from collections.abc import Hashable
+from typing import Generic, TypeVar
+
+T = TypeVar("T", bound=Hashable)
+
+
+class Timers(Generic[T]):
+    """An item has at most one due time."""
+
+    def __init__(self) -> None:
+        self._due_times: dict[T, float] = {}
+        self._heap: list[tuple[float, int, T]] = []
+        self._numbers = itertools.count()
+
+    def schedule_item(self, item: T, due_time: float) -> None:
+        """An earlier due time of `item` stays."""
+        if due_time < self._due_times.get(item, math.inf):
+            self._due_times[item] = due_time
+            heapq.heappush(self._heap, (due_time, next(self._numbers), item))
+
+    def cancel_item(self, item: T) -> None:
+        self._due_times.pop(item, None)
+
+    def take_due_items(self, now: float, max_count: float = math.inf) -> list[T]:
+        items: list[T] = []
+        while self._heap and self._heap[0][0] <= now and len(items) < max_count:
+            due_time, _, item = heapq.heappop(self._heap)
+            if self._due_times.get(item) == due_time:
+                del self._due_times[item]
+                items.append(item)
+        return items

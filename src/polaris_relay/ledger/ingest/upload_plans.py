@@ -1,0 +1,173 @@
+"""Tells a client which files to upload to which relays, once the summit has space for them."""
+
+import itertools
+
+from msgspec.structs import replace
+
+from polaris_relay.ledger.acquisition import Acquirer
+from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.holdings import SiteHoldings
+from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
+from polaris_relay.ledger.ingest.open_objects import OpenObjects
+from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S, SpaceGrants, SpaceRequest
+from polaris_relay.ledger.ingest.submission import Submission
+from polaris_relay.ledger.ingest.tickets import Ticket, encode_ticket
+from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.model.api import Declaration, Upload, UploadPlan
+from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.manifest import Manifest
+
+_MAX_EXAMINED_PARTIAL_IMAGES = 8
+"""A space grant considers this many sealed partial images, the newest ones, to bound its catalog reads."""
+_EXPECTED_BYTES_INTERVAL_S = 0.5
+_MAX_OBJECTS_PER_TICK = 16
+"""With more open objects, their missing bytes are summed only every _EXPECTED_BYTES_INTERVAL_S."""
+
+
+class UploadPlanner:
+    def __init__(
+        self,
+        context: LedgerContext,
+        manifests: ManifestIndex,
+        holdings: SiteHoldings,
+        contents: ContentsIndex,
+        acquirer: Acquirer,
+        open_objects: OpenObjects,
+    ) -> None:
+        self._context = context
+        self._manifests = manifests
+        self._holdings = holdings
+        self._contents = contents
+        self._acquirer = acquirer
+        self._open_objects = open_objects
+        self._estimate_time = context.start_time
+        self._space_grants = SpaceGrants(
+            self._count_missing_files,
+            self._sum_stored_bytes,
+            self._estimate_missing_bytes,
+            self._holdings.list_evictable_bytes,
+        )
+
+    def handle_manifest(self, manifest: Manifest) -> None:
+        if manifest.entries:
+            self._space_grants.record_file_size(manifest.total_bytes / len(manifest.entries))
+
+    def handle_tick(self, now: float) -> None:
+        objects = self._open_objects.objects
+        if len(objects) <= _MAX_OBJECTS_PER_TICK or now >= self._estimate_time + _EXPECTED_BYTES_INTERVAL_S:
+            self._estimate_time = now
+            self._holdings.expected_bytes = self._space_grants.estimate_upload_bytes(objects)
+
+    def is_waiting_for_space(self, key: ObjectKey, now: float) -> bool:
+        return self._space_grants.is_waiting(key, self._list_free_bytes(), now)
+
+    def find_held_files(self, key: ObjectKey, contents: ObjectContents) -> set[FileKey]:
+        """Return the sealed and the uploaded files that need no further upload."""
+        held_files = contents.files
+        if open_object := self._open_objects.objects.get(key):
+            for relay in self._list_responsive_relays() & open_object.files_by_relay.keys():
+                held_files |= open_object.files_by_relay[relay]
+        return held_files.difference(*map(self._acquirer.list_missing_files, contents.sequences))
+
+    def create_plan(
+        self, declaration: Declaration, submission: Submission, contents: ObjectContents, now: float
+    ) -> UploadPlan:
+        """Raises StorageFullError while the free space is granted to other objects."""
+        key, relays = submission.object_key, self._list_responsive_relays()
+        held_files = self.find_held_files(key, contents)
+        age_s = self._context.timeline.estimate_age(key, submission.exposure, now)
+        file_bytes = max(1, self._space_grants.file_bytes, *(file.size for file in submission.files.values()))
+        full_relays = {relay for relay in relays if self._holdings.reports[relay].free_bytes < file_bytes}
+        present_detectors = {submission.assignments[label].detector for label in submission.files}
+        uploads = []
+        for file in declaration.files:
+            label = submission.get_label(file)
+            assignment, stored = submission.assignments[label], submission.files.get(label)
+            is_version = stored is None and assignment.detector in present_detectors
+            if submission.is_keyed and (is_version or (assignment.origin and assignment.origin.withheld)):
+                assignment = replace(assignment, reference=None)  # No worker starts on the file.
+            ranking = self._context.placement.rank_relays(self._context.site, assignment.placement_index)
+            ranking.sort(key=lambda relay: (relay not in relays, relay in full_relays))
+            ticket = Ticket(
+                object_key=submission.storage_key,
+                name=file.name,
+                assignment=replace(assignment, origin=None),
+                pipeline_id=submission.pipeline_id,
+                exposure=submission.exposure,
+                age_s=age_s,
+                submission_id=submission.submission_id,
+                digest=stored.digest if stored else file.digest,
+            )
+            uploads.append(
+                Upload(file.name, encode_ticket(ticket), ranking, stored, stored not in held_files)
+            )
+        plan = UploadPlan(uploads, submission.submission_id)
+        self._grant_space(replace(declaration, object_key=key), plan, now)
+        return plan
+
+    def _list_responsive_relays(self) -> set[str]:
+        return self._holdings.reports.keys() & self._context.view.responsive_peers
+
+    def _count_missing_files(self, key: ObjectKey) -> int:
+        if submission := self._open_objects.find_leading_submission(key):
+            return len(submission.assignments.keys() - submission.files.keys() - submission.abandoned_names)
+        return 0
+
+    def _sum_stored_bytes(self, key: ObjectKey) -> int:
+        submission = self._open_objects.find_leading_submission(key)
+        return sum(file.size for file in submission.files.values()) if submission else 0
+
+    def _estimate_missing_bytes(self) -> dict[ObjectKey, float]:
+        """Return the space that completes each partial object, by the mean size of the files that it has."""
+        missing_bytes = {}
+        newest = itertools.islice(reversed(self._contents.incomplete), _MAX_EXAMINED_PARTIAL_IMAGES)
+        for manifest in filter(None, map(self._manifests.get_manifest, newest)):
+            contents = self._contents.get_contents(manifest.object_key)
+            if sizes := [entry.file.size for entry in contents.entries.values()]:
+                missing_bytes[manifest.object_key] = len(contents.missing_names) * sum(sizes) / len(sizes)
+        for key in self._open_objects.objects:
+            submission, missing_count = (
+                self._open_objects.find_leading_submission(key),
+                self._count_missing_files(key),
+            )
+            if submission and submission.files and missing_count:
+                missing_bytes[key] = missing_count * self._sum_stored_bytes(key) / len(submission.files)
+        return missing_bytes
+
+    def _list_free_bytes(self) -> list[int]:
+        """Relays that share a host may report the same file system, so their reports are averaged."""
+        reports, nodes = self._holdings.reports, self._context.config.nodes
+        hosts = self._context.placement.number_hosts(tuple(reports)) or range(len(reports))
+        return [
+            report.free_bytes // (1 if nodes[relay].capacity_gb else hosts.count(host))
+            for (relay, report), host in zip(reports.items(), hosts, strict=True)
+        ]
+
+    def _grant_space(self, declaration: Declaration, plan: UploadPlan, now: float) -> None:
+        key, exposure = declaration.object_key, declaration.exposure
+        deadline_s = self._context.config.get_deadline_s(exposure.instrument)
+        is_recent = self._context.timeline.estimate_age(key, exposure, now) < deadline_s
+        request = SpaceRequest(
+            object_key=key,
+            file_count=len(plan.uploads),
+            missing_count=sum(upload.is_needed for upload in plan.uploads),
+            total_bytes=declaration.total_bytes,
+            is_fresh=is_recent and exposure.is_science,
+            readout_time=exposure.readout_time,
+        )
+        if self._context.replicas.is_active or not self._holdings.reports:
+            sibling_keys = (
+                item.key
+                for item in self._open_objects.objects.values()
+                if now < item.progress_time + REQUEST_TIMEOUT_S
+                and (leading := item.find_leading_submission())
+                and leading.declaring_ledger in self._context.replicas.siblings
+            )
+            self._space_grants.request_grant(request, self._list_free_bytes(), now, sibling_keys)
+        else:
+            missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
+            open_object = self._open_objects.objects.get(key)
+            is_reserved = open_object is None or open_object.is_known_to_active
+            self._space_grants.check_spare_space(
+                request, self._list_free_bytes(), missing_count, is_reserved=is_reserved
+            )
