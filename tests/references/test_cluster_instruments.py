@@ -74,7 +74,9 @@ async def test_instruments_share_a_cluster(start_survey, tmp_path):
     assert "INSTRUME is 'north' and the image's is 'east'" in named.detector_problems[0].reason
 
     focus_paths = copy_files(survey, survey.paths, "focus", INSTRUME="north", IMAGETYP="FOCUS")
-    await survey.run_command("ingest", *focus_paths, "--image-id", "focus", *journal)
+    await survey.run_command(
+        "ingest", *focus_paths, "--image-id", "focus", "--readout-time", "2020-01-01", *journal
+    )
     fits.PrimaryHDU([1.0, 2.0, 3.0]).writeto(spectrum_path := tmp_path / "spectrum.fits")
     options = "--instrument", "spectrograph", "--archive-only", "--wait", "saved", *journal
     await survey.run_command("ingest", spectrum_path, "--image-id", "spectrum", *options)
@@ -106,9 +108,20 @@ async def test_instruments_share_a_cluster(start_survey, tmp_path):
     ]
     images = await survey.read_json("images", "--since", "2000-01-01", "--instrument", "north")
     assert [(item["image_id"], item["archive_only"]) for item in images] == [
-        ("north-1", False),
         ("focus", True),
+        ("north-1", False),
     ]
     result = await survey.run_command("alerts", "--instrument", "north", "--format", "csv")
     alert_ids = [line.split(",")[0].strip('"') for line in result.stdout.splitlines()[1:]]
     assert sorted(alert_ids) == sorted(alert.alert_id for alert in north.alerts)
+
+    async def read_report():
+        options = "--since", "2000-01-01", "--instrument", "north,south camera"
+        report = await survey.read_json("report", *options)
+        is_complete = not (report["undelivered_image_ids"] or report["unknown_image_ids"])
+        return is_complete and not report["pending_image_ids"] and report
+
+    report = await poll_until(read_report)
+    assert (report["image_count"], report["late_image_ids"], report["on_time_share"]) == (3, ["south-1"], 0.5)
+    deadlines = {item["instrument"]: item["deadline_s"] for item in report["instruments"]}
+    assert deadlines == {"north": 3600, "south camera": 20}
