@@ -128,7 +128,7 @@ async def test_waiting_images_share_one_request_and_are_sent_once(
     config, serve_node, serve_relay, tmp_path, monkeypatch
 ):
     monkeypatch.setattr("polaris_relay.client.connections._MAX_CONCURRENT_REQUESTS", 16)
-    monkeypatch.setattr("polaris_relay.client.wait_sessions._POLL_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("polaris_relay.client.wait_sessions._POLL_TIMEOUT_S", 0.005)
     summit = ScriptedSummit()
     await serve_node("summit-ledger", summit.routes)
     await serve_relay(RELAYS[0], summit.store_file, summit.get_incarnation)

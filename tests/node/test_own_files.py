@@ -159,6 +159,8 @@ async def test_handle_detects_a_file_that_the_summit_lost_after_its_abandonment(
     async with AsyncIngestClient(tiny_cluster.config, tmp_path / "other-journal") as host:
         status = await host.wait_for_milestone(declaration, Milestone.SAVED, timeout_s=TIMEOUT_S)
         assert status.digests.keys() == {path.name for path in paths[1:]}
+        with pytest.raises(InvalidInputError, match="upgrade the client"):  # The wait of release 0.6.0.
+            await host._connections.get_object_status("summit-ledger", handle.object_key, Milestone.SAVED)
         with pytest.raises(UploadRequiredError) as raised:
             await host.wait_for_milestone(handle, Milestone.SAVED, timeout_s=TIMEOUT_S)
         assert raised.value.file_names == (paths[0].name,)

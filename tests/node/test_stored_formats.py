@@ -183,7 +183,9 @@ async def test_cluster_completes_the_partial_images_of_release_0_4_0(expected, t
             "retired": True,
         }
         for image_id in ("partial", "open"):
-            status = await ingest.ingest_image(late_path, image_id, wait=Milestone.SAVED, timeout_s=TIMEOUT_S)
+            status = await ingest.get_object_status(ObjectKey(ObjectKind.IMAGE, image_id))
+            options = {"submission_id": status.submission_id, "wait": Milestone.SAVED, "timeout_s": TIMEOUT_S}
+            status = await ingest.ingest_image(late_path, image_id, **options)
             assert not status.summary.partial
         assert await list_detectors("open") == ["D0", "D1"]
         for image_id in ("partial", "unpublished", "supplemented"):

@@ -410,8 +410,9 @@ def test_abandoning_missing_files_frees_a_summit_that_is_full_of_partial_images(
     cluster.scheduler.advance_clock(2.0)
     ledger = cluster.ledgers[SUMMIT]
     assert f"`polaris abandon {partials[0].key.object_id}`" in find_space_shortage(ledger.machine)
+    abandonment = Abandonment(None, partials[-1].submission_id)
     ledger.run_event(
-        ledger.machine.ingest.abandon_files, partials[-1].key, Abandonment(), cluster.scheduler.now
+        ledger.machine.ingest.abandon_files, partials[-1].key, abandonment, cluster.scheduler.now
     )
     cluster.wait_until(lambda: whole.is_finished, "the whole image", 30.0)
 

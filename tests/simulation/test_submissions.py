@@ -268,3 +268,13 @@ def test_files_resubmitted_to_an_emptied_summit_join_only_the_submission_that_th
     cluster.wait_until(lambda: image_id in cluster.checker.published, "the batch of the files", 30)
     status = get_status(cluster, first)
     assert (status.missing_files, status.summary.saved) == (([], True) if is_named else (NAMES[2:], False))
+
+
+def test_declaration_that_two_replicas_accept_at_once_is_sealed_by_one():
+    cluster = create_cluster(3)
+    image = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    for ledger in REPLICAS[:2]:
+        declare_again(cluster, image, ledger)
+    cluster.scheduler.advance_clock(1.0)
+    wait_until_saved(cluster, upload_once(cluster, image))
+    assert len(get_status(cluster, image).manifests) == 1

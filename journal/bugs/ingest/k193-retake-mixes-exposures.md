@@ -39,3 +39,7 @@ and none of whose images would then be whole. The token does not tell the two ap
 ## Cost
 
 Without fingerprints, a coordinator that repeats `declare_object` with a new readout time starts another exposure, even within 10 s.
+
+## Later fix
+
+Another readout time is another submission, and hosts with their own clocks state one submission ID. See [the decision](../../decisions/named-submissions.md).

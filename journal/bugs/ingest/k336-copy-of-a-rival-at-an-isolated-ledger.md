@@ -15,3 +15,5 @@ the files either: the two IDs have independent registers, and a restored batch m
 **Test.** `tests/simulation/test_rival_images.py::test_copy_of_a_rival_at_an_isolated_ledger_repeats_no_alerts`. The open case is an expected failure.
 
 **Cost.** With three summit ledgers, those seals take up to 0.5 s longer, and wait while no sibling answers.
+
+**Later resolution.** Two explicit IDs are defined as two images, and a watcher derives one ID for each exposure. The partial fix is deleted. See [the decision](../../decisions/named-submissions.md).

@@ -1,4 +1,4 @@
-# K371: A coordinator is told "saved" after the summit has lost an abandoned file that had arrived (open)
+# K371: A coordinator is told "saved" after the summit has lost an abandoned file that had arrived
 
 **Found by.** An independent tester, in a random history.
 
@@ -16,3 +16,5 @@ declare again would still be told "saved".
 **Test.** `tests/simulation/test_contention.py::test_image_is_not_saved_after_the_summit_has_lost_a_file_that_arrived_after_its_abandonment`, an expected failure.
 
 **Cost.** None.
+
+**Later fix.** A wait lists the saved digests, which alone permit a deletion, and a host waits with the handle of its own upload. See [the decision](../../decisions/named-submissions.md).

@@ -1,4 +1,4 @@
-# K377: A fresh image's ingest is slow again behind 1,000 waiting images (open)
+# K377: A fresh image's ingest is slow again behind 1,000 waiting images
 
 **Found by.** A review of K14's case, which allows 12 s.
 
@@ -12,3 +12,5 @@ the summit held it after 12.4 s at 03be329, and after 2.9 s at e4ab00d, in one r
 **Test.** None in the suite shows it.
 
 **Cost.** None, because nothing has changed.
+
+**Later fix.** It was no regression: every waiting call repeated its submission in each poll. Waits are now [notified](../../decisions/named-submissions.md#waits).

@@ -43,3 +43,7 @@ The fixed part has this test:
 ## Cost
 
 The committed manifest of such an image has a further field, which release 0.5.0 ignores.
+
+## Later fix
+
+A wait now names its submission, and an unknown one gets "declare again". See [the decision](../../decisions/named-submissions.md).

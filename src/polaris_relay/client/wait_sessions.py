@@ -33,6 +33,8 @@ from polaris_relay.model.submissions import (
 from polaris_relay.runtime.tasks import TaskSet
 
 _POLL_TIMEOUT_S = 3.0
+_MAX_POLL_TIMEOUT_S = 20.0
+"""The timeout doubles after each poll without an update, because an outage makes every camera wait."""
 _REPLY_TIMEOUT_S = 10.0
 _MIN_RETRY_DELAY_S = 0.05
 _MAX_RETRY_DELAY_S = 0.5
@@ -181,12 +183,16 @@ class WaitSessions:
 
         async with asyncio.TaskGroup() as tasks:
             sender = tasks.create_task(send_new_waits())
+            timeout_s = _POLL_TIMEOUT_S
             while self._waiters and ledger in self._list_ledgers():
                 # A ledger that has failed shows at once that it answers again.
-                await self._send_request(ledger, session, 0.0 if ledger in self._errors else _POLL_TIMEOUT_S)
+                reply = await self._send_request(
+                    ledger, session, 0.0 if ledger in self._errors else timeout_s
+                )
+                timeout_s = _POLL_TIMEOUT_S if reply.updates else min(2 * timeout_s, _MAX_POLL_TIMEOUT_S)
             sender.cancel()
 
-    async def _send_request(self, ledger: str, session: _Session, timeout_s: float | None) -> None:
+    async def _send_request(self, ledger: str, session: _Session, timeout_s: float | None) -> WaitReply:
         waits = {
             number: session.unsent.pop(number)
             for number in list(itertools.islice(session.unsent, MAX_WAITS_PER_REQUEST))
@@ -204,6 +210,7 @@ class WaitSessions:
         for number, update in reply.updates.items():
             if waiter := self._waiters.get(number):
                 waiter.record_update(ledger, update)
+        return reply
 
     def _set_error(self, ledger: str, error: PolarisError | None) -> None:
         """Wakes the waiters if the set of answering ledgers changes."""

@@ -190,6 +190,11 @@ class LedgerApi:
                 core, key, now, requires_complete=requires_complete
             )
         )
+        if wait is not None and status.abandoned_files:  # The caller may have uploaded one of them since.
+            raise InvalidInputError(
+                f"{key} has abandoned files, so a wait must name its submission: upgrade the client, "
+                f"or post the wait to {WAITS_PATH}"
+            )
         # A client of release 0.6.0 then accepts the milestones only for files that it has compared.
         status.has_other_exposures |= wait is not None
         return create_json_response(status)

@@ -283,6 +283,9 @@ class OpenObjects:
                 self._record_change(open_object)
                 self.request_query(open_object, now)  # A relay may have reported such a file already.
             self._add_files(open_object, submission, received.files.values(), now)
+            # Two replicas can accept one declaration at the same time, and would then both seal first.
+            ledgers = filter(None, (submission.declaring_ledger, received.declaring_ledger))
+            submission.declaring_ledger = min(ledgers, default=None)
             if submission.is_single_host and not received.is_single_host:
                 submission.is_single_host, open_object.has_unsaved_changes = False, True
             if received.abandoned_names - submission.abandoned_names:
