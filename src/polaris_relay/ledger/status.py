@@ -475,4 +475,5 @@ def _list_commit_waits(core: LedgerCore) -> dict[str, str]:
         return {}
     sequences = itertools.islice(reversed(core.images.without_known_batch), _MAX_LISTED_WAITS)
     manifests = filter(None, map(core.manifests.get_manifest, sequences))
+    manifests = filter(lambda item: item.exposure.is_science and has_detectors(item), manifests)
     return {item.object_id: reason for item in manifests if (reason := _explain_commit_wait(core, item))}
