@@ -137,8 +137,10 @@ async def test_unsealed_image_has_its_files_counted_and_becomes_overdue(observat
 
 async def test_image_that_does_not_fit_at_the_summit_waits_for_space(observatory):
     """It leaves a partial image, so it is the last test."""
-    (path := observatory.directory / "large.dat").write_bytes(bytes(60 * 10**6))
-    upload = asyncio.create_task(observatory.camera.ingest_image([path], "large"))
+    paths = [observatory.directory / name for name in ("large.dat", "large.json")]
+    for path, size in zip(paths, (60 * 10**6, 10), strict=True):  # A file of the mean size would fit.
+        path.write_bytes(bytes(size))
+    upload = asyncio.create_task(observatory.camera.ingest_image(paths, "large"))
     try:
 
         async def check_reason():

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.health.cluster import evaluate_health
-from polaris_relay.health.sites import Backlog, Observation
+from polaris_relay.health.sites import Backlog, Observation, describe_unprocessed
 from polaris_relay.health.timeliness import compute_timeliness, evaluate_images, format_share
 from polaris_relay.model.api import BatchInputs, BatchSummary, LinkStatus, NodeStatus, SiteStatus
 from polaris_relay.model.batch import DetectorStatus
@@ -131,6 +131,13 @@ def test_only_science_images_count_toward_the_share_and_the_latency():
     health = evaluate_health(CONFIG, replace(observe_cluster(), time=200, images=images))
     assert (health.timeliness.on_time_share, health.timeliness.due_count) == (0, 1)
     assert health.latency.summary.object_key.object_id == "science"
+
+
+def test_unprocessed_count_describes_a_queue():
+    status = replace(create_status("main"), unprocessed_count=1630)
+    assert describe_unprocessed(status) == "1,630"
+    status = replace(status, queued_count=1500, credit_share=1.0, drain_time_s=240)
+    assert describe_unprocessed(status) == "1,630 (1,500 queued, 100% of credits, drains in 240 s)"
 
 
 def test_share_is_rounded_down_and_excludes_supplementary_images():

@@ -95,6 +95,6 @@ def test_object_whose_grant_ended_unused_waits_for_space_only_after_a_refusal(su
     key, now = ObjectKey(ObjectKind.IMAGE, "0"), REQUEST_TIMEOUT_S + 1
     assert summit.list_granted([0], 1500) == [0]
     assert summit.list_granted([1], 1500, now) == [1]
-    assert not summit.grants.is_waiting(key, [1500], now)
+    assert not summit.grants.is_waiting(key, now)
     assert summit.list_granted([0], 1500, now + 1) == []
-    assert summit.grants.is_waiting(key, [1500], now + 1)
+    assert summit.grants.is_waiting(key, now + 1)

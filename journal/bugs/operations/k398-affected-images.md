@@ -4,7 +4,7 @@
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| An image refused for space had only "not arrived". | The summit guessed from the mean file size, and no cluster-wide problem named it. | `disk_full` names the refused images. |
+| An image refused for space had only "not arrived". | The summit guessed from the mean file size, and no cluster-wide problem named it. | A relay reports its refusal, and `disk_full` names the refused images. |
 | After a start of `main`, its backlog peaked at every stored image. | Until a relay reports, all its files are unavailable. | For its first 10 s, a ledger with a silent relay reports an unknown backlog. |
 | "Detectors lack alerts" quoted another image's error. | It summed all images, and named the newest. | It quotes the newest, and names the others. |
 | An overdue image could not be found. | The ledger sent only a count. | It sends the first five IDs, which the page shows as buttons. |

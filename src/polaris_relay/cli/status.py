@@ -16,7 +16,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import load_config
 from polaris_relay.health.cluster import ClusterHealth, LinkHealth
 from polaris_relay.health.problems import format_names
-from polaris_relay.health.sites import Backlog, SiteHealth
+from polaris_relay.health.sites import Backlog, SiteHealth, describe_unprocessed
 from polaris_relay.health.timeliness import AlertState, describe_detectors, describe_timeliness
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -44,7 +44,7 @@ def _describe_site(name: str, site: SiteHealth) -> list[object]:
         status and f"{status.evicted_count:,}",
         site.backlog and _format_backlog(site.backlog),
         status and f"{status.batch_count:,}",
-        status and f"{status.unprocessed_count:,}",
+        status and describe_unprocessed(status),
         format_bytes(min(free_sizes)) if free_sizes else None,
     ]
 

@@ -14,6 +14,7 @@ from polaris_relay.dashboard.snapshot import Descriptions, HistoryPoint, SiteFor
 from polaris_relay.health.cluster import ClusterHealth
 from polaris_relay.health.events import Event, EventTracker
 from polaris_relay.health.notes import describe_image
+from polaris_relay.health.sites import describe_unprocessed
 from polaris_relay.health.timeliness import describe_counts, describe_detectors, format_share
 from polaris_relay.protocol.network import Priority
 
@@ -69,6 +70,11 @@ class Collector:
                 on_time_counts=describe_counts(health.timeliness),
                 detector_problems=describe_detectors(health.timeliness),
                 image_notes={image_id: note for image_id, note in notes.items() if note},
+                unprocessed_counts={
+                    name: describe_unprocessed(status)
+                    for name in self._config.processing_sites
+                    if (status := health.sites[name].status)
+                },
             ),
             forecasts={name: self._create_forecast(health, name, observing_rate) for name in health.sites},
             link_rates={

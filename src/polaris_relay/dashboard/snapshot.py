@@ -24,6 +24,8 @@ class Descriptions(msgspec.Struct):
     detector_problems: str
     image_notes: dict[str, str]
     """The failover reason, missing files and detector problems of each image that has any."""
+    unprocessed_counts: dict[str, str]
+    """For each processing site that answers."""
 
 
 class AlertView(msgspec.Struct):

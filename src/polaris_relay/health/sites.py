@@ -70,6 +70,17 @@ class SiteHealth(msgspec.Struct):
     """Why a site that answers does not perform its `role`."""
 
 
+def describe_unprocessed(status: SiteStatus) -> str:
+    """Return the count of images without a batch and, if some wait for credits, the state of the queue."""
+    if not (status.queued_count and status.credit_share):
+        return f"{status.unprocessed_count:,}"
+    trend = "not falling" if status.drain_time_s is None else f"drains in {status.drain_time_s:,.0f} s"
+    return (
+        f"{status.unprocessed_count:,} ({status.queued_count:,} queued, "
+        f"{status.credit_share:.0%} of credits, {trend})"
+    )
+
+
 def list_members(nodes: list[NodeStatus], status: SiteStatus | None) -> list[NodeStatus]:
     """Return those of `nodes` that the site's running configuration has. It lags while a site grows."""
     names = {node.name for node in status.nodes} if status else None

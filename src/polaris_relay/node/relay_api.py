@@ -157,8 +157,8 @@ class RelayApi:
             self._get_uploads().report_upload(ticket.submission_id, file)
             forwarding, readout = ticket.create_forwarding(file), start_time - ticket.age_s
             self._driver.handle_file_ingested(file, forwarding, ticket.urgency, readout)
-        elif isinstance(error, RetryableError) and not isinstance(error, StorageFullError):
-            self._get_uploads().record_write_error(file)
+        elif isinstance(error, RetryableError):
+            self._get_uploads().record_write_error(file, lacks_space=isinstance(error, StorageFullError))
 
     async def _get_file(self, request: web.Request) -> web.StreamResponse:
         size = int(get_query_number(request, "size", MAX_FILE_BYTES) or 0)

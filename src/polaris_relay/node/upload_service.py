@@ -30,6 +30,8 @@ from polaris_relay.storage.upload_log import LogEntry, UploadLog
 logger = logging.getLogger(__name__)
 
 _MAX_FAILING_OBJECTS = 1024
+_REFUSAL_TTL_S = 10.0
+"""Outlasts the delay after which a camera repeats a refused upload."""
 _WRITE_ERROR_TTL_S = 3.0
 
 T = TypeVar("T")
@@ -59,6 +61,7 @@ class UploadService:
         self._unreported_entries: dict[ObjectKey, list[LogEntry]] = {}
         self._running_requests: set[tuple[str, Message]] = set()
         self._failing_objects: TTLCache[ObjectKey, None] = TTLCache(_MAX_FAILING_OBJECTS, _WRITE_ERROR_TTL_S)
+        self._refused_objects: TTLCache[ObjectKey, None] = TTLCache(_MAX_FAILING_OBJECTS, _REFUSAL_TTL_S)
         self._tasks = TaskSet()
 
     async def close(self) -> None:
@@ -82,8 +85,8 @@ class UploadService:
             asyncio.get_running_loop().call_soon(self._send_new_entries)
         self._unreported_entries.setdefault(file.object_key, []).append((submission_id, file))
 
-    def record_write_error(self, file: FileKey) -> None:
-        self._failing_objects[file.object_key] = None
+    def record_write_error(self, file: FileKey, *, lacks_space: bool = False) -> None:
+        (self._refused_objects if lacks_space else self._failing_objects)[file.object_key] = None
 
     def handle_message(self, envelope: Envelope) -> None:
         ledger, message = envelope.source, envelope.message
@@ -142,5 +145,6 @@ class UploadService:
             is_complete=True,
             unlogged_files=[item for item in unlogged_files if item.file in held_files],
             has_write_errors=key in self._failing_objects,
+            lacks_space=key in self._refused_objects,
         )
         self._send(ledger, report, Priority.CONTROL)

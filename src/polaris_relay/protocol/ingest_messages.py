@@ -53,6 +53,8 @@ class UploadReport(Message, frozen=True):
     unlogged_files: tuple[UnloggedFile, ...] = ()
     has_write_errors: bool = False
     """An upload of this object has just failed with an I/O error, so its camera has not stalled."""
+    lacks_space: bool = False
+    """The relay has just refused a file of this object, for which it has no space."""
 
 
 class SubmissionUpdate(Message, frozen=True):
@@ -79,9 +81,17 @@ def create_upload_report(
     is_complete: bool,
     unlogged_files: Iterable[UnloggedFile] = (),
     has_write_errors: bool = False,
+    lacks_space: bool = False,
 ) -> UploadReport:
     """Report `entries`, each of which is a submission ID and a durable file of `key`."""
     files_by_submission: dict[bytes, list[FileKey]] = {}
     for submission_id, file in entries:
         files_by_submission.setdefault(submission_id, []).append(file)
-    return UploadReport(key, files_by_submission, is_complete, tuple(unlogged_files), has_write_errors)
+    return UploadReport(
+        key,
+        files_by_submission,
+        is_complete,
+        tuple(unlogged_files),
+        has_write_errors,
+        lacks_space=lacks_space,
+    )

@@ -64,6 +64,7 @@ function formatDrainTime({ drain_s, incoming_bytes_per_s }, { postponed_count, b
 function renderSite(snapshot, name, index) {
   const { role, state, status, backlog, nodes, limitation } = snapshot.health.sites[name];
   const isPublishing = name === snapshot.health.publishing.site;
+  const unprocessedCount = snapshot.descriptions.unprocessed_counts[name];
   const drainTime = status ? formatDrainTime(snapshot.forecasts[name], status) : "unknown";
   return createElement(
     "article",
@@ -85,6 +86,7 @@ function renderSite(snapshot, name, index) {
     renderRow("Images held", status ? formatInteger(status.held_count) : "unknown"),
     renderRow("Backlog", formatBacklog(backlog)),
     renderRow("Drains in", backlog?.image_count ? drainTime : "–"),
+    unprocessedCount && renderRow("Unprocessed", unprocessedCount, { class: "wrapping" }),
     renderBacklogHistory(snapshot, name),
     createElement(
       "div",

@@ -56,6 +56,8 @@ class OpenObject:
     is_known_to_active: bool = False
     """Whether the active replica has sent an update of the object, which follows those of earlier ones."""
     has_unsaved_changes: bool = False
+    refusing_relays: set[str] = field(default_factory=set)
+    """Those whose last complete report says that they have no space for a file."""
     due_time: float | None = None
     """Since when a manifest has been due."""
 
@@ -257,6 +259,9 @@ class OpenObjects:
         if report.has_write_errors:
             open_object.progress_time = now
         if report.is_complete:
+            open_object.refusing_relays.discard(relay)
+            if report.lacks_space:
+                open_object.refusing_relays.add(relay)
             open_object.files_by_relay[relay], open_object.has_report = set(), True
             self._changed_objects.add(open_object)
         for submission_id, files in report.files_by_submission.items():

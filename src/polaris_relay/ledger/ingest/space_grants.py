@@ -104,16 +104,11 @@ class SpaceGrants:
             total_bytes += self._count_missing_files(key) * (entry.file_bytes if entry else self.file_bytes)
         return int(total_bytes)
 
-    def is_waiting(self, key: ObjectKey, relay_free_bytes: Collection[int], now: float) -> bool:
-        """Whether the object is queued for a grant, or its missing files exceed the free space."""
-        entry = self._entries.get(key)
-        is_refused = entry and not entry.is_granted and entry.activity_time > entry.expiry_time
-        if entry and is_refused and now <= entry.activity_time + REQUEST_TIMEOUT_S:
-            return True
-        file_bytes = entry.file_bytes if entry else self.file_bytes
-        if not file_bytes or not relay_free_bytes:
+    def is_waiting(self, key: ObjectKey, now: float) -> bool:
+        """Whether the object's latest request for a grant was refused, and is recent."""
+        if (entry := self._entries.get(key)) is None or entry.is_granted:
             return False
-        return self._count_missing_files(key) > sum(size // file_bytes for size in relay_free_bytes)
+        return entry.expiry_time < entry.activity_time and now <= entry.activity_time + REQUEST_TIMEOUT_S
 
     def check_spare_space(
         self,

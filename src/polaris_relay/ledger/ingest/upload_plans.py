@@ -59,7 +59,10 @@ class UploadPlanner:
             self._holdings.expected_bytes = self._space_grants.estimate_upload_bytes(objects)
 
     def is_waiting_for_space(self, key: ObjectKey, now: float) -> bool:
-        return self._space_grants.is_waiting(key, self._list_free_bytes(), now)
+        """Whether the object is queued for a grant, or a relay refuses one of its files."""
+        open_object = self._open_objects.objects.get(key)
+        is_refused = open_object and open_object.refusing_relays & self._list_responsive_relays()
+        return bool(is_refused) or self._space_grants.is_waiting(key, now)
 
     def find_held_files(self, key: ObjectKey, contents: ObjectContents) -> set[FileKey]:
         """Return the sealed and the uploaded files that need no further upload."""
