@@ -15,7 +15,7 @@ from polaris_relay.client.watch.heartbeat import send_heartbeats
 from polaris_relay.config.file import load_config, write_config
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.watchers import WATCHERS_PATH
+from polaris_relay.model.watchers import WATCHERS_PATH, WatcherProblems
 from tests.client.fits_files import write_fits
 from tests.client.test_ingest import KEY, RELAYS, ScriptedSummit, read_contents, upload_once
 from tests.polling import wait_until
@@ -81,7 +81,7 @@ async def test_client_and_heartbeat_follow_a_new_configuration(
     old_nodes[old_name] = replace(old_nodes.pop("summit-ledger"), http_port=refusing_port)
     write_config(replace(config, nodes=old_nodes), config_path)
     async with AsyncIngestClient(load_config(config_path), tmp_path / "journal") as client:
-        heartbeat = asyncio.create_task(send_heartbeats(client.config, tmp_path))
+        heartbeat = asyncio.create_task(send_heartbeats(client.config, tmp_path, WatcherProblems))
         config_path.write_text("[partly written")
         await client.open_connections()
         write_config(config, config_path)

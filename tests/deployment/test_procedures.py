@@ -12,6 +12,7 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.config.file import load_config
 from polaris_relay.deployment.certificates import read_certificates
+from tests.client.fits_files import write_fits
 from tests.deployment.loopback import TIMEOUT_S, assert_no_crash, run_deployment
 from tests.deployment.observatory import run_observatory
 from tests.polling import wait_until
@@ -90,24 +91,33 @@ async def test_watcher_and_ingest_client_continue_through_renewal_and_a_new_auth
 
     async with run_deployment(config_path) as deployment:
         install_bundle()
-        options = ["--watch", watched, "--settle", 0, "--saved-directory", notices]
+        options = [
+            "--watch",
+            watched,
+            "--settle",
+            0,
+            "--image-id-pattern",
+            ".+",
+            "--saved-directory",
+            notices,
+        ]
         options += ["--journal-directory", tmp_path / "journal", "--config", bundle / "polaris.toml"]
         await (watcher := deployment.create_process("watcher", "ingest", *options)).start()
         async with AsyncIngestClient(load_config(bundle / "polaris.toml"), tmp_path / "direct") as client:
-            (watched / "first.dat").write_text("first")
+            write_fits(watched / "first.fits", IMAGETYP="BIAS")
             await wait_for_image("first")
             # The camera's host misses the bundle of `add-ca`, so it cannot verify the renewed nodes at first.
             for step in ("add-ca", "renew"):
                 await deployment.run_command("certificates", step)
             await deployment.restart_nodes(*deployment.config.nodes)
-            (watched / "renewed.dat").write_text("renewed")
+            write_fits(watched / "renewed.fits", IMAGETYP="BIAS")
             await wait_until(lambda: "cannot verify the certificate" in watcher.log_path.read_text())
             install_bundle()
             await wait_for_image("renewed")
             await deployment.run_command("certificates", "retire-ca")
             await deployment.restart_nodes(*deployment.list_nodes("summit"))
             install_bundle()
-            (watched / "retired.dat").write_text("retired")
+            write_fits(watched / "retired.fits", IMAGETYP="BIAS")
             await wait_for_image("retired")
 
 

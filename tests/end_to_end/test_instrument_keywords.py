@@ -56,7 +56,9 @@ def test_mapped_keywords_select_the_reference_and_calibrate_the_alerts(tmp_path)
         assert cli.read_json("ingest", path, "--image-id", "timed")["pinned_reference_id"] == "g"
         cli.read_output("ingest", path, "--image-id", "mismatched", "--reference-id", "r")
         write_frame(tmp_path / "watched" / "untimed.fits", CARDS, [SOURCE], TRANSPARENCY)
-        with cli.start_command("ingest", "--watch", tmp_path / "watched", "--settle", 0):
+        with cli.start_command(
+            "ingest", "--watch", tmp_path / "watched", "--settle", 0, "--image-id-pattern", ".+"
+        ):
             timed, untimed, mismatched = map(cli.wait_for_archive, ("timed", "untimed", "mismatched"))
 
     for batch in (timed, untimed):

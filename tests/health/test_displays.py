@@ -298,7 +298,16 @@ async def test_watcher_names_saved_files_and_is_reported_when_it_exits(observato
         "ingest", "--watch", watched, "--saved-directory", watched / "saved"
     )
     assert exit_status == 1 and "inside the watched directory" in output
-    options = ["--watch", watched, "--settle", "0.1", "--saved-directory", notices]
+    options = [
+        "--watch",
+        watched,
+        "--settle",
+        "0.1",
+        "--image-id-pattern",
+        ".+",
+        "--saved-directory",
+        notices,
+    ]
     options += ["--journal-directory", observatory.directory / "watch-journal"]
     watcher = await asyncio.create_subprocess_exec(
         *POLARIS, "ingest", *options, "--config", observatory.cluster.config_path
@@ -309,9 +318,13 @@ async def test_watcher_names_saved_files_and_is_reported_when_it_exits(observato
         await observatory.find_image("watched-1", "no second site has confirmed a copy")
         assert list(notices.iterdir()) == []
         await observatory.set_link_state("summit-base", "up")
-        await wait_until(lambda: list(notices.glob("*.json")))
-        (notice,) = (json.loads(path.read_text()) for path in notices.glob("*.json"))
-        assert (notice["image_id"], sorted(notice["paths"])) == ("watched-1", sorted(map(str, paths)))
+
+        def list_saved_files():
+            items = (json.loads(path.read_text()) for path in notices.glob("*.json"))
+            return sorted((notice["image_id"], path) for notice in items for path in notice["paths"])
+
+        await wait_until(lambda: len(list_saved_files()) >= len(paths))
+        assert list_saved_files() == sorted(("watched-1", str(path)) for path in paths)
         for path in paths:
             path.unlink()
         status = await observatory.compare_displays()

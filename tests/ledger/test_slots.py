@@ -5,7 +5,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from polaris_relay.ledger.supplements.comparisons import VersionComparer
-from polaris_relay.ledger.supplements.slots import SlotCoverage, pair_named_files
+from polaris_relay.ledger.supplements.slots import SlotCoverage, pair_named_files, pair_sealed_files
 from polaris_relay.ledger.supplements.withholding import MergedRulings, list_withheld_files
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.file_origin import FileOrigin, WithheldReason
@@ -156,3 +156,14 @@ def test_version_of_a_withheld_file_gets_no_alerts():
     assert image.publish_plan(is_retry=True) == []
     image.add_rulings(dismissed=(image.entries[0].file.digest,))
     assert (image.publish_plan(is_retry=True), image.list_withheld_files()) == ([], {})
+
+
+def test_first_batch_has_each_detector_once_if_the_summit_lacked_the_reference():
+    image = KeyedImage()
+    for name in ("A.fits", "A.fits.fz", "B.fits"):
+        image.add_file(name, name)
+    entries = [
+        replace(entry, detector=entry.archived_detector, archived_detector=None) for entry in image.entries
+    ]
+    paired = pair_sealed_files(entries, image.reference, is_lone_image=False)
+    assert [entry.reference and entry.reference.name for entry in paired] == ["A", None, "B"]

@@ -5,7 +5,6 @@ import contextlib
 import math
 import shutil
 from pathlib import Path
-from unittest import mock
 
 import msgspec
 import pytest
@@ -13,17 +12,17 @@ import pytest
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.watch import planner, scanner, watcher
+from polaris_relay.client.watch import completion
 from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.model.api import CopyState
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.records import decode_record
-from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files.chunk_cache import BLOCK_TIMEOUT_S
 from polaris_relay.testbed.network.conditions import LinkChange
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
+from tests.watcher.running import run_watcher
 
 TIMEOUT_S = 120
 
@@ -279,94 +278,45 @@ async def test_full_base_evicts_the_oldest_images_and_keeps_alerting(start_obser
 async def test_writer_that_resumes_after_the_truncation_timeout_completes_its_image(
     start_observatory, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(planner, "QUIET_PERIOD_S", 0.2)
-    monkeypatch.setattr(planner, "DEADLINE_FRACTION", 0.0)
-    monkeypatch.setattr(scanner, "TRUNCATION_TIMEOUT_S", 3.0)
-    observatory = await start_observatory(seal_timeout_s=2.0)
-    await observatory.set_links(["summit-base"], "down")
+    monkeypatch.setattr(completion, "TRUNCATION_TIMEOUT_S", 1.0)
+    observatory = await start_observatory()
     (directory := tmp_path / "camera" / "image").mkdir(parents=True)
     stalled = observatory.paths[0]
     for path in observatory.paths:
         (directory / path.name).write_bytes(path.read_bytes()[: 20_000 if path == stalled else None])
-    held_statuses, tasks = asyncio.Queue(), TaskSet()
-    camera = watcher.DirectoryWatcher(
-        observatory.ingest, directory.parent, planner.WatchOptions(settle_s=0.1)
-    )
-    tasks.start_task(camera.submit_images(held_statuses.put_nowait))
-    try:
-        async with asyncio.timeout(60):
-            held_ids = {(await held_statuses.get()).summary.object_key.object_id for _ in range(2)}
-        assert held_ids == {"image", "image+truncated"}
+    async with run_watcher(observatory.ingest, directory.parent):
+        failed, *others = (await observatory.wait_for_batch("base", "image")).decode_batch().results
+        assert (failed.status, {result.status for result in others}) == (
+            DetectorStatus.FAILED,
+            {DetectorStatus.OK},
+        )
         (directory / stalled.name).write_bytes(stalled.read_bytes())
-        await observatory.set_links(["summit-base"], "up")
-        async with asyncio.timeout(60):
-            assert (await held_statuses.get()).summary.object_key.object_id == "image"
-        await observatory.wait_for_copies("image")
-        (result,) = (await observatory.wait_for_batch("base", "image+truncated")).decode_batch().results
-        assert result.status is DetectorStatus.FAILED
-        assert not observatory.list_copies("summit", "image+truncated+2")
-    finally:
-        await tasks.close()
+        (result,) = (await observatory.wait_for_batch("base", "image+supp1")).decode_batch().results
+        assert (result.detector, result.status) == (failed.detector, DetectorStatus.OK)
 
 
-async def test_watcher_declares_a_partial_image_again_only_if_the_summit_lacks_its_files(
-    start_observatory, tmp_path, monkeypatch
-):
-    monkeypatch.setattr(planner, "QUIET_PERIOD_S", 0.2)
-    monkeypatch.setattr(planner, "DEADLINE_FRACTION", 0.0)
-    monkeypatch.setattr(watcher, "RETRY_DELAY_S", 0.1)
-    observatory = await start_observatory(seal_timeout_s=2.0)
-    await observatory.set_links(["summit-base"], "down")
-    (directory := tmp_path / "camera" / "image").mkdir(parents=True)
-    paths = [shutil.copy(path, directory) for path in observatory.paths[1:]]
-    client, calls = observatory.ingest, mock.Mock()
-    for name in ("declare_object", "get_object_status"):
-        calls.attach_mock(mock.AsyncMock(side_effect=getattr(client, name)), name)
-        monkeypatch.setattr(client, name, getattr(calls, name))
-
-    async def is_only_polling():
-        return [call[0] for call in calls.mock_calls[-10:]] == ["get_object_status"] * 10
-
-    async def has_every_file():
-        return len(observatory.list_copies("summit", "image")) == len(paths)
-
-    options, tasks = planner.WatchOptions(settle_s=0.1, file_count=len(observatory.paths)), TaskSet()
-    tasks.start_task(watcher.DirectoryWatcher(client, directory.parent, options).submit_images(mock.Mock()))
-    try:
-        await wait_until(is_only_polling)
-        async with observatory.stop_nodes("summit-relay-0") as (relay_directory,):
-            shutil.rmtree(relay_directory)
-        await wait_until(has_every_file)
-    finally:
-        await tasks.close()
-
-
-async def test_watcher_adds_a_late_file_to_an_image_that_is_not_sealed(
-    start_observatory, tmp_path, monkeypatch
-):
-    monkeypatch.setattr(planner, "QUIET_PERIOD_S", 0.2)
-    monkeypatch.setattr(planner, "DEADLINE_FRACTION", 0.0)
+async def test_watcher_restores_and_completes_an_image_that_is_not_sealed(start_observatory, tmp_path):
     observatory = await start_observatory(deadline_s=600.0)
+    await observatory.set_links(["summit-base"], "down")
     (directory := tmp_path / "camera" / "image").mkdir(parents=True)
     paths = [shutil.copy(path, directory) for path in observatory.paths[1:]]
 
     async def has_first_files():
         return len(observatory.list_copies("summit", "image")) == len(paths)
 
-    options, tasks = planner.WatchOptions(settle_s=0.1), TaskSet()
-    camera = watcher.DirectoryWatcher(observatory.ingest, directory.parent, options)
-    tasks.start_task(camera.submit_images(mock.Mock()))
-    try:
+    async with run_watcher(observatory.ingest, directory.parent):
         await wait_until(has_first_files)
+        async with observatory.stop_nodes("summit-relay-0") as (relay_directory,):
+            shutil.rmtree(relay_directory)
+        await wait_until(has_first_files)
+        await observatory.set_links(["summit-base"], "up")
         shutil.copy(observatory.paths[0], directory)
         batch = (await observatory.wait_for_batch("base", "image")).decode_batch()
         assert [result.status for result in batch.results] == [DetectorStatus.OK] * len(observatory.paths)
-    finally:
-        await tasks.close()
 
 
 async def test_summit_that_is_rebuilding_its_catalogs_does_not_deny_a_reference(start_observatory):
-    """A watcher takes the names of an image's missing detectors from this reply."""
+    """A watcher of release 0.6 takes the names of an image's missing detectors from this reply."""
     observatory = await start_observatory()
     declaration = create_declaration(ObjectKey(ObjectKind.IMAGE, "image"), observatory.paths)
     expected = await observatory.ingest.list_reference_files(declaration)
@@ -400,14 +350,10 @@ async def test_watcher_uploads_every_unsaved_image_to_an_emptied_summit(start_ob
     async def has_every_file():
         return all(len(observatory.list_copies("summit", image_id)) == len(paths) for image_id in image_ids)
 
-    held_statuses, tasks = asyncio.Queue(), TaskSet()
-    options = planner.WatchOptions(settle_s=0.1, file_count=len(paths))
-    camera = watcher.DirectoryWatcher(observatory.ingest, directory.parent, options)
-    tasks.start_task(camera.submit_images(held_statuses.put_nowait))
-    try:
+    async with run_watcher(observatory.ingest, directory.parent, file_count=len(paths)) as reports:
         async with asyncio.timeout(TIMEOUT_S):
             for _ in image_ids:
-                await held_statuses.get()
+                await reports.held_ids.get()
         async with observatory.stop_nodes("summit") as directories:
             for data_directory in directories:
                 shutil.rmtree(data_directory)
@@ -416,18 +362,11 @@ async def test_watcher_uploads_every_unsaved_image_to_an_emptied_summit(start_ob
         for image_id in image_ids:
             batch = (await observatory.wait_for_batch("base", image_id)).decode_batch()
             assert [result.status for result in batch.results] == [DetectorStatus.OK] * len(paths)
-    finally:
-        await tasks.close()
 
 
-@pytest.mark.parametrize("is_late_file_first", [False, True])
 async def test_watcher_uploads_late_files_to_an_emptied_summit_behind_an_unsaved_image(
-    start_observatory, tmp_path, monkeypatch, is_late_file_first
+    start_observatory, tmp_path
 ):
-    submission_ids = ["0", "2", "1"] if is_late_file_first else ["0", "1", "2"]
-    monkeypatch.setattr(
-        planner, "secrets", mock.Mock(token_hex=mock.Mock(side_effect=[*submission_ids, "3"]))
-    )
     observatory = await start_observatory()
     await observatory.set_links(["summit-base"], "down")
     sky, camera_directory = SyntheticSky(PROFILES["tiny"], 1), tmp_path / "camera"
@@ -437,22 +376,13 @@ async def test_watcher_uploads_late_files_to_an_emptied_summit_behind_an_unsaved
     async def has_every_file():
         return len(observatory.list_copies("summit", "image")) == len(paths)
 
-    held_statuses, tasks = asyncio.Queue(), TaskSet()
-    camera = watcher.DirectoryWatcher(observatory.ingest, camera_directory, planner.WatchOptions(settle_s=0))
-    tasks.start_task(camera.submit_images(held_statuses.put_nowait))
-    try:
-        for image_id, part in (("older", older_paths), ("image", paths[:-1]), ("image", paths[-1:])):
-            (staging_directory := tmp_path / "staging").mkdir(exist_ok=True)
+    async with run_watcher(observatory.ingest, camera_directory, file_count=len(paths) - 1) as reports:
+        for image_id, part in (("older", older_paths[:-1]), ("image", paths[:-1]), ("image", paths[-1:])):
+            (camera_directory / image_id).mkdir(exist_ok=True)
             for path in part:
-                shutil.copy(path, staging_directory)
-            if (directory := camera_directory / image_id).exists():
-                (staging_directory / part[0].name).rename(directory / part[0].name)
-            else:
-                staging_directory.rename(directory)
-            await asyncio.wait_for(held_statuses.get(), TIMEOUT_S)
+                shutil.copy(path, camera_directory / image_id)
+            assert await asyncio.wait_for(reports.held_ids.get(), TIMEOUT_S) == image_id
         async with observatory.stop_nodes("summit") as directories:
             for data_directory in directories:
                 shutil.rmtree(data_directory)
         await wait_until(has_every_file)
-    finally:
-        await tasks.close()

@@ -12,13 +12,12 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.reprocessing import reprocess_image
 from polaris_relay.client.upload import FileUploader
-from polaris_relay.client.watch.planner import WatchOptions
-from polaris_relay.client.watch.watcher import DirectoryWatcher
 from polaris_relay.fits.keywords import KeywordMap
 from polaris_relay.model.api import DeclaredFile, Milestone
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from tests.references.survey import OCEAN_LINKS, TIMEOUT_S, list_sources, poll_until
+from tests.watcher.running import run_watcher
 
 pytestmark = pytest.mark.slow
 
@@ -104,22 +103,16 @@ async def test_watcher_uploads_the_lost_files_of_every_unsaved_image_again(start
     directory, image_ids = survey.directory / "watched", ["first", "second", "third"]
     for index, image_id in enumerate(image_ids):
         survey.sky.write_exposure(directory / image_id, index)
-    held = []
-    watcher = DirectoryWatcher(survey.camera, directory, WatchOptions(file_count=len(survey.paths)))
-    task = asyncio.create_task(watcher.submit_images(held.append))
 
     async def are_held_without(*dead_relays):
         paths = survey.cluster.directory.glob("data/summit-relay-*/images/*/*/*.fz")
         files = {path.parts[-2:] for path in paths if path.parts[-5] not in dead_relays}
-        return len(held) == len(image_ids) and len(files) == len(image_ids) * len(survey.paths)
+        return reports.held_ids.qsize() == len(image_ids) and len(files) == len(image_ids) * len(survey.paths)
 
-    try:
+    async with run_watcher(survey.camera, directory, file_count=len(survey.paths)) as reports:
         await poll_until(are_held_without)
         await survey.cluster.kill_nodes("summit-relay-1")
         await poll_until(lambda: are_held_without("summit-relay-1"))
-    finally:
-        task.cancel()
-        await asyncio.gather(task, return_exceptions=True)
 
 
 async def test_upload_that_outlasts_the_seal_timeout_is_sealed(start_survey, monkeypatch):

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import re
 from pathlib import Path
 from typing import Annotated
 
@@ -9,13 +10,11 @@ import typer
 
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
-from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.watch.heartbeat import forget_watcher
-from polaris_relay.client.watch.journal import PendingFile
-from polaris_relay.client.watch.planner import WatchOptions
-from polaris_relay.client.watch.saved_notices import SavedNotices
-from polaris_relay.client.watch.watcher import DirectoryWatcher
+from polaris_relay.client.watch.inspection import WatchOptions
+from polaris_relay.client.watch.saved_notices import SavedFile, SavedNotices
+from polaris_relay.client.watch.watcher import watch_directory
 from polaris_relay.config.file import load_config
 from polaris_relay.health.problems import format_count
 from polaris_relay.model.api import Milestone, ObjectStatus
@@ -122,13 +121,13 @@ def ingest_image(
     ] = False,
     timeout_s: TimeoutOption = None,
     journal_directory: JournalDirectoryOption = None,
-    watch_directory: Annotated[
+    watched_directory: Annotated[
         Path | None,
         typer.Option(
             "--watch",
             exists=True,
             file_okay=False,
-            help="Submit each subdirectory or file that appears here.",
+            help="Submit each file that appears here.",
         ),
     ] = None,
     settle_s: Annotated[
@@ -138,11 +137,21 @@ def ingest_image(
         ),
     ] = 2.0,
     file_count: Annotated[
-        int, typer.Option(min=1, help="With --watch: files in an image. Default: as in its reference.")
-    ] = 1,
+        int | None,
+        typer.Option(min=1, help="With --watch: detectors in an image. Default: as in its reference."),
+    ] = None,
+    exposure_cards: Annotated[
+        str | None,
+        typer.Option(
+            "--exposure-card",
+            metavar="CARD[,CARD]",
+            help="With --watch: the cards that identify an exposure. Default (auto): OBSID, else the time.",
+        ),
+    ] = None,
     image_id_pattern: Annotated[
-        str, typer.Option(metavar="REGEX", help="With --watch: the part of a name that is the image ID.")
-    ] = ".+",
+        str | None,
+        typer.Option(metavar="REGEX", help="With --watch: take the image ID from the path instead."),
+    ] = None,
     saved_directory: Annotated[
         Path | None,
         typer.Option(help="With --watch: list each saved image's files here. The camera may delete those."),
@@ -157,17 +166,27 @@ def ingest_image(
 ) -> None:
     """Submit the files as one image, and return when the summit holds it durably. Idempotent."""
     if retired_watcher is not None:
-        if paths or watch_directory:
+        if paths or watched_directory:
             raise typer.BadParameter("--forget-watcher excludes PATH and --watch")
         asyncio.run(forget_watcher(load_config(config_path), retired_watcher))
         return
-    if watch_directory is not None:
+    if watched_directory is not None:
         if paths or image_id or readout_time or timeout_s is not None or wait is not Milestone.HELD:
             raise typer.BadParameter(
                 "--watch excludes PATH, --image-id, --readout-time, --wait and --timeout"
             )
-        describe_files = functools.partial(
-            create_declaration,
+        try:
+            pattern = None if image_id_pattern is None else re.compile(image_id_pattern)
+        except re.error as error:
+            raise typer.BadParameter(f"invalid --image-id-pattern {image_id_pattern!r}: {error}") from None
+        if pattern and exposure_cards:
+            raise typer.BadParameter("--exposure-card excludes --image-id-pattern")
+        options = WatchOptions(
+            settle_s=settle_s,
+            file_count=file_count,
+            exposure_cards=tuple(filter(None, map(str.strip, (exposure_cards or "").split(",")))),
+            image_id_pattern=pattern,
+            resubmit=resubmit,
             reference_id=reference_id,
             field=field,
             band=band,
@@ -175,10 +194,9 @@ def ingest_image(
             instrument=instrument,
             archive_only=archive_only,
         )
-        options = WatchOptions(settle_s, file_count, image_id_pattern, resubmit)
-        notices = saved_directory and SavedNotices(saved_directory, watch_directory)
+        notices = saved_directory and SavedNotices(saved_directory, watched_directory)
 
-        def report_saved_files(image_id: str, files: list[PendingFile]) -> None:
+        def report_saved_files(image_id: str, files: list[SavedFile]) -> None:
             if notices:
                 notices.write_notice(image_id, files)
             count = format_count(len(files), "file")
@@ -186,16 +204,14 @@ def ingest_image(
 
         async def run_watcher() -> None:
             async with AsyncIngestClient(load_config(config_path), journal_directory) as client:
-                watcher = DirectoryWatcher(client, watch_directory, options, describe_files)
-                typer.echo(f"Watching {watch_directory}", err=True)
-                await watcher.submit_images(
-                    lambda status: print_submission(status, as_json), report_saved_files
-                )
+                typer.echo(f"Watching {watched_directory}", err=True)
+                on_held = functools.partial(print_submission, as_json=as_json)
+                await watch_directory(client, watched_directory, options, on_held, report_saved_files)
 
         asyncio.run(run_watcher())
         return
-    if saved_directory is not None:
-        raise typer.BadParameter("--saved-directory requires --watch")
+    if saved_directory or exposure_cards or image_id_pattern:
+        raise typer.BadParameter("--saved-directory, --exposure-card and --image-id-pattern require --watch")
     if not paths or image_id is None:
         raise typer.BadParameter("expected PATH... with --image-id ID, or --watch DIRECTORY")
     readout_unix_time = None if readout_time is None else parse_time(readout_time, "--readout-time")

@@ -36,7 +36,6 @@ from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoun
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import ImageManifest
 from polaris_relay.model.submissions import WaitUpdate
-from polaris_relay.model.watchers import IMAGE_LOOKUPS_PATH, ImageLookup
 from polaris_relay.security.credentials import choose_client_name
 
 logger = logging.getLogger(__name__)
@@ -379,11 +378,6 @@ class AsyncIngestClient(AsyncClient):
         """Return the detector of each file, by name, in the reference that `declaration` would get."""
         request = Request.with_json("POST", "/v1/reference-predictions", declaration)
         return await self._summit.request_json(request, dict[str, str])
-
-    async def find_image_ids(self, lookup_keys: list[str]) -> list[str]:
-        """Return the images that a watcher has declared with one of `lookup_keys`."""
-        request = Request.with_json("POST", IMAGE_LOOKUPS_PATH, ImageLookup(lookup_keys))
-        return await self._summit.request_json(request, list[str])
 
     async def _submit_files(
         self,

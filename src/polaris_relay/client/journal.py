@@ -126,6 +126,6 @@ class IngestJournal:
             yield
         except (OSError, sqlite3.Error, zlib.error) as error:
             raise PolarisError(
-                f"cannot use the ingest journal {self.path}: {error}; repair it, or choose another "
-                "--journal-directory and pass --resubmit for every image that was submitted before"
+                f"cannot use the ingest journal {self.path}: {error}; free space on its disk or repair it, "
+                "or else choose another --journal-directory and pass --resubmit for every earlier image"
             ) from error

@@ -87,45 +87,33 @@ def _announces_extension(path: Path) -> bool:
     return ".fz" in map(str.lower, path.suffixes) or bool(header and header.get_number("NEXTEND"))
 
 
-def is_header_only(path: Path) -> bool:
-    """Return whether `path` is a FITS file in which no HDU has data."""
-    with contextlib.suppress(*_FORMAT_ERRORS):
-        if (header := read_fits_header(path)) and Header(header.cards).data_bytes == 0:
-            return not any(extension.data_bytes for extension in read_extension_headers(path))
-    return False
-
-
-def iterate_images(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
-    """Yield the header of each image, and the file at its data."""
+def _iterate_images(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
+    """Yield the header of each image that has data, and the file at that data."""
     with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
         while True:
             header = _read_header(file, b"")
             end_offset = min(file.tell() + round_up_to_block(header.data_bytes), MAX_FILE_BYTES)
-            if _is_image(header) and header.data_bytes:
+            is_image = header.get_text("ZIMAGE") == "T" or header.get_text("XTENSION") in (None, "IMAGE")
+            if is_image and header.data_bytes:
                 yield header, file
             file.seek(end_offset)
 
 
-def _is_image(header: Header) -> bool:
-    return header.get_text("ZIMAGE") == "T" or header.get_text("XTENSION") in (None, "IMAGE")
+def count_images(path: Path) -> int:
+    return sum(1 for _ in _iterate_images(path))
 
 
-def hash_image_data(path: Path) -> tuple[bytes, bytes, bool]:
-    """Return the digests of the image data and of the rest of `path`, and whether it has compressed tiles."""
-    image_hasher, other_hasher, is_tile_compressed = blake3(), blake3(), False
-    with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
-        while True:
-            header_bytes = _read_header_bytes(file, b"")
-            other_hasher.update(header_bytes)
-            header = parse_header(header_bytes)[0]
-            is_tile_compressed |= header.get_text("ZIMAGE") == "T"
-            is_image = _is_image(header)
-            for offset in range(0, header.data_bytes, _READ_BYTES):
-                if not (block := file.read(min(_READ_BYTES, header.data_bytes - offset))):
-                    raise EOFError
-                (image_hasher if is_image else other_hasher).update(block)
-            file.read(round_up_to_block(header.data_bytes) - header.data_bytes)
-    return image_hasher.digest(), other_hasher.digest(), is_tile_compressed
+def hash_image_data(path: Path) -> bytes | None:
+    """Return the digest of the stored data of the images in `path`, or None if it has none."""
+    hasher = None
+    with contextlib.suppress(*_FORMAT_ERRORS):
+        for header, file in _iterate_images(path):
+            hasher, data_bytes = hasher or blake3(), header.data_bytes
+            for offset in range(0, data_bytes, _READ_BYTES):
+                if not (block := file.read(min(_READ_BYTES, data_bytes - offset))):
+                    break
+                hasher.update(block)
+    return hasher.digest() if hasher else None
 
 
 @contextlib.contextmanager

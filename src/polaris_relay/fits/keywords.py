@@ -145,13 +145,6 @@ def describe_absent_keywords(key: str, keywords: Sequence[str]) -> str:
     return f"the header lacks {' or '.join(keywords)}, which keywords.{key} names"
 
 
-def list_detector_names(header: Header, keywords: KeywordMap) -> list[str | None]:
-    """Return the candidates for the detector's name, best first. Their count depends only on `keywords`."""
-    if mapped := list_keywords(keywords.detector):
-        return [_join_values(header, mapped)]
-    return [shorten_label(header.get_text(keyword)) for keyword in DETECTOR_KEYWORDS]
-
-
 def get_detector_keyword(keywords: KeywordMap) -> str | None:
     """Return `keywords.detector` in the form of one keyword, or None if it is not set."""
     return shorten_label("+".join(list_keywords(keywords.detector))) or None

@@ -256,9 +256,6 @@ class LedgerCore:
             if machine is not None:
                 machine.handle_tick(now)
         self._restorer.handle_tick(now)
-        if self.ingest is not None and not self.manifests.has_synchronized:
-            sites = set(self.context.config.processing_sites).intersection(self.inventories.reachable_sites)
-            self.manifests.has_synchronized = bool(sites) and not self.offers.find_unknown_manifests()
         self._reference_losses.handle_tick(now)
         if self.context.role is SiteRole.STANDBY:
             self._backups.handle_tick(self.context.view, now)

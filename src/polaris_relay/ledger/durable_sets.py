@@ -53,8 +53,6 @@ class DurableSets:
     """The manifests that a `LateFilesManifest.replaced_sequences` names."""
     complete_rivals = _DurableSet("contents/complete-rivals")
     """The manifests of the other rivals, whose files get their alerts in rival images."""
-    lookup_indexed = _DurableSet("lookup-indexed")
-    """The manifests whose lookup keys are in the catalog."""
     withheld = _DurableSet("withheld")
     """The first manifest of each image that has withheld files."""
     searched = _DurableSet("searched")

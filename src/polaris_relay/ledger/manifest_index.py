@@ -8,30 +8,16 @@ from collections.abc import Callable, Iterable, Iterator
 from cachetools import LRUCache
 
 from polaris_relay.ledger.durable_sets import DurableSets
-from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, ImageManifest, Manifest, get_parent_id
+from polaris_relay.model.manifest import BatchManifest, Manifest, get_parent_id
 from polaris_relay.model.rival_ids import format_rival_id
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
-from polaris_relay.model.watchers import COMPLETE_LOOKUP_KEY, list_digest_keys, parse_camera_id
 from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
 _MIN_ENTRIES_PER_MANIFEST = 256
 """At most 256 manifests are cached. An acquisition or a share query holds its own manifest."""
-_LOOKUP_PREFIX = "lookup/"
-_DIGEST_KEY_COUNT = 5
-
-
-def _list_lookup_keys(manifest: Manifest) -> list[str]:
-    if not isinstance(manifest, ImageManifest):
-        return []
-    if manifest.provenance and (keys := parse_camera_id(manifest.provenance.camera_id)[1]):
-        return keys
-    entries = [entry for entry in manifest.entries if entry.detector] or manifest.entries
-    digests = (entry.file.digest for entry in entries)
-    return list_digest_keys(digests, _DIGEST_KEY_COUNT)
 
 
 def _count_cache_entries(manifest: Manifest) -> int:
@@ -44,8 +30,6 @@ class ManifestIndex:
         self._sets = sets
         self._cache: LRUCache[SequenceNumber, Manifest] = LRUCache(MAX_CACHED_ENTRIES, _count_cache_entries)
         self._new_manifests: list[Manifest] = []
-        self.has_synchronized = False
-        """Whether this summit ledger has had every manifest of a processing site since its start."""
 
     @property
     def sequences(self) -> SequenceSet:
@@ -72,32 +56,6 @@ class ManifestIndex:
                 sequence, manifest.object_key.kind is ObjectKind.REFERENCE
             )
             self._new_manifests.append(self._cache_manifest(manifest))
-            self._index_lookup_keys(manifest)
-
-    def index_earlier_manifests(self, max_count: int) -> None:
-        """Index the newest `max_count` of the manifests that a release before 0.6 has stored."""
-        for sequence in itertools.islice(reversed(self.sequences - self._sets.lookup_indexed), max_count):
-            if manifest := self.get_manifest(sequence):
-                self._index_lookup_keys(manifest)
-
-    def _index_lookup_keys(self, manifest: Manifest) -> None:
-        for key in _list_lookup_keys(manifest):
-            self._catalog.put_state(f"{_LOOKUP_PREFIX}{key}/{manifest.object_id}", b"")
-        self._sets.lookup_indexed = self._sets.lookup_indexed.with_membership(manifest.sequence, True)
-
-    def find_image_ids(self, lookup_keys: list[str]) -> list[str]:
-        """Return the images that have one of `lookup_keys`."""
-        if COMPLETE_LOOKUP_KEY in lookup_keys:
-            if not self.has_synchronized:
-                raise RetryableError(
-                    "the summit ledger has not read a processing site's manifests since its start"
-                )
-            if unindexed := self.sequences - self._sets.lookup_indexed:
-                raise RetryableError(
-                    f"the summit ledger is indexing manifests: remaining_count={len(unindexed)}"
-                )
-        rows = (row for key in lookup_keys for row in self._catalog.list_state(f"{_LOOKUP_PREFIX}{key}/"))
-        return sorted({row.rpartition("/")[2] for row in rows})
 
     def record_committed_manifest(self, manifest: Manifest) -> None:
         """Replace the summit's prediction of the reference by the one that the batch was computed with."""

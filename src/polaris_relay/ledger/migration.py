@@ -18,6 +18,8 @@ from polaris_relay.protocol.ingest_messages import UploadQuery, UploadReport
 from polaris_relay.storage.catalog import Catalog
 
 _OBSOLETE_KEY_PREFIXES = (
+    "lookup/",
+    "set/lookup-indexed",
     *("set/complete", "set/share/", "set/placed/", "count/", "generations/"),  # The receipts of 0.3.0.
     "set/examined-for-late-files",  # Release 0.4.0 overlooked some late files, so all are examined again.
 )
@@ -74,8 +76,6 @@ class Migration:
         for sequence in itertools.islice(reversed(self._contents.list_unexamined()), _MAX_EXAMINED_PER_TICK):
             if manifest := manifests.get_manifest(sequence):
                 self._contents.examine_object(manifest.object_key)
-        if self._ingest is not None:
-            manifests.index_earlier_manifests(_MAX_EXAMINED_PER_TICK)
         if self._ingest is not None and self._holdings.has_no_pending_relays:
             self._search_next_image(now)
         if self._context.sets.migrated_evictions and now >= self._notice_time:

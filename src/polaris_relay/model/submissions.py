@@ -29,7 +29,8 @@ def _derive_submission_id(
 ) -> bytes:
     identity: tuple[object, ...]
     if exposure.key is not None:
-        identity = exposure.instrument, exposure.key
+        # A science file that joined a calibration frame with its key would silently get no alerts.
+        identity = exposure.instrument, exposure.key, exposure.is_science
     else:
         identity = exposure, camera_id or sorted(fingerprints.items())
     return blake3(msgspec.msgpack.encode(identity)).digest(_ID_BYTES)

@@ -29,7 +29,6 @@ from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH, WaitReply, WaitRequest, WaitState
-from polaris_relay.model.watchers import IMAGE_LOOKUPS_PATH, ImageLookup
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
     get_object_key,
@@ -82,7 +81,6 @@ class LedgerApi:
             web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
             web.post("/v1/declarations", require_role(self._declare_object, ingest)),
             web.post(WAITS_PATH, require_role(self._wait_for_submissions, ingest)),
-            web.post(IMAGE_LOOKUPS_PATH, require_role(self._find_image_ids, ingest)),
             web.post("/v1/reference-predictions", require_role(self._predict_reference, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
             web.get(objects_path + "/{id}", require_role(self._get_object, ingest, CredentialRole.READER)),
@@ -145,12 +143,6 @@ class LedgerApi:
         )
         entries = reference.entries if reference else ()
         return create_json_response({entry.file.name: entry.detector for entry in entries if entry.detector})
-
-    async def _find_image_ids(self, request: web.Request) -> web.Response:
-        lookup = await read_json_body(request, ImageLookup)
-        return create_json_response(
-            await self._driver.call_core(lambda core, now: core.manifests.find_image_ids(lookup.keys))
-        )
 
     async def _abandon_files(self, request: web.Request) -> web.Response:
         key = ObjectKey(ObjectKind.IMAGE, request.match_info["id"])

@@ -1,15 +1,16 @@
-"""Tells the summit's ledgers that a watcher runs, or that it has been retired."""
+"""Tells the summit's ledgers that a watcher runs, and its problems, or that it has been retired."""
 
 import asyncio
 import contextlib
 import os
 import socket
+from collections.abc import Callable
 from pathlib import Path
 
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.errors import NotFoundError, PolarisError
-from polaris_relay.model.watchers import WATCHERS_PATH, WatcherIdentity
+from polaris_relay.model.watchers import WATCHERS_PATH, WatcherHeartbeat, WatcherProblems
 from polaris_relay.security.credentials import choose_client_name
 
 
@@ -22,15 +23,19 @@ def _list_summit_ledgers(config: ClusterConfig) -> list[str]:
     return config.list_ledgers(config.get_site(SiteRole.SOURCE))
 
 
-async def send_heartbeats(config: ClusterConfig, directory: Path) -> None:
+async def send_heartbeats(
+    config: ClusterConfig, directory: Path, get_problems: Callable[[], WatcherProblems]
+) -> None:
     """Run until cancelled. A heartbeat that fails is not logged, because `polaris status` reports it."""
-    identity = WatcherIdentity(socket.gethostname(), os.fsencode(directory).decode(errors="replace"))
+    host, directory_name = socket.gethostname(), os.fsencode(directory).decode(errors="replace")
     interval_s = config.settings.link_timeout_s
-    request = Request.with_json("PUT", WATCHERS_PATH, identity, interval_s)
 
     async def send_to_ledger(ledger: str) -> None:
+        heartbeat = WatcherHeartbeat(host, directory_name, get_problems())
         with contextlib.suppress(PolarisError):
-            await connections.send_request(ledger, request)
+            await connections.send_request(
+                ledger, Request.with_json("PUT", WATCHERS_PATH, heartbeat, interval_s)
+            )
 
     requests: dict[str, asyncio.Task[None]] = {}
     with _open_pool(config) as connections:

@@ -2,32 +2,38 @@
 
 import contextlib
 import json
-import os
 from pathlib import Path
+from typing import NamedTuple
 
 from blake3 import blake3
 
-from polaris_relay.client.watch.journal import PendingFile
-from polaris_relay.client.watch.scanner import has_fingerprint
+from polaris_relay.client.watch.scanner import WatchedFile, is_unchanged
 from polaris_relay.client.watch.writers import find_writable_files
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.runtime.durable import create_directory, write_atomically
 from polaris_relay.runtime.local_files import LocalFile
 
 
-def verify_files(files: list[PendingFile]) -> list[PendingFile]:
+class SavedFile(NamedTuple):
+    file: WatchedFile
+    digest: bytes
+    """Of the bytes that two sites hold."""
+
+
+def verify_files(files: list[SavedFile]) -> list[SavedFile]:
     """Return the `files` that have their digest when they are read now, and that have no writer."""
 
-    def list_closed_files(candidates: list[PendingFile]) -> list[PendingFile]:
-        writable_paths = find_writable_files(file.local_path for file in candidates)
-        closed_files = (file for file in candidates if file.local_path not in writable_paths)
-        return [file for file in closed_files if has_fingerprint(file.path, file.fingerprint)]
+    def list_closed_files(candidates: list[SavedFile]) -> list[SavedFile]:
+        writable_paths = find_writable_files(item.file.path for item in candidates)
+        return [
+            item for item in candidates if item.file.path not in writable_paths and is_unchanged(item.file)
+        ]
 
     verified = []
-    for file in list_closed_files(files):
+    for item in list_closed_files(files):
         with contextlib.suppress(InvalidInputError):
-            if LocalFile(file.local_path).compute_digest() == file.digest:
-                verified.append(file)
+            if LocalFile(item.file.path).compute_digest() == item.digest:
+                verified.append(item)
     return list_closed_files(verified)
 
 
@@ -40,11 +46,11 @@ class SavedNotices:
             )
         create_directory(self._directory)
 
-    def write_notice(self, image_id: str, files: list[PendingFile]) -> None:
+    def write_notice(self, image_id: str, files: list[SavedFile]) -> None:
         """Idempotent. Other `files` of the same image, such as late or renamed ones, get another notice."""
         entries = [
-            {"path": os.fsdecode(file.path), "size": file.size, "blake3": file.digest.hex()} for file in files
+            {"path": str(file.path), "size": file.size, "blake3": digest.hex()} for file, digest in files
         ]
         notice = {"image_id": image_id, "paths": [entry["path"] for entry in entries], "files": entries}
-        suffix = blake3(b"".join(file.fingerprint for file in files)).hexdigest(4)
+        suffix = blake3(b"".join(file.fingerprint for file, _ in files)).hexdigest(4)
         write_atomically(self._directory / f"{image_id}.{suffix}.json", json.dumps(notice).encode() + b"\n")

@@ -1,34 +1,23 @@
-"""Finds the unsaved files in a camera's output directory, and decides when each is completely written.
+"""Finds the unsaved files in a camera's output directory.
 
-A file is complete when it has not changed for `settle_s`, no visible process can write to it, and, if it is
-FITS, it ends at the end of an HDU. The directory is polled, because change notifications do not cover network
-file systems or the time when the watcher was not running.
+The directory is polled, because change notifications do not cover network file systems or the time when the
+watcher was not running.
 """
 
-import enum
-import logging
+import math
 import os
 import random
 import re
 import stat
 import time
-from collections.abc import Callable, Collection, Iterable
-from pathlib import Path
+from collections.abc import Callable, Collection
+from pathlib import Path, PurePath
 
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.client.watch.writers import find_writable_files
-from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, is_header_only, is_truncated
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
 
-logger = logging.getLogger(__name__)
-
-TRUNCATION_TIMEOUT_S = 120.0
-"""Time without a change after which a closed, truncated FITS file is submitted as it is.
-
-It exceeds the time for which NFS hides another host's writes by default: 30 s of write-back delay plus 60 s
-of attribute caching.
-"""
 FINGERPRINT_PREFIX_BYTES = 16
 """The part of a fingerprint that covers the path, size and modification time. Release 0.5 had no other."""
 _UNCACHED_FILE_COUNT = 2000
@@ -44,35 +33,31 @@ _MAX_WRITE_PAUSE_S = 10.0
 _TEMPORARY_NAME_PATTERN = re.compile(r"^\.|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE)
 
 
-class FileState(enum.Enum):
-    WRITING = enum.auto()
-    CLOSED_EARLY = enum.auto()
-    """A FITS file that ends inside an HDU, and whose writer may still resume."""
-    TRUNCATED = enum.auto()
-    """CLOSED_EARLY for TRUNCATION_TIMEOUT_S."""
-    COMPLETE = enum.auto()
-
-
 class WatchedFile(msgspec.Struct, eq=False):
+    """One state of a path. A changed file is a new WatchedFile."""
+
     path: Path
+    relative_path: PurePath
     fingerprint: bytes
-    """See `compute_fingerprint`. A changed file is a new WatchedFile."""
+    """See `compute_fingerprint`."""
     readout_time: float
     """When it appeared, or its modification time if it was there before the first scan."""
     change_monotonic: float
-    state: FileState = FileState.WRITING
-    size: int = 0
-    modification_time_ns: int = 0
-    is_checked: bool = False
-    """Whether `state` has been determined since the file settled."""
-    source: str = ""
-    """Caches the result of `find_source`."""
-    write_start_time: float | None = None
-    """For a FITS file that has grown continuously, the `readout_time` of its first part."""
+    size: int
+    modification_time_ns: int
+    sample: bytes = b""
+    """Set by `completion.read_sample`, like `has_holes`."""
+    has_holes: bool = False
+    resembles_saved_file: bool = False
+    """Whether a saved file had the same `sample`, as after a move or a change of metadata."""
+    is_truncated: bool = False
+    """Set by `completion.find_delay` when it stops waiting for the rest of the file."""
+    delay_reason: str | None = None
+    """Why the last attempt did not inspect the file."""
+    retry_monotonic: float = -math.inf
 
-    @property
-    def is_final(self) -> bool:
-        return self.state in (FileState.TRUNCATED, FileState.COMPLETE)
+    def predates(self, unix_time: float) -> bool:
+        return self.modification_time_ns < unix_time * 1e9
 
 
 class _Directory(msgspec.Struct):
@@ -98,10 +83,10 @@ def compute_fingerprint(path: str, metadata: os.stat_result) -> bytes:
     return blake3(text).digest(FINGERPRINT_PREFIX_BYTES) + (metadata.st_ctime_ns % 2**64).to_bytes(8)
 
 
-def has_fingerprint(path: bytes | Path, fingerprint: bytes) -> bool:
-    """`fingerprint` may be only the prefix. Returns False for a file that is absent or unreachable."""
+def is_unchanged(file: WatchedFile) -> bool:
+    """Returns False for a file that is absent or unreachable."""
     try:
-        return compute_fingerprint(os.fsdecode(path), os.stat(path)).startswith(fingerprint)
+        return compute_fingerprint(str(file.path), os.stat(file.path)) == file.fingerprint
     except OSError:
         return False
 
@@ -116,27 +101,20 @@ class DirectoryScanner:
         self._find_saved = find_saved
         self._listings: dict[str, _Directory] = {}
         self._file_count = 0
-        self._errors: dict[str, str | None] = {}
+        self.errors: dict[str, str | None] = {}
+        """By path, why the last scan could not read it."""
         self._last_scan_time: float | None = None
         """The Unix time at which the last complete scan started."""
-        self._restored_files: dict[bytes, WatchedFile] = {}
-
-    def restore_files(self, files: Iterable[WatchedFile]) -> None:
-        """Let a scan return each of `files`, from before a restart, in place of a new WatchedFile."""
-        self._restored_files = {file.fingerprint: file for file in files}
 
     def list_unsaved_files(self, now: float) -> list[WatchedFile]:
         """Return each file that `find_saved` did not know when its directory was last listed.
 
         One in an unreadable directory is left out.
         """
-        known_errors, listings = self._errors, dict[str, _Directory]()
-        self._errors, start_time = {}, time.time()
+        self.errors, listings, start_time = {}, dict[str, _Directory](), time.time()
         self._expire_listings(now)
         self._walk_directory(str(self._directory), frozenset(), listings, now)
-        for path in self._errors.keys() - known_errors.keys():
-            logger.warning("cannot scan %s: %s; retrying", path, self._errors[path])
-        if str(self._directory) not in self._errors:
+        if str(self._directory) not in self.errors:
             self._listings, self._last_scan_time = listings, start_time
             self._file_count = sum(listing.file_count for listing in listings.values())
         return [file for listing in listings.values() for file in listing.unsaved_files.values()]
@@ -161,7 +139,7 @@ class DirectoryScanner:
             if not (listing and is_current and listing.rescan_monotonic is not None):
                 listing = self._list_directory(path, metadata, now)
         except OSError as error:
-            self._errors[path] = error.strerror
+            self.errors[path] = error.strerror
             return
         listings[path] = listing
         for subdirectory in listing.subdirectories:
@@ -180,25 +158,28 @@ class DirectoryScanner:
                         listing.subdirectories.append(entry.path)
                         continue
                     metadata = entry.stat()
+                except FileNotFoundError:
+                    continue
                 except OSError as error:
-                    self._errors[entry.path] = error.strerror
+                    self.errors[entry.path] = error.strerror
                     continue
                 if stat.S_ISREG(metadata.st_mode):
                     files[compute_fingerprint(entry.path, metadata)] = entry.path, metadata
                     change_time = max(change_time, metadata.st_ctime)
         listing.saved_fingerprints = earlier.saved_fingerprints.intersection(files)
         listing.saved_fingerprints |= self._find_saved(files.keys() - listing.saved_fingerprints)
-        incomplete_files = {
-            str(file.path): file for file in earlier.unsaved_files.values() if not file.is_final
-        }
+        previous_states = {str(file.path): file for file in earlier.unsaved_files.values()}
         for fingerprint, (file_path, metadata) in files.items():
             if fingerprint not in listing.saved_fingerprints:
-                known = earlier.unsaved_files.get(fingerprint) or self._restored_files.get(fingerprint)
-                listing.unsaved_files[fingerprint] = known or WatchedFile(
-                    *(Path(file_path), fingerprint, self._estimate_readout(metadata, earlier), now),
-                    size=metadata.st_size,
-                    modification_time_ns=metadata.st_mtime_ns,
-                    write_start_time=_get_write_start_time(incomplete_files.get(file_path), metadata, now),
+                listing.unsaved_files[fingerprint] = earlier.unsaved_files.get(fingerprint) or WatchedFile(
+                    *(
+                        Path(file_path),
+                        PurePath(file_path[len(str(self._directory)) :].lstrip("/")),
+                        fingerprint,
+                    ),
+                    _get_write_start_time(previous_states.get(file_path), metadata, now)
+                    or self._estimate_readout(metadata, earlier),
+                    *(now, metadata.st_size, metadata.st_mtime_ns),
                 )
         if abs(listing.scan_time - change_time) > _TIMESTAMP_RESOLUTION_S + self._settle_s:
             # A small directory beside large ones gets an equal share of the rate, and so a short interval.
@@ -211,7 +192,7 @@ class DirectoryScanner:
     def _estimate_readout(self, metadata: os.stat_result, earlier: _Directory) -> float:
         """The file appeared after the `earlier` listing, whatever the clock of a file server says."""
         if self._last_scan_time is None:
-            return min(metadata.st_mtime, time.time())
+            return min(max(metadata.st_mtime, 0.0), time.time())
         return min(max(metadata.st_ctime, earlier.scan_time), time.time())
 
     def _is_internal_link(self, entry: os.DirEntry[str]) -> bool:
@@ -223,40 +204,11 @@ class DirectoryScanner:
             map(_TEMPORARY_NAME_PATTERN.search, target.relative_to(self._directory).parts)
         )
 
-    def update_states(self, files: list[WatchedFile], now: float) -> None:
-        timeouts_s = {FileState.WRITING: self._settle_s, FileState.CLOSED_EARLY: TRUNCATION_TIMEOUT_S}
-        candidates = [
-            file
-            for file in files
-            if not file.is_final and now - file.change_monotonic >= timeouts_s[file.state]
-        ]
-        writable_paths = find_writable_files(file.path for file in candidates)
-        for file in candidates:
-            file.is_checked = True
-            if file.path not in writable_paths:
-                file.state = _check_closed_file(file, now - file.change_monotonic)
-
 
 def _get_write_start_time(earlier: WatchedFile | None, metadata: os.stat_result, now: float) -> float | None:
-    """`earlier` is the incomplete file that the last scan found under the path of `metadata`."""
+    """Return the `readout_time` of the path's `earlier` state, if the file has grown continuously since."""
     if earlier is None or not FITS_SUFFIX_PATTERN.search(earlier.path.name):
         return None
+    is_incomplete = not earlier.sample or earlier.delay_reason is not None
     is_continued = earlier.size <= metadata.st_size and now - earlier.change_monotonic <= _MAX_WRITE_PAUSE_S
-    return (earlier.write_start_time or earlier.readout_time) if is_continued else None
-
-
-def _check_closed_file(file: WatchedFile, unchanged_s: float) -> FileState:
-    path, has_timed_out = file.path, unchanged_s >= TRUNCATION_TIMEOUT_S
-    try:
-        # The planner gives this state to a detector's file that ends after its primary header.
-        lacks_extension = file.state is FileState.CLOSED_EARLY and is_header_only(path)
-        # Some writers never pad the last block.
-        if not lacks_extension and not is_truncated(path, requires_padding=not has_timed_out):
-            return FileState.COMPLETE
-    except OSError:
-        return FileState.COMPLETE  # The next reader reports the error.
-    if has_timed_out:
-        return FileState.TRUNCATED
-    message = "%s is a truncated FITS file; it is archived as it is after %g s without a change"
-    logger.warning(message, path, TRUNCATION_TIMEOUT_S)
-    return FileState.CLOSED_EARLY
+    return earlier.readout_time if is_incomplete and is_continued else None

@@ -18,6 +18,7 @@ from polaris_relay.ledger.ingest.pairing import assign_files, is_ignored
 from polaris_relay.ledger.ingest.pinning import Pinner
 from polaris_relay.ledger.ingest.readiness import Readiness
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
+from polaris_relay.ledger.ingest.unkeyed_images import withhold_earlier_files
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.references.selection import ReferenceIndex
 from polaris_relay.model.api import Declaration
@@ -162,6 +163,7 @@ class DeclarationResolver:
         if submission.is_keyed:
             file_count = declaration.file_count or submission.file_count or None
             declaration = replace(declaration, file_count=file_count)
+            declaration = withhold_earlier_files(declaration, self._context, self._contents)
             submission.assignments = assign_keyed_files(declaration, exposure, reference, earlier, ignored)
         else:
             submission.assignments = assign_files(declaration, reference, earlier, ignored)

@@ -65,13 +65,13 @@ def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
 
 
 def list_counted_labels(entries: Iterable[FileEntry]) -> set[str]:
-    """Return the label of one file of each detector that has arrived. `entries` are classified."""
-    files = {
-        detector: entry.file
-        for entry in entries
-        if (detector := entry.detector or entry.archived_detector)
-        and _get_withheld_reason(entry.origin) is not WithheldReason.KEY_REUSED
-    }
+    """Return the label of one file of each detector that has arrived. `entries` are classified.
+
+    Files that reuse the key count only if the image has no others, as under the ID that replaces a taken one.
+    """
+    science = [entry for entry in entries if entry.detector or entry.archived_detector]
+    own = [entry for entry in science if _get_withheld_reason(entry.origin) is not WithheldReason.KEY_REUSED]
+    files = {entry.detector or entry.archived_detector: entry.file for entry in own or science}
     return set(map(_format_label, files.values()))
 
 
@@ -83,8 +83,8 @@ def _is_same_detector(label: str, assignment: Assignment, other_label: str, othe
         return False
     stem, other_stem = (FITS_SUFFIX_PATTERN.sub("", get_file_name(item)) for item in (label, other_label))
     digest, other_digest = (item.origin and item.origin.data_digest for item in (assignment, other))
-    is_equal = assignment.detector == other.detector or (bool(digest) and digest == other_digest)
-    return stem == other_stem or (is_equal and not any(assignment.header_names))
+    has_equal_label = assignment.detector == other.detector and not any(assignment.header_names)
+    return stem == other_stem or has_equal_label or (bool(digest) and digest == other_digest)
 
 
 def assign_keyed_files(

@@ -22,6 +22,7 @@ from polaris_relay.ledger.references.selection import (
     ReferenceIndex,
 )
 from polaris_relay.ledger.supplements.sealing import SupplementSealer
+from polaris_relay.ledger.supplements.slots import pair_sealed_files
 from polaris_relay.model.api import BatchInputs
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import (
@@ -160,7 +161,8 @@ class PinResolver:
         reference_id = reference.object_id if reference else None
         if not isinstance(manifest, SupplementaryManifest):
             is_lone_image = has_lone_image(manifest.entries, manifest.missing_files)
-            entries = pair_entries(manifest.entries, reference, is_lone_image=is_lone_image)
+            pair_files = pair_sealed_files if manifest.exposure.key else pair_entries
+            entries = pair_files(manifest.entries, reference, is_lone_image=is_lone_image)
             return replace(manifest, reference_id=reference_id, entries=entries)
         entries = manifest.parent_entries
         if reference is None:

@@ -38,7 +38,7 @@ from polaris_relay.ledger.supplements.rivals import (
     create_rival_manifest,
 )
 from polaris_relay.ledger.supplements.slots import SlotCoverage, SupplementPlan, pair_named_files
-from polaris_relay.ledger.supplements.withholding import MergedRulings, list_withheld_files
+from polaris_relay.ledger.supplements.withholding import MergedRulings, find_reason, list_withheld_files
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, validate_identifier
@@ -359,7 +359,11 @@ class SupplementSealer:
         parent = chain.parent
         contents = self._contents.merge_manifests(parent.object_key, parent.sequence)
         rulings = MergedRulings(self._manifests.list_manifests(parent.object_key))
-        entries = [entry for manifest in contents.manifests for entry in manifest.entries]
+        entries = contents.entries.values()
+        # A summit that had lost its disks could not see that a file contradicts the image's first one.
+        sealed = (entry for manifest in contents.manifests for entry in manifest.entries)
+        digests = {entry.file.digest for entry in entries if find_reason(entry, rulings)}
+        digests -= {entry.file.digest for entry in sealed if find_reason(entry, rulings)}
         coverage = SlotCoverage(
             chain.batches,
             entries,
@@ -369,8 +373,8 @@ class SupplementSealer:
             contents.dropped_files,
             lambda entry: _name_unpaired_entry(entry, request),
         )
-        if coverage.reused_digests:
-            self._seal_rulings(parent, Rulings(reused=tuple(sorted(coverage.reused_digests))))
+        if digests := digests | coverage.reused_digests:
+            self._seal_rulings(parent, Rulings(reused=tuple(sorted(digests))))
         return coverage
 
     def _rule_on_withheld_files(self, image_id: str, request: ReprocessRequest) -> None:

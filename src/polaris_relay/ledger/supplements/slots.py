@@ -10,7 +10,7 @@ Invariants:
 """
 
 import dataclasses
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 
 from msgspec.structs import replace
 
@@ -59,6 +59,27 @@ def pair_named_files(
         replace(entry, reference=_pair_alone(entry, reference, is_lone_image=is_lone_image).reference)
         for entry in entries
     )
+
+
+def pair_sealed_files(
+    entries: Sequence[FileEntry], reference: ReferenceManifest | None, *, is_lone_image: bool
+) -> tuple[FileEntry, ...]:
+    """Pair the first manifest of a keyed image, which the summit may have sealed without the reference.
+
+    Two of its files can then turn out to be of one detector. The second stays unpaired, and is a version.
+    """
+    paired_entries, references = [], set[FileKey | None]()
+    names = {entry.detector for entry in entries}
+    for entry in entries:
+        paired = _pair_alone(entry, reference, is_lone_image=is_lone_image) if entry.detector else entry
+        if paired.reference in references:
+            paired = replace(entry, reference=None)
+        elif paired.detector in names:
+            paired = replace(paired, detector=entry.detector)
+        references.add(paired.reference)
+        names.add(paired.detector)
+        paired_entries.append(paired)
+    return tuple(paired_entries)
 
 
 @dataclasses.dataclass

@@ -269,7 +269,16 @@ class Cameras:
                 self._watcher_reports[json.loads(line)["image_id"]].set()
 
         (directory := self._get_watched_directory(name)).mkdir(exist_ok=True)
-        arguments = "ingest", "--watch", directory, "--file-count", file_count, "--json"
+        arguments = (
+            "ingest",
+            "--watch",
+            directory,
+            "--file-count",
+            file_count,
+            "--image-id-pattern",
+            ".+",
+            "--json",
+        )
         async with self._product.start_command(name, *arguments) as process:
             assert process.stdout is not None
             reader = asyncio.create_task(read_reports(process.stdout))

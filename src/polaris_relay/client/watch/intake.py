@@ -1,0 +1,243 @@
+"""Turns the files of the watched directory into assignments, the newest first and a bounded amount a scan."""
+
+import contextlib
+import heapq
+import math
+import os
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import msgspec
+
+from polaris_relay.client.watch.assignment import Assignment, FileAssigner, assign_attachment
+from polaris_relay.client.watch.completion import find_delay, read_sample
+from polaris_relay.client.watch.inspection import Inspection, WatchOptions, inspect_file
+from polaris_relay.client.watch.journal import WatchJournal
+from polaris_relay.client.watch.scanner import DirectoryScanner, WatchedFile, is_unchanged
+from polaris_relay.client.watch.unkeyed_journal import UnkeyedHistory
+from polaris_relay.client.watch.writers import find_writable_files
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
+
+MAX_BYTES_PER_SCAN = 512 * 1024**2
+"""A new file waits for the next scan while these are hashed."""
+_MAX_FILES_PER_SCAN = 512
+_MAX_SAMPLES_PER_SCAN = 2048
+_RECHECK_SHARE = 8
+"""Files that resemble saved ones get this fraction of the limits, and only when no other file is ready."""
+_HASH_THREAD_COUNT = 4
+_MAX_WRITER_POLL_S = 1.0
+_ERROR_RETRY_S = 5.0
+SIDECAR_TIMEOUT_S = 15.0
+"""How long a sidecar waits for an image whose key its path may contain."""
+_MAX_COPIED_BYTES = 16 * 1024**2
+OPEN_FILE_REASON = "a process has it open or mapped for writing"
+
+
+class PendingFile(msgspec.Struct, eq=False):
+    """An inspected file that has not had its notice."""
+
+    file: WatchedFile
+    inspection: Inspection
+    inspection_monotonic: float
+    assignment: Assignment
+    copy_path: Path | None = None
+    """Keeps the bytes of a waiting sidecar, whose path the camera may write again."""
+    vanish_monotonic: float | None = None
+    """Since when the scans have not found `file`."""
+
+    @property
+    def digest(self) -> bytes:
+        assert self.inspection.declared.digest is not None
+        return self.inspection.declared.digest
+
+    @property
+    def is_readable(self) -> bool:
+        return self.vanish_monotonic is None or self.copy_path is not None
+
+
+def _get_arrival_order(file: WatchedFile) -> int:
+    return file.modification_time_ns
+
+
+class FileIntake:
+    """Its methods block, and one thread at a time may call them."""
+
+    def __init__(
+        self,
+        directory: Path,
+        options: WatchOptions,
+        config: ClusterConfig,
+        journal: WatchJournal,
+        history: UnkeyedHistory | None,
+        copy_directory: Path,
+    ) -> None:
+        self._link, self._options, self._config, self._journal = (
+            Path(os.path.abspath(directory)),
+            options,
+            config,
+            journal,
+        )
+        self._assigner = FileAssigner(options, journal, history)
+        self._spool_directories = (
+            [history.spool_directory] if history and history.spool_directory.is_dir() else []
+        )
+        self._scanners: dict[Path, DirectoryScanner] = {}
+        self._copy_directory = copy_directory
+        self._waiting_sidecars: list[PendingFile] = []
+        self.pending: dict[bytes, PendingFile] = {}
+        """By fingerprint."""
+        self.delayed_files: list[WatchedFile] = []
+        """Those with a `delay_reason`, except for open files that are not FITS, such as logs."""
+
+    @property
+    def scan_errors(self) -> dict[str, str | None]:
+        """Those of the present target, because the operator may have removed the previous one."""
+        return next((scanner.errors for scanner in self._scanners.values()), {})
+
+    def scan_directory(self, now: float) -> list[PendingFile]:
+        """Return the files that have got their assignment. After an exception, a later scan returns them."""
+        self._update_scanners()
+        found = {
+            f.fingerprint: f for scanner in self._scanners.values() for f in scanner.list_unsaved_files(now)
+        }
+        for fingerprint, item in self.pending.items():
+            item.vanish_monotonic = None if fingerprint in found else item.vanish_monotonic or now
+        files = [file for fingerprint, file in found.items() if fingerprint not in self.pending]
+        self.delayed_files = [
+            file
+            for file in files
+            if file.delay_reason
+            and (file.delay_reason != OPEN_FILE_REASON or FITS_SUFFIX_PATTERN.search(file.path.name))
+        ]
+        settled_monotonic = now - self._options.settle_s
+        due = [
+            file
+            for file in files
+            if file.change_monotonic <= settled_monotonic and file.retry_monotonic <= now
+        ]
+        return self._assign_files(self._inspect_files(self._select_files(due, now), now), now)
+
+    def is_spooled(self, file: WatchedFile) -> bool:
+        """Whether `file` is a copy that a release without keys has made, and none of the camera's."""
+        return file.path.parent in self._spool_directories
+
+    def release_file(self, item: PendingFile, retry_monotonic: float) -> None:
+        """End `item`. If it is not saved, a scan after `retry_monotonic` inspects it again."""
+        item.file.retry_monotonic = retry_monotonic
+        self.pending.pop(item.file.fingerprint, None)
+        if item.copy_path:
+            item.copy_path.unlink(missing_ok=True)
+
+    def _update_scanners(self) -> None:
+        """A symbolic link's previous target may still have unsaved files."""
+        target = Path(os.path.realpath(self._link))
+        if self._scanners and (target == next(iter(self._scanners)) or not os.path.isdir(target)):
+            return
+        targets = self._journal.record_link_target(self._link, target)
+        self._scanners = {
+            path: self._scanners.get(path)
+            or DirectoryScanner(path, self._options.settle_s, self._journal.find_saved_fingerprints)
+            for path in [*targets, *self._spool_directories]
+        }
+
+    def _delay_file(self, file: WatchedFile, reason: str, retry_monotonic: float) -> None:
+        file.delay_reason, file.retry_monotonic = reason, retry_monotonic
+
+    def _select_files(self, files: list[WatchedFile], now: float) -> list[WatchedFile]:
+        """Return the newest of `files` without a writer, within the limits of one scan."""
+        unsampled = heapq.nlargest(
+            _MAX_SAMPLES_PER_SCAN, (f for f in files if not f.sample), _get_arrival_order
+        )
+        for file in self._remove_open_files(unsampled, now):
+            try:
+                read_sample(file)
+            except OSError as error:
+                self._delay_file(file, f"it cannot be read: {error.strerror}", now + _ERROR_RETRY_S)
+        saved_samples = self._journal.find_saved_samples({file.sample for file in unsampled})
+        for file in unsampled:
+            file.resembles_saved_file = file.sample in saved_samples
+        sampled = [file for file in files if file.sample]
+        new_files = [file for file in sampled if not file.resembles_saved_file]
+        share, selected, total_bytes = 1 if new_files else _RECHECK_SHARE, [], 0
+        for file in heapq.nlargest(_MAX_FILES_PER_SCAN // share, new_files or sampled, _get_arrival_order):
+            if total_bytes < MAX_BYTES_PER_SCAN // share:
+                selected.append(file)
+                total_bytes += file.size
+        return self._remove_open_files(selected, now)
+
+    def _remove_open_files(self, files: list[WatchedFile], now: float) -> list[WatchedFile]:
+        open_paths = find_writable_files(file.path for file in files)
+        for file in (file for file in files if file.path in open_paths):
+            file.sample = b""  # A store through a mapping need not change the fingerprint.
+            poll_s = min((now - file.change_monotonic) / 10, _MAX_WRITER_POLL_S)
+            self._delay_file(file, OPEN_FILE_REASON, now + poll_s)
+        return [file for file in files if file.path not in open_paths]
+
+    def _inspect_files(self, files: list[WatchedFile], now: float) -> dict[WatchedFile, Inspection]:
+        def inspect_complete_file(file: WatchedFile) -> Inspection | None:
+            try:
+                if delay := find_delay(
+                    file, now - file.change_monotonic, is_renamed=not self._options.settle_s
+                ):
+                    self._delay_file(file, delay.reason, file.change_monotonic + delay.timeout_s)
+                    return None
+                inspection, file.delay_reason = inspect_file(file, self._options, self._config), None
+            except Exception as error:  # Whatever one file contains, the others are submitted.
+                self._delay_file(file, f"it cannot be read: {error}", now + _ERROR_RETRY_S)
+                return None
+            return inspection if is_unchanged(file) else None
+
+        # A listing can be older than the notice of one of its files.
+        saved_fingerprints = self._journal.find_saved_fingerprints([file.fingerprint for file in files])
+        for file in (file for file in files if file.fingerprint in saved_fingerprints):
+            file.retry_monotonic = math.inf
+        files = [file for file in files if file.fingerprint not in saved_fingerprints]
+        with ThreadPoolExecutor(_HASH_THREAD_COUNT) as executor:
+            results = zip(files, executor.map(inspect_complete_file, files), strict=True)
+            return {file: inspection for file, inspection in results if inspection}
+
+    def _assign_files(self, inspections: dict[WatchedFile, Inspection], now: float) -> list[PendingFile]:
+        assigner, sidecars = self._assigner, list(self._waiting_sidecars)
+        ready, waiting = list[PendingFile](), list[PendingFile]()
+        science = {
+            file: inspection for file, inspection in inspections.items() if inspection.declared.is_image
+        }
+        assignments = assigner.assign_science_files(science) if science else {}
+        for file, inspection in inspections.items():
+            default = assignments.get(file) or assign_attachment(file, inspection)
+            earlier = assigner.find_earlier_assignment(file, inspection, default)
+            (ready if earlier or file in science else sidecars).append(
+                PendingFile(file, inspection, now, earlier or default)
+            )
+        for item in sidecars:
+            may_join = bool(science) or item.file in inspections
+            if may_join and (assignment := assigner.assign_sidecar(item.file, item.inspection)):
+                item.assignment = assignment
+                ready.append(item)
+            else:
+                (waiting if self._can_wait(item, now) else ready).append(item)
+        self._waiting_sidecars = waiting
+        self.pending |= {item.file.fingerprint: item for item in (*ready, *waiting)}
+        return ready
+
+    def _can_wait(self, sidecar: PendingFile, now: float) -> bool:
+        has_key = self._assigner.find_stated_key(sidecar.file, sidecar.inspection) is not None
+        timeout_s = (
+            self._config.settings.seal_timeout_s if has_key and self._options.settle_s else SIDECAR_TIMEOUT_S
+        )
+        is_due = now - sidecar.inspection_monotonic >= timeout_s or sidecar.vanish_monotonic is not None
+        return not is_due and (sidecar.copy_path is not None or self._copy_file(sidecar))
+
+    def _copy_file(self, item: PendingFile) -> bool:
+        """Return whether the sidecar can wait without the risk that its bytes are lost."""
+        path = self._copy_directory / item.file.fingerprint.hex()
+        with contextlib.suppress(OSError):
+            if (
+                item.file.size <= _MAX_COPIED_BYTES
+                and shutil.copyfile(item.file.path, path)
+                and is_unchanged(item.file)
+            ):
+                item.copy_path = path
+        return item.copy_path is not None
