@@ -9,14 +9,19 @@ from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.security.generations import MembershipRecords
-from tests.node.test_replicated_ledgers import OCEAN_LINKS, change_links
+from tests.node.test_replicated_ledgers import (
+    OCEAN_LINKS,
+    change_links,
+    wait_for_attestation_hint,
+    wait_for_ledger,
+)
 from tests.node.test_site_faults import TIMEOUT_S, run_survey
 from tests.polling import wait_until
 
 pytestmark = pytest.mark.slow
 
 
-async def test_unadmitted_ledger_takes_files_whose_batch_commits_in_the_outage(start_cluster):
+async def test_unadmitted_ledger_takes_files_that_are_saved_in_the_outage(start_cluster):
     cluster = await start_cluster(ledgers_per_site=3)
     first_ledger, *siblings = ledgers = cluster.config.list_ledgers("summit")
     async with run_survey(cluster) as survey, AsyncOperatorClient(cluster.config) as operator:
@@ -41,4 +46,10 @@ async def test_unadmitted_ledger_takes_files_whose_batch_commits_in_the_outage(s
             await operator.get_ledger_status(first_ledger)
 
         await asyncio.gather(*map(cluster.start_nodes, siblings))
-        assert (await survey.receive_batch(await submission)).processing_site == "base"
+        first_image = await submission
+        for ledger in ledgers:
+            await wait_for_ledger(cluster, ledger, lambda status: status.unrecovered_sites == ["main"])
+        assert (await survey.observe_image()).processing_site == "base"
+        await wait_for_attestation_hint(cluster, "image-0")  # Its token names neither sibling.
+        await change_links(cluster, OCEAN_LINKS, "up")
+        await survey.receive_batch(first_image)

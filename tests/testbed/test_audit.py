@@ -28,6 +28,7 @@ from polaris_relay.testbed.audit.record import (
     NodeRecord,
     ReferenceRecord,
     SubmissionRecord,
+    SummitLoss,
 )
 from polaris_relay.testbed.audit.rivals import record_rivals
 from polaris_relay.testbed.audit.schedule import Fault, FaultKind, draw_faults, get_outage_period
@@ -79,6 +80,12 @@ def add_outage(start_s, stop_s):
     """The subscriber at main has the batch 90 s after its readout at 10 s."""
     changes = [PathChange(0, ["main", "base"]), PathChange(start_s, []), PathChange(stop_s, ["main", "base"])]
     return {"run": replace(create_record([LATE_DELIVERY]), path_changes=changes)}
+
+
+def add_summit_loss(restart_s, recovery_s, sites):
+    """The same delay, with a path to `sites` throughout."""
+    run = replace(create_record([LATE_DELIVERY]), path_changes=[PathChange(0, sites)])
+    return {"run": run, "summit_losses": [SummitLoss(restart_s, recovery_s)]}
 
 
 def add_supplement(
@@ -158,6 +165,10 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (LATE_RUN | change_submission(Disturbance.STRAGGLER, ready_s=50), ["P4 on time"]),
         (add_outage(20, 60), []),
         (add_outage(20, 40), ["P4 on time"]),
+        (add_summit_loss(20, 60, ["main"]), []),
+        (add_summit_loss(20, 40, ["main"]), ["P4 on time"]),
+        (add_summit_loss(5, 60, ["main"]), ["P4 on time"]),
+        (add_summit_loss(20, 60, ["main", "base"]), ["P4 on time"]),
         (add_supplement(received_s=100, is_late=True) | change_submission(ready_s=50), []),
         (add_supplement(received_s=120, is_late=True) | change_submission(ready_s=50), ["P4 on time"]),
         (change_run(deliveries=[replace(DELIVERY, is_late=True)]), ["P4 correct late"]),

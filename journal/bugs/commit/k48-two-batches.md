@@ -39,3 +39,5 @@ reverse order fails too, and both are expected failures in `tests/publication/te
 | No site replaces a partner. | It closes both orders, and images wait without limit for a dead site, as in release 0.5.0. |
 
 None is adopted. Each causes waits after ordinary faults and leaves the trigger with a rival, while deleting the log after a restore prevents all three triggers.
+
+The second rule was adopted later, with an attestation that ends its wait: [a summit host that returns to a snapshot](../../decisions/summit-rollback.md).
