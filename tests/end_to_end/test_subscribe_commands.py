@@ -105,7 +105,7 @@ def test_fetch_waits_for_the_rate_limit_of_its_token(cluster, image_ids):
 def kafka_address():
     """librdkafka's mock cluster. It lacks CreateTopics, so metadata requests create the topics."""
     host = Producer({"test.mock.num.brokers": 1})
-    for topic in ("polaris-alerts", "polaris-alerts.cursor", "polaris-alerts.batches"):
+    for topic in ("polaris-alerts", "polaris-alerts.cursor"):
         (broker,) = host.list_topics(topic, timeout=TIMEOUT_S).brokers.values()
     yield f"{broker.host}:{broker.port}"
     host.flush()

@@ -11,6 +11,8 @@
 | `NO_PROXY=10.0.0.0/8` was ignored. | urllib compares names only. | `ipaddress` checks the ranges. |
 | The pyvo example failed. | `REQUESTS_CA_BUNDLE` overrides `Session.verify`. | The example passes `verify` with each request, and a test runs its text. |
 
+**Failed attempt.** The export first created `TOPIC.batches` only with CreateTopics, and then retried for ever at a broker that has only automatic creation. It now asks for the topic's metadata first.
+
 **Rejected.** A lock in the constructor would refuse a notebook cell that rebinds its subscriber, because the old object still exists then. Waiting for the lock
 would pile up cron runs in an outage. A POSIX record lock would admit two subscribers in one process. `trust_env = False` would fix the example, and disable its proxy.
 

@@ -139,15 +139,18 @@ class KafkaExporter:
         properties: dict[str, Any] = self._properties | {"error_cb": connection_errors.append}
         admin = AdminClient(properties)
         try:
-            existing_topics = admin.list_topics(timeout=_REQUEST_TIMEOUT_S).topics
+            existing_topics = set(admin.list_topics(timeout=_REQUEST_TIMEOUT_S).topics)
         except KafkaException as exception:
             # The request reports only that no broker answered. The callback has the cause.
             admin.poll(0)
             causes = [error for error in connection_errors if error.code() != KafkaError._ALL_BROKERS_DOWN]
             raise KafkaException(causes[-1] if causes else exception.args[0]) from exception
         self._has_connected = True
+        # A broker that creates topics on demand needs no CreateTopics for one that an upgrade adds.
+        if admin.list_topics(self._batch_topic, _REQUEST_TIMEOUT_S).topics[self._batch_topic].error is None:
+            existing_topics.add(self._batch_topic)
         cursor_topic = NewTopic(self._cursor_topic, 1, config=_CURSOR_TOPIC_CONFIG)
-        for topic in (NewTopic(self._topic), NewTopic(self._batch_topic, 1), cursor_topic):
+        for topic in (NewTopic(self._topic), NewTopic(self._batch_topic), cursor_topic):
             if topic.topic not in existing_topics:
                 admin.create_topics([topic], request_timeout=_REQUEST_TIMEOUT_S)[topic.topic].result()
 
