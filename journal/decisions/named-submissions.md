@@ -42,6 +42,9 @@ A wait goes to all three ledgers, so a paused one delays nothing. The client dec
 one that is cut off from its relays would otherwise cause endless uploads. The connection pool repeats a request after a closed connection,
 which could drop the updates of the lost reply, so replies are numbered.
 
+With 1,000 images waiting in an outage, a fresh image of 189 files was held after at most 0.93 s, against 0.80 s without them (one run, four cores of a shared
+machine). Release 0.6.0 took 10.6 s against 0.72 s, on five cores.
+
 Open objects are checked and queried from heaps of due times, and the set of images with pending additions is updated only for changed objects.
 
 ## Mistakes on the way
