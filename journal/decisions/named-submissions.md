@@ -65,3 +65,6 @@ losses of every summit disk. After each step every client waits at every ledger 
 39 seeds found none in the real code, in about 5,000 "reached" replies.
 
 `stored_grouping.py` gave the same groups as release 0.6.0 for 30,000 random sets of up to four manifests.
+
+Against this summit on real processes, the client of release 0.6.0 ingested, repeated and completed images, got a conflict for other bytes, and was refused
+a wait by ID and an abandonment.

@@ -93,6 +93,9 @@ def test_files_of_a_partial_image_are_saved_and_a_late_detector_gets_its_alerts(
     image.wait_until_saved(*files)
     status = get_status(cluster, image)
     assert (status.milestones, status.missing_files) == ([], ["unnamed/4"])
+    wait_for_batch(cluster, image)
+    cluster.scheduler.advance_clock(2.0)
+    assert list(get_status(cluster, image, MAIN).detector_problems) == NAMES[3:]
     late_file = image.deliver_file(NAMES[3])
     wait_until_saved(cluster, image)
     cluster.wait_until(lambda: ("keyed", late_file.name) in cluster.checker.alert_images, "the supplement")

@@ -200,7 +200,7 @@ class ImageManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="image"):
     """Missing files that the camera has given up. The image can be saved without them."""
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
-    """Set by the proposer of a resubmitted image: the reference's detectors that it has no file for."""
+    """Set by the proposer of a keyed or resubmitted image: the reference's detectors without a file."""
     parent_image_id: ClassVar[None] = None
 
 

@@ -123,11 +123,12 @@ def assemble_batch(
     if manifest.reference_problem:
         warning = Problem(DetectorStatus.OK, manifest.reference_problem)
         results = [replace(result, problems=(*result.problems, warning)) for result in results]
-    for name in (
-        manifest.missing_files if isinstance(manifest, ImageManifest) else (manifest.absent_detectors or ())
-    ):
+    missing_files = manifest.missing_files if isinstance(manifest, ImageManifest) else ()
+    is_resubmission = isinstance(manifest, ImageManifest) and not missing_files
+    absent_detectors = manifest.absent_detectors or ()
+    for name in () if is_resubmission else absent_detectors or missing_files:
         results.append(DetectorResult(name, DetectorStatus.MISSING, f"{name} did not arrive before sealing"))
-    for detector in (manifest.absent_detectors or ()) if isinstance(manifest, ImageManifest) else ():
+    for detector in absent_detectors if is_resubmission else ():
         reason = f"the image was resubmitted without this detector of reference {manifest.reference_id}"
         results.append(DetectorResult(detector, DetectorStatus.MISSING, reason))
     for entry in manifest.batch_entries:

@@ -61,8 +61,10 @@ def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) ->
 def _name_absent_detectors(
     manifest: BatchManifest, reference: ReferenceManifest | None, config: ClusterConfig
 ) -> BatchManifest:
-    """The camera's declaration of a resubmitted image is lost, so only `reference` shows what it lacks."""
-    if not isinstance(manifest, ImageManifest) or reference is None or manifest.missing_files:
+    """Only `reference` shows what a keyed image lacks, or a resubmitted one, whose declaration is lost."""
+    if not isinstance(manifest, ImageManifest) or reference is None:
+        return manifest
+    if manifest.missing_files and manifest.exposure.key is None:
         return manifest
     paired_files = {entry.reference for entry in manifest.entries}
     ignored = config.get_instrument(manifest.exposure.instrument).ignored_detectors
@@ -70,7 +72,11 @@ def _name_absent_detectors(
     absent = {
         entry.detector for entry in unpaired if not is_ignored(entry.file.name, entry.detector, ignored)
     }
-    detectors = sorted(filter(None, absent - {entry.detector for entry in manifest.entries}))
+    present = {entry.detector or entry.archived_detector for entry in manifest.entries}
+    detectors = sorted(filter(None, absent - present))
+    if manifest.missing_files:  # With another number of placeholders, the reference cannot name them.
+        is_named = len(detectors) == len(manifest.missing_files)
+        return replace(manifest, absent_detectors=tuple(detectors)) if is_named else manifest
     is_resubmission = manifest.provenance is not None and manifest.provenance.is_resubmission
     return replace(manifest, absent_detectors=tuple(detectors)) if detectors and is_resubmission else manifest
 
