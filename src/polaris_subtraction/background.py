@@ -21,10 +21,10 @@ _CLIP_SIGMA = 3.5
 _SIGNIFICANT_NOISE_RATIO = 1.2
 """A cell's own noise estimate is used above this multiple of the image's; below, it is sampling error."""
 _MIN_SATURATION_SIGMA = 50
-_MAX_DISCRETE_NOISE = 1.0
-"""In counts. Above this, the step would change a threshold by under 4%."""
 _MIN_STEP_COUNT = 3
-"""Samples that differ by one count from their neighbors. A constant image has no step."""
+"""Samples that differ by one step from their neighbors. A constant image has no step."""
+_STEP_TOLERANCE = 0.01
+_MAX_NOISE_STEPS = 7.5
 
 
 @dataclass(frozen=True)
@@ -33,25 +33,22 @@ class SkyLevel:
     noise: float
     """Standard deviation of one pixel, if the noise of neighboring pixels is independent."""
     step: float = 0.0
-    """1 for whole counts with a noise below 1, which has far longer tails than a Gaussian. Else 0."""
+    """The spacing of discrete values, if it exceeds the noise, which then has long tails. Else 0."""
+
+    @property
+    def threshold_noise(self) -> float:
+        """A Gaussian noise whose tails are as long as this sky's."""
+        return math.hypot(self.noise, self.step)
 
     @property
     def bright_level(self) -> float:
         """Equal highest pixels show saturation only above this value."""
-        return self.level + _MIN_SATURATION_SIGMA * self.noise
+        return self.level + _MIN_SATURATION_SIGMA * self.threshold_noise
 
     @property
     def min_plateau_pixels(self) -> int:
-        """Equal highest pixels that show saturation. Without noise, a symmetric star has up to four."""
-        return 2 if self.noise > 1e-4 * abs(self.level) else 5
-
-
-@dataclass(frozen=True)
-class Background:
-    noise: NDArray[np.float64]
-    """Standard deviation in each cell of a regular grid over the image."""
-    level_range: float
-    """Highest minus lowest background level."""
+        """Equal highest pixels that show saturation. With little noise, a star has up to four."""
+        return 2 if self.noise > 1e-4 * abs(self.level) and not self.step else 5
 
 
 def compute_median(values: NDArray[Any]) -> Any:
@@ -85,12 +82,14 @@ def measure_sky_level(pixels: Pixels) -> SkyLevel:
         return SkyLevel(0.0, float(np.nan_to_num(pixels[::row_step].std())))
     level, curvature = compute_median(samples).tolist()
     noise = _SIGMA_PER_MEDIAN_DEVIATION * curvature / math.sqrt(6)
-    is_discrete = (
-        noise < _MAX_DISCRETE_NOISE
-        and (samples == np.rint(samples)).all()
-        and np.count_nonzero(samples[1] == 1) >= _MIN_STEP_COUNT
-    )
-    return SkyLevel(level, noise, float(is_discrete))
+    steps = samples[1][samples[1] > 1e-6 * np.abs(samples[0]).max()]
+    step = float(steps.min(initial=math.inf))
+    step_count = np.count_nonzero(steps < step * (1 + _STEP_TOLERANCE))
+    if step <= noise or step_count < max(_MIN_STEP_COUNT, len(steps) / 20):
+        return SkyLevel(level, noise)
+    # The median of discrete values is too coarse, and is often 0.
+    noise = math.sqrt(np.square(samples[1][samples[1] < _MAX_NOISE_STEPS * step], dtype=float).mean() / 6)
+    return SkyLevel(level, noise, step)
 
 
 def _get_sample_indexes(length: int) -> NDArray[np.intp]:
@@ -186,8 +185,8 @@ def _measure_cell_moments(samples: NDArray[np.float64], is_source: NDArray[np.ui
     return moments
 
 
-def _estimate_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the standard deviation of each cell of `samples`, without sources and their surroundings."""
+def measure_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
+    """Return the standard deviation of each cell of `sample_cells`, without sources and NaN."""
     deviations = np.abs(samples)
     noise = _reject_outlier_cells(_SIGMA_PER_MEDIAN_DEVIATION * _compute_cell_medians(deviations))
     for _ in range(2):
@@ -204,25 +203,31 @@ def _estimate_noise(samples: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.where(highest_nearby > _SIGNIFICANT_NOISE_RATIO * typical, highest_nearby, typical)
 
 
-def subtract_background(pixels: Pixels, is_undefined: NDArray[np.bool_] | None) -> Background:
-    """Subtract a smooth background from the finite `pixels` in place, and measure the remaining noise."""
+def sample_cells(pixels: NDArray[Any]) -> NDArray[Any]:
+    """Return a regular grid of `pixels`, with an equal number of samples in each cell."""
     rows, columns = map(_get_sample_indexes, pixels.shape)
+    return pixels.take(rows, 0).take(columns, 1)
 
-    def take_samples(values: NDArray[Any]) -> NDArray[Any]:
-        return values.take(rows, 0).take(columns, 1)
 
-    nan_if_undefined: NDArray[Any] = np.where(
-        is_undefined is not None and take_samples(is_undefined), np.nan, 0.0
-    )
-    levels = _estimate_levels(take_samples(pixels) + nan_if_undefined)
+def sample_undefined(is_undefined: NDArray[np.bool_] | None) -> NDArray[np.float64]:
+    """Return an addend that makes the samples of undefined pixels NaN."""
+    return np.where(is_undefined is not None and sample_cells(is_undefined), np.nan, 0.0)
+
+
+def subtract_background(pixels: Pixels, undefined_samples: NDArray[np.float64]) -> float:
+    """Subtract a smooth background from the finite `pixels` in place. Return the range of its levels."""
+    levels = _estimate_levels(sample_cells(pixels) + undefined_samples)
     _subtract_levels(pixels, levels)
-    return Background(
-        _estimate_noise(take_samples(pixels) + nan_if_undefined), float(np.ptp(levels[1:-1, 1:-1]))
-    )
+    return float(np.ptp(levels[1:-1, 1:-1]))
+
+
+def flatten_image(pixels: Pixels, is_undefined: NDArray[np.bool_]) -> NDArray[np.float64]:
+    """Subtract a smooth background in place, and return the noise of each cell."""
+    subtract_background(pixels, undefined_samples := sample_undefined(is_undefined))
+    return measure_noise(sample_cells(pixels) + undefined_samples)
 
 
 def match_background(science: Pixels, reference: Pixels, flux_scale: float) -> None:
     """Give `science` the smooth background of the scaled `reference`, measured where both are finite."""
-    grid = np.ix_(*map(_get_sample_indexes, science.shape))
-    samples = science[grid] - flux_scale * reference[grid].astype(np.float64)
+    samples = sample_cells(science) - flux_scale * sample_cells(reference).astype(np.float64)
     _subtract_levels(science, _estimate_levels(np.where(np.isfinite(samples), samples, np.nan)))

@@ -17,7 +17,7 @@ _MIN_VISIBLE_SHARE = 0.2
 
 
 @compile_loop
-def _measure_visible_part(
+def measure_visible_part(
     is_undefined: NDArray[np.bool_], center_x: float, center_y: float, variance: float
 ) -> tuple[float, float, float]:
     """Return the defined share of a Gaussian, and the x and y by which the mask moves its centroid."""
@@ -50,7 +50,7 @@ def fit_masked_sources(
     for index in range(x.size):
         dx, dy, share = 0.0, 0.0, 1.0
         for _ in range(_ITERATION_COUNT):
-            share, bias_x, bias_y = _measure_visible_part(
+            share, bias_x, bias_y = measure_visible_part(
                 is_undefined, x[index] + source_weight * dx, y[index] + source_weight * dy, variance
             )
             next_dx, next_dy = -bias_x / source_weight, -bias_y / source_weight

@@ -4,20 +4,14 @@ Each quantity is a median over the stars that agree on the flux scale, so stars 
 bias it. Without such stars, the images are taken to differ in sky level only.
 """
 
-from dataclasses import dataclass, replace
+import math
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Image
 from polaris_subtraction.background import SkyLevel, compute_median, measure_sky_level
-from polaris_subtraction.scale_stars import (
-    FLUX_RATIO_SIGMA,
-    FLUX_RATIO_TOLERANCE,
-    Indexes,
-    estimate_scale_error,
-    select_scale_stars,
-)
 from polaris_subtraction.stars import (
     FLUX,
     MIN_RESOLVED_VARIANCE,
@@ -35,6 +29,8 @@ from polaris_subtraction.transparency import fit_flux_variation, has_flux_variat
 Vector = NDArray[np.float64]
 """A value along x and a value along y."""
 
+Indexes = NDArray[np.intp]
+
 ALIGNMENT_TOLERANCE_PIXELS = 0.15
 """A star that is displaced by this much leaves a residual of about 4% of its brightness."""
 _MIN_ALIGNED_STARS = 5
@@ -43,8 +39,8 @@ _MIN_UNANIMOUS_STARS = 3
 """Enough if the reference has no other, and none of them can be a hot pixel."""
 STAR_COUNT = 40
 _DEFAULT_PSF_VARIANCE = 1.5**2
-_MAX_FLUX_RATIO_TOLERANCE = 0.5
-"""A fit to noise has an error that would admit any ratio."""
+_FLUX_RATIO_TOLERANCES = (0.1, 0.5)
+"""The upper limit exists because a fit to noise has an error that would admit any ratio."""
 _MIN_SHAPE_CHANGE = 0.4
 _MIN_OFFSET_VOTES = 5
 _MAX_POINT_SOURCE_RATIO = 1.6
@@ -52,6 +48,8 @@ _MAX_POINT_SOURCE_RATIO = 1.6
 _MIN_POINT_SOURCE_COUNT = 3
 _STAR_VARIANCE_TOLERANCE = 0.2
 """Relative difference between the second moments of two stars of one image."""
+_PIXEL_VARIANCE = 1 / 12
+_ERROR_PER_ALIASED_AMPLITUDE = 4.0
 
 
 @dataclass(frozen=True)
@@ -70,10 +68,6 @@ class Match:
     """Science minus reference second moments. Negative if the science image is sharper."""
     star_positions: NDArray[np.float64]
     """Science (x, y) of the stars that did not change, brightest first."""
-    flux_scale_error: float = 0.0
-    """Relative standard deviation of `flux_scale` from the sky noise."""
-    unconfirmed_scale_error: float = 0.0
-    """Error of the fainter stars' flux scale, if they alone show whether a bright star changed. Else 0."""
     is_uniform: bool = False
     """Whether enough stars show that `offset` and `flux_scale` hold all over the image."""
     flux_variation: Surface | None = None
@@ -84,19 +78,30 @@ class Match:
     """Bound on the error of a resampled reference, relative to a star's brightness."""
     star_count: int = 0
     """Resolved stars that agree on `flux_scale`."""
-    point_source_positions: NDArray[np.float64] | None = None
-    """Science (x, y) of the stars that gave `psf_variance`, brightest first."""
+    profile_positions: NDArray[np.float64] = field(default_factory=lambda: np.zeros((0, 2)))
+    """Science (x, y) of the stars that gave `psf_variance`, and then of the other constant sources."""
     point_source_count: int = 0
     """Sources that have the width `psf_variance`, as stars do. At least 1 unless that width is assumed."""
     resampling_transform: Surface | None = None
     """Maps a science point to the reference's stored pixels, if they were resampled."""
-    constant_stars: tuple[Stars, Stars] | None = None
-    """The stars that did not change, in the science image and in the reference."""
+    pixel_area: float = 1.0
+    """Stored pixels of the reference for each science pixel."""
 
     @property
     def is_measured(self) -> bool:
         """Whether stars gave `flux_scale` and `offset`. Otherwise both are assumed."""
         return self.star_count >= 2
+
+    @property
+    def aliasing_error(self) -> float:
+        """Bound on the relative residual of undersampled stars that the two images sample differently.
+
+        The stars that pass for resolved share a position within their pixels, so they understate it.
+        """
+        variance = np.minimum(self.psf_variance, self.psf_variance - self.excess_variance).min()
+        amplitude = math.exp(-2 * math.pi**2 * max(variance - _PIXEL_VARIANCE, 0)) if self.is_measured else 0
+        phase = float(np.abs(np.sin(math.pi * self.offset)).max())
+        return max(_ERROR_PER_ALIASED_AMPLITUDE * amplitude * phase, self.resampling_error)
 
 
 def _select_usable(stars: Stars) -> NDArray[np.bool_]:
@@ -112,7 +117,7 @@ def _measure_image(
 
 
 def _find_stars(image: Image, sky: SkyLevel) -> Stars:
-    stars = _measure_image(image, sky, find_star_candidates(image.pixels, sky.noise))
+    stars = _measure_image(image, sky, find_star_candidates(image.pixels, sky.threshold_noise))
     stars = stars[_select_usable(stars)][:STAR_COUNT]
     # A star on the boundary of two blocks is a candidate in both.
     points = get_points(stars)
@@ -128,13 +133,13 @@ def _select_constant(log_ratios: NDArray[np.float64], errors: NDArray[np.float64
     weights = np.linspace(1.0, 0.5, len(log_ratios)) ** min(len(log_ratios) / 10, 3)
     # If even the best stars are faint, a fixed tolerance would select a few that agree by chance.
     error = np.sort(errors[np.isfinite(errors)])[:_MIN_POINT_SOURCE_COUNT].max(initial=0)
-    tolerance = min(max(FLUX_RATIO_TOLERANCE, FLUX_RATIO_SIGMA * error), _MAX_FLUX_RATIO_TOLERANCE)
+    tolerance = np.clip(3 * error, *_FLUX_RATIO_TOLERANCES)
     density = np.fmax(1 - 2 * distances / tolerance, 0) @ weights
     agrees = distances < tolerance
     # One star alone cannot show that the flux scale changed.
     density[1:][agrees[1:].sum(axis=1) < 2] = -1
     if agrees[best := density.argmax()].sum() < 2:
-        return np.asarray(distances[best] < FLUX_RATIO_TOLERANCE)
+        return np.asarray(distances[best] < _FLUX_RATIO_TOLERANCES[0])
     return np.asarray(agrees[best])
 
 
@@ -188,37 +193,45 @@ def _count_point_sources(stars: Stars, psf_variance: Vector) -> int:
     return max(int(np.count_nonzero(is_similar.all(axis=1))), min(len(stars), 1))
 
 
+def _estimate_flux_scale(ratios: NDArray[np.float64], errors: NDArray[np.float64]) -> float:
+    """Return the median ratio. Of only two bright stars, the faint ones and a prior of 1 choose one."""
+    is_bright = errors < _FLUX_RATIO_TOLERANCES[0] / 3
+    if (
+        is_bright.sum() != 2
+        or is_bright.all()
+        or np.ptp(np.log(ratios[is_bright])) < _FLUX_RATIO_TOLERANCES[0]
+    ):
+        return float(compute_median(ratios))
+    weights, candidates = errors[~is_bright] ** -2, np.log(ratios[is_bright])
+    chi_squares = (candidates[:, None] - np.log(ratios[~is_bright])) ** 2 @ weights
+    return math.exp(
+        candidates[np.argmin(chi_squares - 4 * (np.abs(candidates) < _FLUX_RATIO_TOLERANCES[0] / 2))]
+    )
+
+
 def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars, constant: Indexes) -> Match:
     is_resolved = np.minimum(after, before)[:, VARIANCE].min(axis=1) > MIN_RESOLVED_VARIANCE
     star_count = int(np.count_nonzero(is_resolved[constant]))
     ratios, ratio_errors = after[:, FLUX] / before[:, FLUX], _estimate_ratio_errors(skies, after, before)
-    point_sources = after[constant][
-        _select_point_sources(after[constant], before[constant], ratio_errors[constant])
-    ]
+    is_point_source = _select_point_sources(after[constant], before[constant], ratio_errors[constant])
+    point_sources = after[constant[is_point_source]]
     # The brighter half has the smaller measurement errors.
     count = max(len(constant) // 2, 9)
-    brighter, star_errors = constant[:count], np.where(is_resolved, ratio_errors, np.nan)
-    star_errors[constant] = ratio_errors[constant]
-    psf_variance = compute_median(point_sources[:count, VARIANCE].T)
-    is_extended = (after[:, VARIANCE] > _MAX_POINT_SOURCE_RATIO * psf_variance).all(axis=1)
-    rows, unconfirmed_scale_error = select_scale_stars(np.log(ratios), star_errors, brighter, is_extended)
-    if star_count < 2:
-        rows = brighter
-    change = compute_median((after - before)[rows].T)
+    brighter, psf_variance = constant[:count], compute_median(point_sources[:count, VARIANCE].T)
+    # A star that changed still shows the offset and the seeing, so the precise ones decide these.
+    repeats = 1 + (8 / (1 + (ratio_errors[brighter] / 0.02) ** 2)).astype(int)
+    change = compute_median((after - before)[brighter].repeat(repeats, axis=0).T)
     return Match(
         *skies,
-        flux_scale=float(compute_median(ratios[rows])),
+        flux_scale=_estimate_flux_scale(ratios[brighter], ratio_errors[brighter]),
         offset=change[POSITION],
         psf_variance=psf_variance,
         source_variance=compute_median(after[brighter, VARIANCE].T),
         excess_variance=change[VARIANCE],
-        star_positions=after[rows, POSITION],
-        flux_scale_error=estimate_scale_error(ratio_errors[rows]),
-        unconfirmed_scale_error=unconfirmed_scale_error,
-        point_source_positions=point_sources[:, POSITION],
+        star_positions=after[constant, POSITION],
+        profile_positions=np.vstack([point_sources, after[constant[~is_point_source]]])[:, POSITION],
         point_source_count=_count_point_sources(point_sources, psf_variance),
         star_count=star_count,
-        constant_stars=(after[constant], before[constant]),
         # A rotation displaces the corners twice as far as the median star.
         offset_variation=2 * float(compute_median(np.abs(get_points((after - before - change)[brighter])))),
     )
@@ -290,7 +303,7 @@ def match_known_stars(
         return replace(
             match,
             psf_variance=psf_variance,
-            point_source_positions=point_sources[:, POSITION],
+            profile_positions=point_sources[:, POSITION],
             point_source_count=_count_point_sources(point_sources, psf_variance),
         )
     return match

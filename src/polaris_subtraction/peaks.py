@@ -68,7 +68,7 @@ def _interpolate_peak(before: float, peak: float, after: float) -> tuple[float, 
 
 
 @compile_loop
-def _locate_peak(score: Pixels, top_region: NDArray[np.int64]) -> tuple[float, float, float]:
+def locate_peak(score: Pixels, top_region: NDArray[np.int64]) -> tuple[float, float, float]:
     """Return (x, y, value) of a peak. `top_region` lists the flat indexes of its top, highest pixel first."""
     height, width = score.shape
     y, x = top_region[0] // width, top_region[0] % width
@@ -83,14 +83,6 @@ def _locate_peak(score: Pixels, top_region: NDArray[np.int64]) -> tuple[float, f
         for index in top_region:
             dx, dy = dx + (index % width - x) / top_region.size, dy + (index // width - y) / top_region.size
     return x + dx, y + dy, peak * gain_x * gain_y
-
-
-@compile_loop
-def _count_border_pixels(region: NDArray[np.int64], height: int, width: int) -> int:
-    count = 0
-    for index in region:
-        count += not (0 < index // width < height - 1 and 0 < index % width < width - 1)
-    return count
 
 
 @compile_loop
@@ -125,6 +117,7 @@ def _measure_peaks(
     indexes: NDArray[np.int64],
     extended_area: float,
     extended_limit: float,
+    variance_per_score: float,
     seen: NDArray[np.uint8],
     peaks: NDArray[np.float64],
 ) -> None:
@@ -134,24 +127,32 @@ def _measure_peaks(
     for row in range(indexes.size):
         start = indexes[row]
         value = float(np.float64(abs(score[start // width, start % width])))
-        dip = min(max(_MIN_PROMINENCE_SIGMA * peaks[row, 3], _MIN_RELATIVE_PROMINENCE * value), 0.6 * value)
+        noise = math.sqrt(peaks[row, 3] ** 2 + variance_per_score * value)
+        dip = min(max(_MIN_PROMINENCE_SIGMA * noise, _MIN_RELATIVE_PROMINENCE * value), 0.6 * value)
         area = _fill_region(score, start, value - dip, value, region, seen)
         if area == 0:
             continue
-        x, y, peak = _locate_peak(score, region[:area])
+        x, y, peak = locate_peak(score, region[:area])
         area = _fill_region(score, start, value / 2, math.inf, region, seen)
-        is_cut_off = _count_border_pixels(region[:area], height, width) > math.sqrt(area)
+        rows, columns = region[:area] // width, region[:area] % width
+        is_cut_off = ((rows % (height - 1) == 0) | (columns % (width - 1) == 0)).sum() > math.sqrt(area)
         if area > 0 and (area < extended_area or (value > extended_limit and not is_cut_off)):
             peaks[row, 0], peaks[row, 1], peaks[row, 2] = x, y, peak
 
 
 def find_peaks(
-    score: Pixels, noise: NDArray[np.float64], threshold: float, extended_area: float, extended_limit: float
+    score: Pixels,
+    noise: NDArray[np.float64],
+    threshold: float,
+    extended_area: float,
+    extended_limit: float,
+    variance_per_score: float,
 ) -> NDArray[np.float64]:
     """Return a row (x, y, value, noise) for each source beyond `threshold` times the `noise` of its cell.
 
     A peak that covers `extended_area` pixels at half maximum is an error of the background, and is left
-    out, if it lies along the border or is lower than `extended_limit`.
+    out, if it lies along the border or is lower than `extended_limit`. `variance_per_score` is a source's
+    own photon noise, which must not split it.
     """
     height, width = score.shape
     indexes = np.empty(min(score.size, MAX_PEAK_COUNT), np.int64)
@@ -161,7 +162,13 @@ def find_peaks(
     peaks = np.zeros((indexes.size, 4))
     peaks[:, 3] = noise[indexes // width * len(noise) // height, indexes % width * noise.shape[1] // width]
     _measure_peaks(
-        score, indexes, extended_area, extended_limit, np.zeros(score.size // 8 + 1, np.uint8), peaks
+        score,
+        indexes,
+        extended_area,
+        extended_limit,
+        variance_per_score,
+        np.zeros(score.size // 8 + 1, np.uint8),
+        peaks,
     )
     sources: NDArray[np.float64] = peaks[peaks[:, 2] != 0]
     return sources

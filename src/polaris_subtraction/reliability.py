@@ -15,6 +15,8 @@ from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
+from polaris_subtraction.neighborhoods import filter_median
+from polaris_subtraction.samples import get_window
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.stars import estimate_local_background
 
@@ -122,27 +124,17 @@ def _measure_elongation(score: Pixels, x: int, y: int, peak: float, offsets: NDA
 @compile_loop
 def _sum_deficits(pixels: Pixels, x: int, y: int, noise: float) -> float:
     """Return the counts that the 3 x 3 pixels around (`x`, `y`) lack, each against its 3 x 3 median."""
-    (height, width), total, highest = pixels.shape, 0.0, np.empty(5)
-    for row in range(max(y - 1, 0), min(y + 2, height)):
-        for column in range(max(x - 1, 0), min(x + 2, width)):
-            highest[:] = -math.inf
-            for index in range(9):
-                value = pixels[
-                    min(max(row + index // 3 - 1, 0), height - 1),
-                    min(max(column + index % 3 - 1, 0), width - 1),
-                ]
-                if value > highest[0]:
-                    _replace_lowest(highest, np.float64(value))
-            deficit = highest[0] - pixels[row, column] - _DEFICIT_SIGMA * noise
-            if deficit > 0:
-                total += deficit
-    return total
+    window, top, left = get_window(pixels, x, y, 2).copy(), min(max(y - 1, 0), 1), min(max(x - 1, 0), 1)
+    deficits = (filter_median(window) - window)[top : 3 + top, left : 3 + left]
+    return float(np.maximum(deficits - _DEFICIT_SIGMA * noise, 0).sum())
 
 
 @compile_loop
 def _measure_shapes(
-    images: tuple[Pixels, Pixels, Pixels, Pixels],
-    origins: tuple[int, int, int, int],
+    science: Pixels,
+    reference: Pixels,
+    score: Pixels,
+    template: Pixels,
     peaks: Column,
     psf_variances: tuple[float, float],
     noises: tuple[float, float],
@@ -150,7 +142,6 @@ def _measure_shapes(
     point_sigma: float,
 ) -> Column:
     """Return the sharpness, elongation and deficit of each (x, y, score) column of `peaks`, as rows."""
-    science, reference, score, template = images
     measures, ray_offsets = (
         np.empty((3, peaks.shape[1])),
         np.rint(point_sigma * _RAY_SAMPLES).astype(np.int64),
@@ -160,21 +151,20 @@ def _measure_shapes(
         side = int(peak < 0)
         radius = min(int(3 * math.sqrt(psf_variances[side])) + 2, _MAX_RADIUS_PIXELS)
         left, top = max(round(x) - radius, 0), max(round(y) - radius, 0)
-        static = template[top : round(y) + radius + 1, left : round(x) + radius + 1].copy()
-        height, width = static.shape
-        pixels = reference if side else science
-        stamp = pixels[top + origins[2 * side + 1] :, left + origins[2 * side] :][:height, :width].copy()
+        static, pixels = get_window(template, x, y, radius).copy(), reference if side else science
+        stamp = get_window(pixels, x, y, radius).copy()
         if side:
             stamp *= np.float32(flux_scale)
-            static += score[top : top + height, left : left + width]
+            static += get_window(score, x, y, radius)
         flux = peak * 2 * math.pi * point_sigma**2
         measures[0, index] = _measure_sharpness(
             stamp, static, x - left, y - top, psf_variances[side], noises[side], flux
         )
         measures[1, index] = _measure_elongation(score, round(x), round(y), peak, ray_offsets)
         fainter, scale = (science, 1.0) if side else (reference, flux_scale)
-        column, row = round(x) + origins[2 - 2 * side], round(y) + origins[3 - 2 * side]
-        measures[2, index] = scale * _sum_deficits(fainter, column, row, noises[1 - side] / scale) / abs(flux)
+        measures[2, index] = (
+            scale * _sum_deficits(fainter, round(x), round(y), noises[1 - side] / scale) / abs(flux)
+        )
     return measures
 
 
@@ -184,13 +174,11 @@ def rate_peaks(difference: Difference, match: Match, x: Column, y: Column, score
         max(float(variance.mean()), _MIN_PSF_VARIANCE)
         for variance in (match.psf_variance, match.psf_variance - match.excess_variance)
     )
-    (science_x, science_y), (reference_x, reference_y) = (
-        difference.origin,
-        difference.reference_origin,
-    )
     measures = _measure_shapes(
-        (difference.science, difference.reference, difference.score, difference.template),
-        (int(science_x), int(science_y), int(reference_x), int(reference_y)),
+        difference.science,
+        difference.reference,
+        difference.score,
+        difference.template,
         np.array([x, y, scores]),
         (science_variance, reference_variance),
         (match.science_sky.noise, match.reference_sky.noise * match.flux_scale),

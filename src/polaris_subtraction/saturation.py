@@ -1,7 +1,6 @@
 """Finds saturated pixels near given positions, also after the image has been overwritten."""
 
 import math
-from collections.abc import Callable
 from functools import partial
 
 import numpy as np
@@ -13,86 +12,61 @@ from polaris_subtraction.background import SkyLevel
 
 Column = NDArray[np.float64]
 
-_SEGMENT_PIXELS = 512
+
+@compile_loop
+def is_plateau(pixels: Pixels, x: int, y: int, min_count: int) -> bool:
+    """Whether no neighbor exceeds the pixel (`x`, `y`), and `min_count` of these 3 x 3 pixels equal it."""
+    count = 0
+    for row in range(max(y - 1, 0), min(y + 2, pixels.shape[0])):
+        for column in range(max(x - 1, 0), min(x + 2, pixels.shape[1])):
+            if pixels[row, column] > pixels[y, x]:
+                return False
+            count += pixels[row, column] == pixels[y, x]
+    return count >= min_count
 
 
 @compile_loop
-def _list_bright_pixels(flat_pixels: Pixels, limit: np.float32) -> NDArray[np.int32]:
-    """Return the indexes of the finite pixels at or above `limit`."""
-    indexes, count = np.empty(_SEGMENT_PIXELS, np.int32), 0
-    for start in range(0, flat_pixels.size, _SEGMENT_PIXELS):
-        segment, has_bright = flat_pixels[start : start + _SEGMENT_PIXELS], False
-        for index in range(segment.size):  # No branch, so that the compiler vectorizes it.
-            has_bright |= segment[index] >= limit
-        if not has_bright:
-            continue
-        if count + segment.size > indexes.size:
-            indexes = np.concatenate((indexes, indexes))
-        for index in range(segment.size):
-            if limit <= segment[index] < math.inf:
-                indexes[count] = start + index
-                count += 1
-    return indexes[:count]
+def _list_pixels(
+    pixels: Pixels, limit: np.float32, saturation: float, min_count: int, x: Column, y: Column, radius: int
+) -> NDArray[np.int64]:
+    """Return the flat indexes of the saturated pixels within `radius` of each position."""
+    indexes, (height, width) = [], pixels.shape
+    for index in range(x.size):
+        left, top = max(round(x[index]) - radius, 0), max(round(y[index]) - radius, 0)
+        for row in range(top, min(round(y[index]) + radius + 1, height)):
+            line, has_bright = pixels[row, left : round(x[index]) + radius + 1], False
+            for offset in range(line.size):  # No branch, so that the compiler vectorizes it.
+                has_bright |= line[offset] >= limit
+            for offset in range(line.size if has_bright else 0):
+                if limit <= line[offset] < math.inf and (
+                    line[offset] >= saturation or is_plateau(pixels, left + offset, row, min_count)
+                ):
+                    indexes.append(row * width + left + offset)
+    return np.array(indexes, np.int64)
 
 
-@compile_loop
-def _measure_maxima(pixels: Pixels, x: Column, y: Column, radius: int) -> NDArray[np.float64]:
-    """Return the maximum of the finite `pixels` around each position, and the number that equal it."""
-    results, (height, width) = np.empty((2, x.size)), pixels.shape
-    for position in range(x.size):
-        center_x, center_y, maximum, count = round(x[position]), round(y[position]), np.float32(-math.inf), 0
-        for row in range(max(center_y - radius, 0), min(center_y + radius + 1, height)):
-            for column in range(max(center_x - radius, 0), min(center_x + radius + 1, width)):
-                value = pixels[row, np.uint64(column)]
-                if maximum <= value < math.inf:
-                    maximum, count = value, count + 1 if value == maximum else 1
-        results[0, position], results[1, position] = maximum, count
-    return results
+class SaturatedPixels:
+    """A flat top is saturated at any value."""
 
-
-@compile_loop
-def _measure_listed_maxima(
-    indexes: NDArray[np.int32], values: Pixels, width: int, x: Column, y: Column, radius: int
-) -> NDArray[np.float64]:
-    """Like `_measure_maxima`, for an image of which only the pixels at the flat `indexes` are known."""
-    results = np.empty((2, x.size))
-    for position in range(x.size):
-        center_x, center_y, maximum, count = round(x[position]), round(y[position]), -math.inf, 0
-        index = np.searchsorted(indexes, (center_y - radius) * width)
-        for row in range(center_y - radius, center_y + radius + 1):
-            start, stop = (
-                row * width + max(center_x - radius, 0),
-                row * width + min(center_x + radius + 1, width),
-            )
-            if index < indexes.size and indexes[index] < start:
-                index += np.searchsorted(indexes[index : index + 2 * width], start)
-            while index < indexes.size and indexes[index] < stop:
-                if values[index] >= maximum:
-                    maximum, count = values[index], count + 1 if values[index] == maximum else 1
-                index += 1
-        results[0, position], results[1, position] = maximum, count
-    return results
-
-
-class BrightPixels:
     def __init__(self, image: Image, sky: SkyLevel) -> None:
-        self._pixels, self._saturation, self._sky = image.pixels, image.saturation, sky
-        self._find_maxima: Callable[..., NDArray[np.float64]] = partial(_measure_maxima, image.pixels)
-        self._is_recorded = False
+        limit = min(np.nextafter(np.float32(sky.bright_level), np.inf), np.float32(image.saturation))
+        self._list_pixels = partial(
+            _list_pixels, image.pixels, limit, float(image.saturation), sky.min_plateau_pixels
+        )
+        self._shape = image.pixels.shape
+        self._recorded: NDArray[np.int64] | None = None
 
     def record_pixels(self) -> None:
-        """Call this before the image is overwritten. It lists the few pixels that can be saturated."""
-        if not self._is_recorded:
-            flat_pixels, limit = (
-                self._pixels.ravel(),
-                np.float32(min(self._sky.bright_level, self._saturation)),
-            )
-            indexes, width = _list_bright_pixels(flat_pixels, limit), self._pixels.shape[1]
-            self._find_maxima = partial(_measure_listed_maxima, indexes, flat_pixels[indexes], width)
-            self._is_recorded = True
+        """Call this before the image is overwritten."""
+        if self._recorded is None:
+            self._recorded = self._list_pixels(np.zeros(1), np.zeros(1), max(self._shape))
 
-    def flag_saturated(self, x: Column, y: Column, radius: int) -> NDArray[np.bool_]:
-        """Flag the positions within `radius` of saturated pixels. A flat top is saturated at any value."""
-        maxima, counts = self._find_maxima(x, y, radius)
-        is_flat = (counts >= self._sky.min_plateau_pixels) & (maxima > self._sky.bright_level)
-        return np.asarray(is_flat | (maxima >= self._saturation))
+    def flag_nearby(self, x: Column, y: Column, radius: int) -> NDArray[np.bool_]:
+        """Flag the positions within `radius` of a saturated pixel along both axes."""
+        indexes = np.sort(self._list_pixels(x, y, radius)) if self._recorded is None else self._recorded
+        starts = (
+            np.rint(y)[:, None] + np.arange(-radius, radius + 1 if indexes.size else -radius)
+        ) * self._shape[1]
+        first, end = (np.clip(np.rint(x) + dx, 0, self._shape[1])[:, None] for dx in (-radius, radius + 1))
+        ranks = indexes.searchsorted(np.array([starts + first, starts + end], np.int64))
+        return np.asarray((ranks[0] < ranks[1]).any(axis=1))

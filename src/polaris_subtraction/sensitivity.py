@@ -1,62 +1,98 @@
-"""Measures the part of a science image in which the subtraction could report a new source."""
+"""Measures where, and down to which flux, the subtraction could report a new source."""
 
 import numpy as np
-from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Image
+from polaris_subtraction.background import compute_median
 from polaris_subtraction.difference import Difference
+from polaris_subtraction.matching import Match
+from polaris_subtraction.samples import StarGrid
 from polaris_subtraction.saturation import Column
+from polaris_subtraction.thresholds import SOURCE_SIGMA, Peaks, Settings
 
-_PROBES_PER_AXIS = 5
+_PROBE_INDEXES = np.arange(144) + 0.5
+_PROBE_X, _PROBE_Y = _PROBE_INDEXES / len(_PROBE_INDEXES), _PROBE_INDEXES * (5**0.5 - 1) / 2 % 1
+"""A Fibonacci lattice, which has no two probes in one row or column."""
 _MAX_LIMIT_RATIO = 20
 """A probe is insensitive if its detection limit is this multiple of that from the science image's noise."""
 _MIN_SENSITIVE_SHARE = 0.25
+_MIN_FIELD_SOURCES = 12
+_LIMIT_SIGMA = 5.0
+_COMPLETE_QUANTILE = 0.975
+_COMPLETE_SIGMA = 1.5
+"""A source of twice the limit exceeds the threshold by this many sigma, at that quantile of the probes."""
 
 
 class SensitivityProbes:
-    """A grid of points on the science image. Create it before the subtraction fills undefined pixels."""
+    """Points all over the science image. Create this before the subtraction fills undefined pixels."""
 
     def __init__(self, science: Image) -> None:
-        rows, columns = (
-            (2 * np.arange(_PROBES_PER_AXIS) + 1) * length // (2 * _PROBES_PER_AXIS)
-            for length in science.pixels.shape
-        )
-        self._y, self._x = np.repeat(rows, len(columns)), np.tile(columns, len(rows))
+        height, width = science.pixels.shape
+        self._x, self._y = (_PROBE_X * width).astype(int), (_PROBE_Y * height).astype(int)
         self._values = science.pixels[self._y, self._x]
         self._is_saturated = self._values >= science.saturation
         self._is_constant = bool(np.ptp(self._values) == 0 and np.ptp(science.pixels) == 0)
 
     def locate_probes(self, difference: Difference) -> tuple[Column, Column]:
         """Return x and y in `difference` of the unsaturated probes that are defined in both images."""
-        x, y = self._x - int(difference.origin[0]), self._y - int(difference.origin[1])
-        height, width = difference.score.shape
-        is_usable: NDArray[np.bool_] = (x >= 0) & (x < width) & (y >= 0) & (y < height) & ~self._is_saturated
-        if difference.is_undefined is not None:
-            is_usable[is_usable] = ~difference.is_undefined[y[is_usable], x[is_usable]]
-        return x[is_usable].astype(np.float64), y[is_usable].astype(np.float64)
+        x, y = self._x - difference.origin[0], self._y - difference.origin[1]
+        is_usable = difference.flag_searched(x, y, 0) & ~self._is_saturated
+        return x[is_usable], y[is_usable]
 
     def describe_insensitivity(self, limits: Column, sky_limit: float) -> str | None:
         """Return why most of the image is not searched, or None. `limits` belong to `locate_probes`."""
         if self._is_constant:
             return f"no sensitivity: every pixel of the science image is {self._values[0]:g}"
-        sensitive_count = (
-            int(np.count_nonzero(limits <= _MAX_LIMIT_RATIO * sky_limit)) if sky_limit else len(limits)
-        )
+        sensitive_count = int((limits <= _MAX_LIMIT_RATIO * sky_limit).sum()) if sky_limit else len(limits)
         if sensitive_count >= _MIN_SENSITIVE_SHARE * len(self._values):
             return None
-        undefined_count, saturated_count = (
-            int((~np.isfinite(self._values)).sum()),
-            int(self._is_saturated.sum()),
-        )
+        undefined_count, saturated_count = (~np.isfinite(self._values)).sum(), self._is_saturated.sum()
+        uncovered_count = len(self._values) - len(limits) - undefined_count - saturated_count
+        noisy_cause = f"the difference is over {_MAX_LIMIT_RATIO} times as noisy as the science image"
         counts = {
             "the science image is undefined": undefined_count,
             "the science image is saturated": saturated_count,
-            "the reference does not cover the image": len(self._values)
-            - len(limits)
-            - undefined_count
-            - saturated_count,
-            f"the difference is over {_MAX_LIMIT_RATIO} times as noisy as the science image": len(limits)
-            - sensitive_count,
+            "the reference does not cover the image": uncovered_count,
+            noisy_cause: len(limits) - sensitive_count,
         }
         cause = max(counts, key=counts.__getitem__)
         return f"no sensitivity in about {1 - sensitive_count / len(self._values):.0%} of the image: {cause}"
+
+
+def describe_omissions(
+    difference: Difference, match: Match, stars: StarGrid, peaks: Peaks, settings: Settings
+) -> str | None:
+    """Name a blank reference, and the changes of known sources that have no alert."""
+    reasons, is_change, template = [], np.abs(peaks.scores) > peaks.limits, difference.template
+    is_field = not match.is_measured and (count := is_change.sum()) >= _MIN_FIELD_SOURCES
+    if is_field and template.max() - np.median(template) <= SOURCE_SIGMA * difference.expected_noise:
+        reasons.append(f"the reference shows no source, so all {count} sources are reported as changes")
+    if (is_hidden := ~is_change & peaks.is_small_change).any():
+        index = np.argmax(np.abs(peaks.scores) * is_hidden)
+        column, row = np.array([peaks.x[index], peaks.y[index]]) + difference.origin
+        reasons.append(
+            f"changes of known sources below min_relative_change={settings.min_relative_change:g}, or below "
+            f"the errors of the subtraction, have no alert: count={is_hidden.sum()}, the largest at "
+            f"x={column:.1f} y={row:.1f}"
+        )
+    tolerance = settings.threshold_sigma * stars.scale_error
+    if match.is_measured and stars.has_bright_star and tolerance > 3 * settings.min_relative_change:
+        reasons.append(
+            f"changes of bright stars below about {min(tolerance, 0.9):.0%} may have no alert, "
+            "or an alert on another star: fewer than 2 bright stars agree on the flux scale"
+        )
+    return "; ".join(reasons) or None
+
+
+def estimate_limiting_score(probes: Peaks, variance_per_score: float) -> float | None:
+    """Return the score of a new source of 5 sigma at the median probe, or None without a searched probe.
+
+    It is raised until a source of twice that score is found nearly everywhere, as crowding makes necessary.
+    """
+    if not (is_searched := np.isfinite(probes.limits)).any():
+        return None
+    limits, variances = probes.limits[is_searched], (probes.noise + probes.scale + probes.shape)[is_searched]
+    own_photons = _LIMIT_SIGMA**2 * variance_per_score / 2
+    typical = own_photons + np.sqrt(own_photons**2 + _LIMIT_SIGMA**2 * compute_median(variances))
+    complete = np.sort(limits + _COMPLETE_SIGMA * np.sqrt(variances + variance_per_score * limits))
+    return float(max(typical, complete[int(_COMPLETE_QUANTILE * len(complete))] / 2))

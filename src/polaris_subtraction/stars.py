@@ -7,6 +7,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
+from polaris_subtraction.saturation import is_plateau
 
 Stars = NDArray[np.float64]
 """One row per star, with the columns below. The row is NaN where the measurement failed."""
@@ -19,9 +20,6 @@ MIN_RESOLVED_VARIANCE = 0.15
 """A narrower source is a hot pixel or a cosmic ray."""
 _MAX_VARIANCE = 150.0
 _MAX_DRIFT_PIXELS = 4.0
-_RING_SIGMAS = (3.0, 5.0, 7.0)
-"""The last radius is the aperture, which holds 97% of a Moffat profile with an exponent of 2.5."""
-_SKY_RING_SIGMA = 9.0
 _BLOCK_PIXELS = 16
 _MIN_CONTRAST_SIGMA = 7.0
 _MAX_CANDIDATE_COUNT = 1000
@@ -153,61 +151,6 @@ def _refine_star(pixels: Pixels, saturation: float, star: NDArray[np.float64]) -
 
 
 @compile_loop
-def measure_aperture_ratios(
-    pixels: Pixels, positions: NDArray[np.float64], variances: NDArray[np.float64]
-) -> NDArray[np.float64]:
-    """Return the flux in a wide aperture over the flux of the best Gaussian of each star's variance.
-
-    The second row has each ratio's error for a pixel noise of 1. Both are NaN for a star near the border or
-    adjacent undefined pixels.
-    """
-    ratios = np.full((2, len(positions)), math.nan)
-    for index in range(len(positions)):
-        x, y, variance = positions[index, 0], positions[index, 1], variances[index]
-        reach = int(_SKY_RING_SIGMA * math.sqrt(variance)) + 1
-        core_limit, wing_limit, aperture_limit = (
-            _RING_SIGMAS[0] ** 2 * variance,
-            _RING_SIGMAS[1] ** 2 * variance,
-            _RING_SIGMAS[2] ** 2 * variance,
-        )
-        if not (reach <= round(x) < pixels.shape[1] - reach and reach <= round(y) < pixels.shape[0] - reach):
-            continue
-        # The level of each ring is the median of its eight sectors, which ignores a neighboring star.
-        sums, counts = np.zeros((3, 8)), np.zeros((3, 8))
-        total = area = product = weight_sum = 0.0
-        for row in range(round(y) - reach, round(y) + reach + 1):
-            for column in range(round(x) - reach, round(x) + reach + 1):
-                dx, dy, value = column - x, row - y, _interpolate_pixel(pixels, row, column)
-                distance_squared = dx * dx + dy * dy
-                if distance_squared < core_limit:
-                    weight = math.exp(-0.5 * distance_squared / variance)
-                    total, area = total + value, area + 1
-                    product, weight_sum = product + weight * value, weight_sum + weight
-                elif distance_squared < reach * reach:
-                    ring = int(distance_squared > wing_limit) + int(distance_squared > aperture_limit)
-                    sector = 4 * (dx > 0) + 2 * (dy > 0) + (abs(dx) > abs(dy))
-                    sums[ring, sector] += value
-                    counts[ring, sector] += 1
-        sky = np.median(sums[2] / counts[2])
-        for ring in range(2):
-            total += (np.median(sums[ring] / counts[ring]) - sky) * counts[ring].sum()
-        flux, aperture_area = 2 * (product - sky * weight_sum), area + counts[:2].sum()
-        ratios[0, index] = (total - sky * area) / flux
-        ratios[1, index] = math.sqrt(aperture_area * (1 + aperture_area / counts[2].sum())) / abs(flux)
-    return ratios
-
-
-@compile_loop
-def _count_equal_neighbors(pixels: Pixels, x: int, y: int) -> int:
-    """Count the pixels of the 3 x 3 block around (`x`, `y`) that equal its center, which is one of them."""
-    count = 0
-    for row in range(max(y - 1, 0), min(y + 2, pixels.shape[0])):
-        for column in range(max(x - 1, 0), min(x + 2, pixels.shape[1])):
-            count += pixels[row, column] == pixels[y, x]
-    return count
-
-
-@compile_loop
 def measure_stars(
     pixels: Pixels, saturation: float, min_plateau_pixels: int, positions: NDArray[np.float64], max_count: int
 ) -> Stars:
@@ -224,9 +167,7 @@ def measure_stars(
             if math.isnan(update) or drift > _MAX_DRIFT_PIXELS or max(star[2], star[3]) > _MAX_VARIANCE:
                 break
             if update < 0.03:
-                is_usable = (
-                    _count_equal_neighbors(pixels, round(star[0]), round(star[1])) < min_plateau_pixels
-                )
+                is_usable = not is_plateau(pixels, round(star[0]), round(star[1]), min_plateau_pixels)
                 break
         if not is_usable:
             for column in range(5):

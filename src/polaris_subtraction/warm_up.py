@@ -5,30 +5,35 @@ from pathlib import Path
 import numpy as np
 
 from polaris_relay.plugin.interface import Header, Image
-from polaris_subtraction.background import match_background
+from polaris_subtraction.background import SkyLevel
 from polaris_subtraction.detection import detect_changes
-from polaris_subtraction.local_noise import measure_image_noise
+from polaris_subtraction.local_noise import measure_noise_ratios
+from polaris_subtraction.refinement import subtract_stencil
+from polaris_subtraction.samples import get_window
 
 _SIDE_PIXELS = 128
 _STAR_COUNT = 16
 
 
 def compile_loops() -> None:
-    # An equal reference, and a flipped one with an undefined pixel, call every loop of the pipeline.
+    # These references call nearly every loop. The rows of either image's overlap may not be contiguous.
     indexes = np.arange(_STAR_COUNT)[:, None]
     rows, columns = (
         np.exp((np.arange(_SIDE_PIXELS) - 10 - centers % 107) ** 2 / -4)
         for centers in (7 * indexes, 19 * indexes**2)
     )
-    stars = 1 + 100 * rows.T @ columns
-    for reference_pixels in stars[::-1], stars:
-        frames = np.array([stars, reference_pixels], np.float32)
-        if reference_pixels is not stars:
-            frames[1, 0, 0] = np.nan
+    stars = 1 + 100 * rows.T @ columns + np.sin(np.arange(_SIDE_PIXELS**2) ** 2).reshape(_SIDE_PIXELS, -1)
+    for science_pixels, reference_pixels in (
+        (stars, stars[::-1]),
+        (stars, np.roll(stars, 1, axis=1)),
+        (stars, stars[:, :-1]),
+        (stars[:, :-1], stars),
+    ):
+        frames = [pixels.astype(np.float32, "C") for pixels in (science_pixels, reference_pixels)]
+        frames[0][60:63, 60:63], frames[1][5, 5] = 1000 + stars[60:63, 60:63], np.nan
         science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
-        with np.errstate(all="ignore"):
-            detect_changes(science, reference, {})
-    measure_image_noise(frames[0], np.ones((4, 1)), 1.0, 1.0)
-    # The overlap with a reference that is shifted in x is a view whose rows are not contiguous.
-    science_overlap, reference_overlap = np.ones((2, _SIDE_PIXELS, _SIDE_PIXELS), np.float32)[:, :, 1:]
-    match_background(science_overlap, reference_overlap, 1.0)
+        detect_changes(science, reference, {})
+    subtract_stencil(frames[0], frames[1], (np.float32(0),) * 9, np.zeros(2), 1)
+    for pixels in frames[0], frames[0][:, 1:]:
+        measure_noise_ratios(pixels, SkyLevel(0, 1), *np.ones((3, 1)))
+    get_window(frames[0], 0.0, 0.0, 1)

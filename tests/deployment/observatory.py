@@ -12,13 +12,7 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, run_deployment
 
 CADENCE_S = 1.0
-_WARNED_DETECTORS = {
-    "image-022": "D002",
-    "image-042": "D000",
-    "image-220": "D002",
-    "image-320": "D000",
-    "image-328": "D002",
-}
+_WARNED_DETECTORS = {"image-279": "D001", "image-397": "D001"}
 """The warnings that the pipeline gives, also outside a cluster, for the first 400 exposures of seed 1."""
 
 

@@ -6,6 +6,8 @@ import numpy as np
 from astropy.io import fits
 from blake3 import blake3
 
+from polaris_relay.model.alert_flags import AlertFlag
+from polaris_relay.model.alert_values import get_column
 from polaris_relay.model.batch import DETECTION_FIELDS
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import DetectorTask, Exposure
@@ -45,6 +47,10 @@ def process_files(science_path: Path, reference_path: Path, **job_fields) -> Rep
 def get_detections(reply: Reply) -> np.ndarray:
     assert reply.result is not None, reply.reason
     return np.frombuffer(reply.result.detections, DETECTION_FIELDS)
+
+
+def get_flags(reply: Reply) -> list[AlertFlag]:
+    return [AlertFlag(int(value)) for value in get_column(reply.result, "flags", 0)]
 
 
 def write_pair(directory: Path, science, reference, header=None) -> tuple[Path, Path]:

@@ -37,16 +37,7 @@ def render_nebula(seed):
     return 200 + 15_000 * np.maximum(field / field.std(), 0)
 
 
-ON_A_KNOT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321: a knot hides one of them")
-
-
-@pytest.mark.parametrize(
-    ("seed", "sign"),
-    [
-        *[(1, 1), (1, -1), (7, 1)],
-        *(pytest.param(seed, sign, marks=ON_A_KNOT) for seed, sign in [(0, 1), (0, -1), (5, 1)]),
-    ],
-)
+@pytest.mark.parametrize(("seed", "sign"), [(1, 1), (1, -1), (7, 1), (0, 1), (0, -1), (5, 1)])
 def test_transients_among_the_knots_of_a_nebula_are_reported(tmp_path, seed, sign):
     nebula = render_nebula(seed)
     frames = np.random.default_rng(0).poisson([nebula + render_gaussians(SIDE, SOURCES), nebula])
@@ -55,10 +46,7 @@ def test_transients_among_the_knots_of_a_nebula_are_reported(tmp_path, seed, sig
     assert fluxes == pytest.approx([sign * 2e4] * 4, rel=0.15)
 
 
-KNOT_SEEING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K321: knots give the seeing")
-
-
-@pytest.mark.parametrize("sigmas", [(1.2, 2.0), pytest.param((2.0, 1.2), marks=KNOT_SEEING), (1.5, 1.5)])
+@pytest.mark.parametrize("sigmas", [(1.2, 2.0), (2.0, 1.2), (1.5, 1.5)])
 def test_constant_stars_among_the_knots_of_a_nebula_give_no_alert(tmp_path, sigmas):
     stars = create_faint_stars(0, 30, 1e5)
     frames = [ndimage.gaussian_filter(render_nebula(0), s) + render_gaussians(SIDE, stars, s) for s in sigmas]
@@ -74,14 +62,12 @@ def test_poisson_sky_of_few_counts_gives_no_alert(tmp_path, sky):
     assert_detections_match(detect_in_arrays(tmp_path, *frames.astype("f4")), [source], 1.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: a star's photon noise")
 def test_stars_on_poisson_sky_of_few_counts_give_no_alert(tmp_path):
     sky = 0.05 + render_gaussians(SIDE, create_stars(0) * (1, 1, 0.02))
     frames = np.random.default_rng(0).poisson([sky, sky])
     assert len(detect_in_arrays(tmp_path, *frames.astype("f4"))) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K323: the counts are not whole numbers")
 def test_scaled_poisson_sky_of_few_counts_gives_no_alert(tmp_path):
     sky = 0.005 + render_gaussians(SIDE, create_faint_stars(0, 30, 800))
     frames = 1.7 * np.random.default_rng(0).poisson([sky, sky])
@@ -99,19 +85,15 @@ def render_tilted_frame(sources):
     return sum(render_gaussians(SIDE, source, 1.2 + 0.8 * source[0] / SIDE) for source in sources)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: too few stars for a fit")
 def test_fluxes_follow_varying_seeing_with_few_stars(tmp_path):
     stars = create_distant_stars(0, 50, 6e4)[:8]
     frames = add_noise([render_tilted_frame([*stars, *SOURCES]), render_tilted_frame(stars)], 0)
     assert get_fluxes(detect_in_arrays(tmp_path, *frames), SOURCES) == pytest.approx([2e4] * 4, rel=0.07)
 
 
-WIDE_STAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K324: one kernel for all stars")
-
-
 @pytest.mark.parametrize(
     ("sign", "is_other_seeing_uniform"),
-    [(1, False), (-1, False), (1, True), pytest.param(-1, True, marks=WIDE_STAR)],
+    [(1, False), (-1, False), (1, True), (-1, True)],
 )
 def test_fluxes_follow_seeing_that_varies_over_the_frame(tmp_path, sign, is_other_seeing_uniform):
     stars = create_distant_stars(0, 50, 6e4)
@@ -147,12 +129,20 @@ def test_isolated_undefined_pixels_do_not_exclude_star_candidates():
     assert len(find_star_candidates(pixels, 10)) >= 0.85 * expected_count > 20
 
 
-FAINT_SCALE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K359: the stars are too faint")
-
-
-@pytest.mark.parametrize("seed", [3, 15, 16, pytest.param(20, marks=FAINT_SCALE)])
-def test_transient_on_a_galaxy_among_faint_stars_is_reported(tmp_path, seed):
+def detect_on_galaxy_among_faint_stars(directory, seed):
     source, host = (*TRANSIENT[:2], 1500), (TRANSIENT[0] + 2, TRANSIENT[1], 15_000)
     sky = render_gaussians(SIDE, host, 2.5) + render_gaussians(SIDE, create_faint_stars(seed, 10, 7500))
-    frames = add_noise([sky + render_gaussians(SIDE, source), sky], seed)
-    assert_detections_match(detect_in_arrays(tmp_path, *frames), [source], 2)
+    return detect_in_arrays(directory, *add_noise([sky + render_gaussians(SIDE, source), sky], seed))
+
+
+@pytest.mark.parametrize("seed", [3, 15, 16])
+def test_transient_on_a_galaxy_among_faint_stars_is_reported(tmp_path, seed):
+    assert_detections_match(detect_on_galaxy_among_faint_stars(tmp_path, seed), [TRANSIENT], 2)
+
+
+def test_transient_on_a_galaxy_among_faint_stars_is_found_at_the_published_rate(tmp_path):
+    results = [detect_on_galaxy_among_faint_stars(tmp_path, seed) for seed in range(60)]
+    assert (
+        sum((np.hypot(item["x"] - TRANSIENT[0], item["y"] - TRANSIENT[1]) < 2).any() for item in results)
+        >= 57
+    )

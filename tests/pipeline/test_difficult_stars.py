@@ -39,20 +39,21 @@ def create_faint_stars(seed, count, max_flux):
     return stars
 
 
-def detect_among_undersampled_stars(directory, seed, sigma=0.35):
+def process_undersampled_stars(directory, seed, sigma=0.35):
     stars = create_faint_stars(seed, 150, 20_000)
     frames = [
         integrate_gaussians(sources, sigma)
         for sources in ([*stars, TRANSIENT], np.add(stars, (7.3, -3.65, 0)))
     ]
-    return detect_in_arrays(directory, *add_noise(frames, seed))
+    return process_files(*write_pair(directory, *add_noise(frames, seed)))
 
 
 def measure_magnitude_error(directory, seed, transparency=1.0):
+    """Return the measured minus the true magnitude, and the stated error."""
     stars, source = create_faint_stars(seed, 30, 800), (*TRANSIENT[:2], 10_000)
     frames = transparency * render_gaussians(SIDE, [*stars, source], 0.7), render_gaussians(SIDE, stars, 0.7)
     reply = process_files(*write_pair(directory, *add_noise(frames, seed), {"MAGZP": 30.0}))
-    return get_column(reply.result, "magnitude")[0] - 20
+    return get_column(reply.result, "magnitude")[0] - 20, get_column(reply.result, "magnitudeErr")[0]
 
 
 def render_winged_stars(sources, sigma):
@@ -69,13 +70,17 @@ def render_rings(seed, radius, offset=(0, 0)):
 
 @pytest.mark.parametrize("seed", [2, 3, 11])
 def test_shifted_undersampled_stars_give_no_alert(tmp_path, seed):
-    assert_detections_match(detect_among_undersampled_stars(tmp_path, seed), [TRANSIENT])
+    assert_detections_match(get_detections(process_undersampled_stars(tmp_path, seed)), [TRANSIENT])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K286: such stars pass for hot pixels")
-@pytest.mark.parametrize("seed", [0, 16])
-def test_shifted_stars_as_narrow_as_hot_pixels_give_no_alert(tmp_path, seed):
-    assert_detections_match(detect_among_undersampled_stars(tmp_path, seed, 0.3), [TRANSIENT])
+def test_shifted_stars_as_narrow_as_hot_pixels_are_refused_or_give_no_alert(tmp_path):
+    replies = [process_undersampled_stars(tmp_path, seed, 0.3) for seed in range(20)]
+    assert replies[16].result
+    for reply in replies:
+        if reply.result:
+            assert_detections_match(get_detections(reply), [TRANSIENT])
+        else:
+            assert "cannot register" in reply.reason
 
 
 @pytest.mark.parametrize(("sigma", "change"), [(0.35, 0.5), (0.5, 0.15), (0.7, 0.08)])
@@ -88,12 +93,13 @@ def test_change_of_a_shifted_undersampled_star_is_reported(tmp_path, sigma, chan
 
 @pytest.mark.parametrize("seed", [8, 10, 19])
 def test_faint_stars_that_agree_by_chance_do_not_change_a_magnitude(tmp_path, seed):
-    assert abs(measure_magnitude_error(tmp_path, seed)) < 0.1
+    assert abs(measure_magnitude_error(tmp_path, seed)[0]) < 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K287: the noise of the stars remains")
-def test_noise_of_faint_stars_does_not_change_a_magnitude(tmp_path):
-    assert abs(measure_magnitude_error(tmp_path, 48)) < 0.1
+def test_magnitude_error_includes_the_noise_of_faint_stars(tmp_path):
+    deviations, errors = np.transpose([measure_magnitude_error(tmp_path, seed) for seed in range(60)])
+    assert 0.8 < np.sqrt(np.mean((deviations / errors) ** 2)) < 1.25
+    assert np.sqrt(np.mean(deviations**2)) < 0.06
 
 
 def test_star_near_the_border_does_not_cancel_the_aperture_correction(tmp_path):
@@ -102,16 +108,13 @@ def test_star_near_the_border_does_not_cancel_the_aperture_correction(tmp_path):
     assert detect_in_arrays(tmp_path, *add_noise(frames, 0))["psfFlux"] == pytest.approx([1e5], rel=0.05)
 
 
-UNLISTED_RINGS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K289: no binning lists them")
-
-
 @pytest.mark.parametrize(
     ("radius", "seeds"),
     [
         (30, (0, 0)),
         (44, (2, 2)),
         (30, (5, 55)),
-        pytest.param(44, (5, 55), marks=UNLISTED_RINGS),
+        (44, (5, 55)),
     ],
 )
 def test_wide_rings_that_cannot_be_registered_are_refused(tmp_path, radius, seeds):
@@ -141,7 +144,6 @@ def test_photon_noise_of_a_galaxy_gives_no_alert(tmp_path):
     assert_detections_match(detect_in_arrays(tmp_path, *frames.astype("f4")), [(30, 30, 1)])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K204: the region is narrower than a window")
 def test_noisy_strip_of_8_columns_gives_no_alert(tmp_path):
     frames = add_noise([render_gaussians(SIDE, create_stars(1))] * 2, 0, np.where(X // 8 == 17, 25, 5))
     assert len(detect_in_arrays(tmp_path, *frames)) == 0
@@ -211,23 +213,23 @@ def test_transient_on_a_galaxy_among_undersampled_stars_is_reported(tmp_path, si
     assert (np.hypot(detections["x"] - TRANSIENT[0], detections["y"] - TRANSIENT[1]) < 1).any()
 
 
-def test_flux_bias_from_the_knots_of_a_nebula_is_named(tmp_path):
+def test_knots_of_a_nebula_do_not_bias_fluxes(tmp_path):
     rng = np.random.default_rng(0)
     field = ndimage.gaussian_filter(rng.standard_normal((400, 400)), 12)
     nebula = 200 + 1500 * np.maximum(field / field.std(), 0)
     sources = [(310.3, 90.6, 2e4), (200.2, 200.7, 2e4), (250.5, 320.1, 2e4), (90, 250, 2e4)]
     frames = rng.poisson([nebula + render_gaussians(400, sources), nebula]).astype("f4")
-    reply = process_files(*write_pair(tmp_path, *frames))
-    is_named = any("may be too bright" in problem.reason for problem in reply.result.problems)
-    assert is_named or get_detections(reply)["psfFlux"] == pytest.approx([2e4] * 4, rel=0.15)
+    assert detect_in_arrays(tmp_path, *frames)["psfFlux"] == pytest.approx([2e4] * 4, rel=0.15)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K302: a tolerance below 15% is not named")
-def test_small_change_of_the_only_bright_star_is_reported_or_named(tmp_path):
-    stars = [*create_faint_stars(0, 12, 800) * (1, 1, 0) + (0, 0, 1800)]
-    frames = [render_gaussians(SIDE, [*stars, (*TRANSIENT[:2], flux)]) for flux in (130_000, 120_000)]
-    for seed in range(4):
-        reply = process_files(*write_pair(tmp_path, *add_noise(frames, seed)))
-        assert len(get_detections(reply)) or any(
-            "changes of" in item.reason for item in reply.result.problems
-        )
+@pytest.mark.parametrize(("flux", "min_count"), [(130_000, 20), (134_400, 37), (144_000, 40)])
+def test_small_change_of_the_only_bright_star_is_reported_or_named_at_the_published_rate(
+    tmp_path, flux, min_count
+):
+    count = 0
+    for seed in range(40):
+        stars = [*create_faint_stars(seed, 12, 800) * (1, 1, 0) + (0, 0, 1800)]
+        frames = [render_gaussians(SIDE, [*stars, (*TRANSIENT[:2], value)]) for value in (flux, 120_000)]
+        result = process_files(*write_pair(tmp_path, *add_noise(frames, seed))).result
+        count += result.alert_count == 1 or any("changes of" in item.reason for item in result.problems)
+    assert count >= min_count

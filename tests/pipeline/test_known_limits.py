@@ -2,19 +2,27 @@
 
 import contextlib
 import tarfile
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from polaris_relay.model.alert_flags import AlertFlag
 from polaris_relay.pipeline.jobs import Job
 from polaris_relay.pipeline.worker import run_job
+from polaris_relay.plugin.interface import Header, Image
 from polaris_relay.publication.assembly import encode_batch
 from polaris_relay.storage.batch_store import FileBatchStore
+from polaris_subtraction.matching import match_images
+from polaris_subtraction.registration import _shows_defocus
 from tests.pipeline import test_magnitudes as magnitudes
 from tests.pipeline.frames import (
     assert_detections_match,
+    detect_in_arrays,
     get_detections,
+    get_flags,
+    observe_sources,
     process_files,
     render_gaussians,
     write_pair,
@@ -34,26 +42,30 @@ def process_rotated_field(directory, seed):
 
 
 @pytest.mark.parametrize("seed", [27, 176, 219, 353])
-def test_change_of_a_lone_star_is_named_as_doubtful(tmp_path, seed):
-    problems = process_rotated_field(tmp_path, seed).result.problems
-    assert any("fewer than 2 stars" in problem.reason for problem in problems)
+def test_alert_on_a_lone_star_is_flagged(tmp_path, seed):
+    reply = process_rotated_field(tmp_path, seed)
+    detections = get_detections(reply)
+    is_flagged = np.array([AlertFlag.SCALE_UNMEASURED in flags for flags in get_flags(reply)])
+    assert_detections_match(detections[~is_flagged], [TRANSIENT])
 
 
-PHOTON_NOISE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: a star's photon noise")
-LONE_STAR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: no star gives the scale")
-FAINT_ALERT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: its width is too uncertain")
-
-
-@pytest.mark.parametrize(
-    "seed", [pytest.param(182, marks=PHOTON_NOISE), pytest.param(353, marks=LONE_STAR), 355]
-)
-def test_rotated_field_has_no_false_alert(tmp_path, seed):
+@pytest.mark.parametrize("seed", [26, 182])
+def test_photon_noise_of_a_star_gives_no_alert(tmp_path, seed):
     assert_detections_match(get_detections(process_rotated_field(tmp_path, seed)), [TRANSIENT])
+
+
+@pytest.mark.parametrize(("widening", "is_accepted"), [(1.3, False), (3, True)])
+def test_binned_match_replaces_a_measured_one_only_if_its_stars_are_much_wider(widening, is_accepted):
+    """Binning biases the widths and fluxes of ordinary stars."""
+    image = Image(observe_sources([(60, 60, 5e4), (190, 200, 8e4)], 1), np.inf, Header({}), Path(), 0)
+    match = match_images(image, image)
+    binned = replace(match, star_count=4, source_variance=widening * match.source_variance)
+    assert match.star_count == 2 and _shows_defocus(binned, match) == is_accepted
 
 
 @pytest.mark.parametrize(
     ("galaxy_sigma", "flux"),
-    [(3.0, 8000), (3.0, -8000), (2.0, 8000), pytest.param(2.0, 1000, marks=FAINT_ALERT)],
+    [(3.0, 8000), (3.0, -8000), (2.0, 8000), (2.0, 1000)],
 )
 def test_flux_among_galaxies_is_right(tmp_path, galaxy_sigma, flux):
     change = render_gaussians(magnitudes.SIDE, [(150, 200, flux)])
@@ -118,19 +130,18 @@ def test_flux_of_a_vanished_moffat_star_is_not_corrected(tmp_path, fwhms):
     assert detections["psfFlux"] == pytest.approx([-50_000], rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K288: wings make the core sharper")
 @pytest.mark.parametrize("fwhms", [(3, 4.5), (2.5, 5)])
-def test_vanished_moffat_star_has_no_flux_warning(tmp_path, fwhms):
-    problems = process_vanished_moffat_star(tmp_path, fwhms).result.problems
-    assert not [problem for problem in problems if "psfFlux" in problem.reason]
+def test_vanished_moffat_star_has_no_flag(tmp_path, fwhms):
+    assert get_flags(process_vanished_moffat_star(tmp_path, fwhms)) == [0]
 
 
-def test_noise_of_the_less_filtered_reference_causes_no_flux_correction(tmp_path):
+def test_noise_of_the_less_filtered_reference_does_not_bias_fluxes(tmp_path):
     stars = [(x, y, 50_000) for x in range(20, 400, 40) for y in range(20, 400, 40)]
     vanished_stars = [(x, y, 8000) for x in range(40, 400, 40) for y in range(40, 400, 80)]
     science = render_gaussians(400, stars, 1.2)
-    # The narrow source causes the warning, without which no flux is corrected.
     reference = render_gaussians(400, stars + vanished_stars, 3) + render_gaussians(400, [(80, 80, 5e4)], 1.5)
     frames = np.random.default_rng(0).normal([science, reference], 30).astype("f4")
-    problems = process_files(*write_pair(tmp_path, *frames)).result.problems
-    assert any(problem.reason.endswith("corrected: count=1") for problem in problems), problems
+    detections = np.sort(detect_in_arrays(tmp_path, *frames), order="psfFlux")
+    assert detections["psfFlux"][0] == pytest.approx(-5e4, rel=0.1)
+    assert np.mean(detections["psfFlux"][1:]) == pytest.approx(-8000, rel=0.03)
+    assert np.abs((detections["psfFlux"][1:] + 8000) / detections["psfFluxErr"][1:]).max() < 3.5

@@ -5,8 +5,16 @@ import pytest
 from astropy.io import fits
 from astropy.modeling.models import Moffat2D
 
+from polaris_relay.model.alert_flags import AlertFlag
 from polaris_relay.model.alert_values import get_column
-from tests.pipeline.frames import TANGENT_WCS, get_detections, process_files, render_gaussians, write_pair
+from tests.pipeline.frames import (
+    TANGENT_WCS,
+    get_detections,
+    get_flags,
+    process_files,
+    render_gaussians,
+    write_pair,
+)
 
 SIDE, ZERO_POINT, MAGNITUDE = 320, 28.0, 16.0
 SOURCE = (160.3, 151.7, 10 ** (0.4 * (ZERO_POINT - MAGNITUDE)))
@@ -68,30 +76,27 @@ def process_field(directory, source_count, source_sigma, change):
 
 
 @pytest.mark.parametrize(
-    ("source_count", "source_sigma", "flux", "expected_reason"),
+    ("source_count", "source_sigma", "flux", "is_flagged"),
     [
-        (10, 3.0, 8000, "narrower than the sources"),
-        (10, 3.0, -8000, "narrower than the sources"),
-        (10, 1.8, 8000, "narrower than the sources"),
-        (10, 2.0, 1000, "narrower than the sources"),
-        (1, 3.0, 2500, "narrower than the sources"),
-        (2, 2.0, 800, "narrower than the sources"),
-        (2, 1.7, 800, "fewer than 3 sources"),
-        (10, 1.5, 1000, None),
-        (10, 1.5, 8000, None),
-        (1, 1.5, 8000, None),
+        (10, 3.0, 8000, True),
+        (10, 3.0, -8000, True),
+        (10, 1.8, 8000, True),
+        (10, 2.0, 1000, None),
+        (1, 3.0, 2500, True),
+        (2, 2.0, 800, None),
+        (2, 1.7, 800, None),
+        (10, 1.5, 1000, False),
+        (10, 1.5, 8000, False),
+        (1, 1.5, 8000, True),
     ],
 )
-def test_flux_is_right_or_the_galaxy_profile_is_named(
-    tmp_path, source_count, source_sigma, flux, expected_reason
-):
+def test_flux_among_galaxies_is_right_and_flagged(tmp_path, source_count, source_sigma, flux, is_flagged):
+    """Faint alerts among slightly wider sources (None) may confirm their profile."""
     reply = process_field(tmp_path, source_count, source_sigma, render_gaussians(SIDE, [(150.3, 200, flux)]))
-    (detection,) = get_detections(reply)
-    if expected_reason is None:
-        assert detection["psfFlux"] == pytest.approx(flux, rel=0.1) and not reply.result.problems
-    else:
-        (problem,) = reply.result.problems
-        assert "psfFlux" in problem.reason and expected_reason in problem.reason
+    (detection,), (flags,) = get_detections(reply), get_flags(reply)
+    tolerance = 2 * float(detection["psfFluxErr"]) if is_flagged is None else 0.1 * abs(flux)
+    assert detection["psfFlux"] == pytest.approx(flux, abs=tolerance) and not reply.result.problems
+    assert is_flagged is None or flags == AlertFlag.PSF_UNCERTAIN * is_flagged
 
 
 @pytest.mark.parametrize(
@@ -101,7 +106,7 @@ def test_cosmic_ray_does_not_discredit_the_profile(tmp_path, track):
     change = np.zeros((SIDE, SIDE))
     change[200 : 200 + len(track), 150 : 150 + len(track)] = 3000 * track
     reply = process_field(tmp_path, 10, 2.0, change)
-    assert len(get_detections(reply)) == 1 and not reply.result.problems
+    assert len(get_detections(reply)) == 1 and get_flags(reply) == [0]
 
 
 def test_three_stars_give_the_profile_among_slightly_wider_galaxies(tmp_path):

@@ -7,6 +7,7 @@ import pytest
 from astropy.io import fits
 from scipy.ndimage import gaussian_filter
 
+from polaris_relay.model.alert_flags import AlertFlag
 from polaris_relay.pipeline.inputs import open_file_pair
 from polaris_relay.pipeline.masks import mask_non_sky_pixels
 from polaris_relay.pipeline.plugin import Header, Image
@@ -18,6 +19,7 @@ from tests.pipeline.frames import (
     create_task,
     detect_in_arrays,
     get_detections,
+    get_flags,
     observe_sources,
     process_files,
     render_gaussians,
@@ -192,13 +194,12 @@ def test_flux_is_right_in_a_field_that_has_hot_pixels_and_no_stars(tmp_path, sig
     assert detection["psfFlux"] == pytest.approx(sign * source[2], rel=0.05)
 
 
-@pytest.mark.parametrize(("halo_fraction", "reason_count"), [(0, 0), (3, 1)])
-def test_profile_that_the_aperture_correction_cannot_follow_is_named(tmp_path, halo_fraction, reason_count):
+@pytest.mark.parametrize(("halo_fraction", "expected"), [(0, 0), (3, AlertFlag.PSF_UNCERTAIN)])
+def test_profile_that_the_aperture_correction_cannot_follow_is_flagged(tmp_path, halo_fraction, expected):
     halos = render_gaussians(SIDE, STARS * (1, 1, halo_fraction), 6)
-    frames = observe_sources([*STARS, TRANSIENT], 1) + halos, observe_sources(STARS, 2) + halos
-    result = process_files(*write_pair(tmp_path, *frames)).result
-    assert result.alert_count >= 1
-    assert sum("aperture_correction=1.5" in problem.reason for problem in result.problems) == reason_count
+    halo = render_gaussians(SIDE, np.multiply(TRANSIENT, (1, 1, halo_fraction)), 6)
+    frames = observe_sources([*STARS, TRANSIENT], 1) + halos + halo, observe_sources(STARS, 2) + halos
+    assert get_flags(process_files(*write_pair(tmp_path, *frames))) == [expected]
 
 
 @pytest.mark.parametrize("region", [np.s_[49:63], np.s_[70:72, 21:37], np.s_[21:37, 70:72]], ids=str)

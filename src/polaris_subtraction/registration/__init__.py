@@ -1,15 +1,20 @@
 """Brings a reference onto the pixel grid of a science image. See journal/decisions/registration.md."""
 
 import contextlib
-from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
 
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.plugin.interface import Image
+from polaris_subtraction.local_noise import measure_noise_ratios
 from polaris_subtraction.matching import STAR_COUNT, Match, match_images, match_known_stars
 from polaris_subtraction.registration.binning import bin_image, unbin_match
+from polaris_subtraction.registration.evidence import (
+    MIN_BLOCK_COUNT,
+    match_extended_light,
+    verify_registration,
+)
 from polaris_subtraction.registration.resampling import resample_image
 from polaris_subtraction.registration.search import Registration, find_registration
 from polaris_subtraction.registration.transforms import (
@@ -17,7 +22,8 @@ from polaris_subtraction.registration.transforms import (
     get_translation,
     measure_pixel_size,
 )
-from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE, find_star_candidates, get_positions
+from polaris_subtraction.samples import get_window
+from polaris_subtraction.stars import find_star_candidates, get_positions
 
 __all__ = ["align_by_headers", "register_and_match", "register_reference"]
 
@@ -26,9 +32,8 @@ _MAX_SUBPIXEL_SHIFT = 0.5
 _BINNING_FACTORS = (2, 4, 8, 16)
 _MIN_BINNED_SIDE = 32
 _MIN_STAR_COUNT = 4
-_MIN_RING_BLOCK_COUNT = 16
-_MAX_BLOCKS_PER_SOURCE = 8
-_MIN_RING_SIGMA = 3
+_CONCLUSIVE_STAR_COUNT = 12
+_MIN_BLOCK_SIGMA = 5.0
 _MIN_DEFOCUS_RATIO = 2.0
 _MIN_MEASURED_SHARE = 0.4
 """If a smaller share of the sources can be measured as stars, they may be parts of defocused stars."""
@@ -57,20 +62,21 @@ def _match_by_search(
         match = replace(match, flux_scale=size.area, star_positions=get_positions(points))
     error = _bound_resampling_error(match, min(size.width, size.height))
     return reference, replace(
-        match, offset_variation=_MAX_SUBPIXEL_SHIFT, resampling_error=error, resampling_transform=transform
+        match,
+        offset_variation=_MAX_SUBPIXEL_SHIFT,
+        resampling_error=error,
+        resampling_transform=transform,
+        pixel_area=size.area,
     )
-
-
-def _generate_binned_images(science: Image, reference: Image) -> Iterator[tuple[int, tuple[Image, Image]]]:
-    for factor in _BINNING_FACTORS:
-        if min(science.pixels.shape + reference.pixels.shape) >= factor * _MIN_BINNED_SIDE:
-            yield factor, (bin_image(science, factor), bin_image(reference, factor))
 
 
 def _match_binned_images(science: Image, reference: Image, match: Match) -> Match | None:
     """Return the match at the binning factor that measures the most stars, if it measures enough."""
     best = None
-    for factor, images in _generate_binned_images(science, reference):
+    for factor in _BINNING_FACTORS:
+        if min(science.pixels.shape + reference.pixels.shape) < factor * _MIN_BINNED_SIDE:
+            break
+        images = bin_image(science, factor), bin_image(reference, factor)
         with contextlib.suppress(InvalidInputError):
             binned = match_images(*images)
             if not binned.is_uniform:
@@ -80,48 +86,13 @@ def _match_binned_images(science: Image, reference: Image, match: Match) -> Matc
     return best
 
 
-def _refuse_hot_pixel_pairs(science: Image, reference: Image, registration: Registration) -> None:
-    """Raise InvalidInputError if binned images, which have no hot pixels, contradict `registration`."""
-    agreeing_count = contradicting_count = 0
-    is_refused = False
-    for factor, images in _generate_binned_images(science, reference):
-        try:
-            binned = find_registration(*images, match_images(*images))
-        except InvalidInputError:
-            is_refused = True
-            continue
-        if len(points := binned.paired_sources) > len(registration.paired_sources):
-            center = (factor - 1) / 2 * (1 + 1j)
-            expected = (registration.transform(factor * points + center) - center) / factor
-            if np.median(np.abs(binned.transform(points) - expected)) < _MAX_SUBPIXEL_SHIFT:
-                agreeing_count = max(agreeing_count, len(points))
-            else:
-                contradicting_count = max(contradicting_count, len(points))
-    # The coarsest bins have few sources, and agree with an error of several pixels.
-    if contradicting_count > agreeing_count or (is_refused and agreeing_count == 0):
-        raise InvalidInputError(
-            "cannot register the reference: only sources that cannot be measured as stars match: "
-            "it shows another field, or the stars are too defocused"
-        )
-
-
 def _may_be_defocused(reference: Image, registration: Registration, match: Match) -> bool:
     source_count = min(registration.science_count, registration.reference_count)
     if source_count >= _MIN_STAR_COUNT:
         return match.star_count < _MIN_MEASURED_SHARE * min(source_count, STAR_COUNT)
     # The widest rings are not listed as sources, but each of them fills several blocks.
-    candidates = find_star_candidates(reference.pixels, match.reference_sky.noise)
-    return not match.is_measured and len(candidates) >= _MIN_RING_BLOCK_COUNT
-
-
-def _has_unlisted_rings(reference: Image, registration: Registration, match: Match) -> bool:
-    """Return whether resolved light fills far more blocks than the listed sources explain."""
-    pixels, sky = reference.pixels, match.reference_sky
-    block_count = sum(
-        pixels[max(y - 1, 0) : y + 2, max(x - 1, 0) : x + 2].min() > sky.level + _MIN_RING_SIGMA * sky.noise
-        for x, y in find_star_candidates(pixels, sky.noise).astype(int).tolist()
-    )
-    return bool(block_count >= _MIN_RING_BLOCK_COUNT + _MAX_BLOCKS_PER_SOURCE * registration.reference_count)
+    candidates = find_star_candidates(reference.pixels, match.reference_sky.threshold_noise)
+    return not match.is_measured and len(candidates) >= MIN_BLOCK_COUNT
 
 
 def _shows_defocus(binned: Match, unbinned: Match) -> bool:
@@ -130,14 +101,7 @@ def _shows_defocus(binned: Match, unbinned: Match) -> bool:
     return binned.star_count > unbinned.star_count and (is_wider or not unbinned.is_measured)
 
 
-def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
-    """Return a reference that differs from the grid of `science` by the returned match's `offset` only.
-
-    That is `reference` itself, unless it needs resampling. Raises InvalidInputError for another field.
-    """
-    match = match_images(science, reference)
-    if match.is_uniform:
-        return reference, match
+def _search_match(science: Image, reference: Image, match: Match) -> tuple[Image, Match]:
     try:
         registration = find_registration(science, reference, match)
     except InvalidInputError:
@@ -148,18 +112,6 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
         if not _may_be_defocused(reference, registration, refined):
             return registered, refined
         binned = _match_binned_images(science, reference, match)
-        if binned is None and registration.has_few_pairs and not refined.is_measured:
-            # A few pairs that are not stars are hot pixels, which match whatever the field.
-            registration.refuse_another_field(science.pixels.shape)
-        has_hot_pixel_pairs = refined.psf_variance.min() <= MIN_RESOLVED_VARIANCE and len(
-            registration.paired_sources
-        )
-        if (
-            binned is None
-            and not refined.is_measured
-            and (has_hot_pixel_pairs or _has_unlisted_rings(reference, registration, refined))
-        ):
-            _refuse_hot_pixel_pairs(science, reference, registration)
         if binned is None or not _shows_defocus(binned, refined):
             return registered, refined
     if binned.resampling_transform:
@@ -167,6 +119,34 @@ def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
             reference, match.reference_sky, binned.resampling_transform, science.pixels.shape
         )
     return reference, binned
+
+
+def register_and_match(science: Image, reference: Image) -> tuple[Image, Match]:
+    """Return a reference that differs from the grid of `science` by the returned match's `offset` only.
+
+    That is `reference` itself, unless it needs resampling. Raises InvalidInputError without evidence that
+    both images show one field.
+    """
+    match = match_images(science, reference)
+    if match.is_uniform:
+        return reference, match
+    reference, match = _search_match(science, reference, match)
+    if match.star_count >= _CONCLUSIVE_STAR_COUNT:
+        return reference, match
+    pixels, sky = reference.pixels, match.reference_sky
+    blocks = find_star_candidates(pixels, sky.threshold_noise)[: 4 * STAR_COUNT]
+    windows = [get_window(pixels, x, y, 2) for x, y in blocks.tolist()]
+    floors, peaks = np.reshape([(item.min(), item.max()) for item in windows], (-1, 2)).T - sky.level
+    noise = sky.threshold_noise * measure_noise_ratios(
+        pixels, sky, blocks[:, 0], blocks[:, 1], np.ones(len(blocks))
+    )
+    noise += 1e-5 * np.nanmax(peaks, initial=0)
+    if np.count_nonzero(peaks > _MIN_BLOCK_SIGMA * noise) >= MIN_BLOCK_COUNT:
+        verify_registration(science, reference, match)
+    # Extended light, such as a nebula, calibrates the subtraction in place of the missing stars.
+    if len(extended := blocks[floors > _MIN_BLOCK_SIGMA * noise]) >= MIN_BLOCK_COUNT:
+        match = match_extended_light(science, reference, match, extended)
+    return reference, match
 
 
 def align_by_headers(science: Image, reference: Image) -> tuple[Image, Match]:

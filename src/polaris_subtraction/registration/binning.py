@@ -34,7 +34,7 @@ def bin_image(image: Image, factor: int) -> Image:
 
 def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
     """Convert `binned` to the original pixels. `unbinned` supplies their sky levels."""
-    center, positions = (factor - 1) / 2, binned.point_source_positions
+    center = (factor - 1) / 2
     variation, transform = binned.flux_variation, binned.resampling_transform
 
     def bin_points(points: Points) -> Points:
@@ -49,8 +49,8 @@ def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
         source_variance=factor**2 * binned.source_variance,
         excess_variance=factor**2 * binned.excess_variance,
         star_positions=factor * binned.star_positions + center,
-        point_source_positions=None if positions is None else factor * positions + center,
-        constant_stars=None,
+        point_source_count=binned.star_count,
+        profile_positions=factor * binned.profile_positions + center,
         flux_variation=variation and (lambda points: variation(bin_points(points))),
         resampling_transform=transform
         and (lambda points: factor * transform(bin_points(points)) + complex(center, center)),

@@ -66,10 +66,6 @@ class Registration:
     def significant_count(self) -> int:
         return len(self.paired_sources) - self.chance_count
 
-    @property
-    def has_few_pairs(self) -> bool:
-        return len(self.paired_sources) <= _MIN_COMPLETE_PAIRS and not self.is_confirmed(_CONCLUSIVE_SHARE)
-
     def is_confirmed(self, share: float) -> bool:
         counts, pair_count = (self.science_count, self.reference_count), len(self.paired_sources)
         if pair_count >= max(_MIN_COMPLETE_PAIRS, _CONCLUSIVE_SHARE * max(counts)):

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Image, Pixels
 from polaris_relay.plugin.jit import compile_loop
-from polaris_subtraction.background import SkyLevel, subtract_background
+from polaris_subtraction.background import SkyLevel, flatten_image
 from polaris_subtraction.gaussian_filter import GaussianFilter
-from polaris_subtraction.local_noise import measure_image_noise
+from polaris_subtraction.local_noise import measure_noise_ratios
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.stars import (
     MIN_RESOLVED_VARIANCE,
@@ -21,8 +21,6 @@ from polaris_subtraction.stars import (
 from polaris_subtraction.surfaces import Points
 
 _THRESHOLD_SIGMA = 6.0
-_FILTER_GAIN = 1 / math.sqrt(math.pi)
-"""The noise of the filtered bins, for independent pixels with a noise of 1."""
 _FILTER_PEAK = 1 / (2 * math.pi)
 _MAX_DYNAMIC_RANGE = 1e5
 """Highest value over the noise, for an image without noise."""
@@ -59,12 +57,13 @@ def find_sources(image: Image, sky: SkyLevel) -> Sources:
     _bin_pixels(image.pixels, np.float32(sky.level), bins)
     bins = GaussianFilter(np.ones(2), np.zeros(2)).apply(bins)
     is_undefined = ~np.isfinite(image.pixels[1::2, 1::2])
-    noise = np.maximum(subtract_background(bins, is_undefined).noise, bins.max() / _MAX_DYNAMIC_RANGE)
+    noise = np.maximum(flatten_image(bins, is_undefined), bins.max() / _MAX_DYNAMIC_RANGE)
     noise = np.hypot(noise, sky.step * _FILTER_PEAK)
-    peaks = find_peaks(np.maximum(bins, 0, out=bins), noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf)
+    peaks = find_peaks(np.maximum(bins, 0, out=bins), noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf, 0.0)
     peaks = peaks[np.argsort(-peaks[:, 2], kind="stable")[: 2 * _MAX_SOURCE_COUNT]]
     peaks[:, :2] = 2 * peaks[:, :2] + 0.5
-    peaks[:, 3] = measure_image_noise(image.pixels, peaks.T, noise.min(), _FILTER_GAIN)
+    ratios = measure_noise_ratios(image.pixels, sky, peaks[:, 0], peaks[:, 1], peaks[:, 2] / peaks[:, 3])
+    peaks[:, 3] = np.maximum(peaks[:, 3], noise.min() * ratios)
     peaks = peaks[peaks[:, 2] > _THRESHOLD_SIGMA * peaks[:, 3]]
     positions = np.ascontiguousarray(peaks[:, :2])
     stars = measure_stars(

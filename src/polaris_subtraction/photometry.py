@@ -1,0 +1,196 @@
+"""Converts peaks to fluxes, with the profile that the narrowest stars and bright changes show.
+
+A source has the flux `2 pi * point_sigma**2 * height * width * wing_factor`. Its *width* is its variance in
+the filtered image over that of the match's point source. Its *wing factor* is its total flux over that of a
+Gaussian with its height and width. See journal/decisions/variance-model.md.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.plugin.interface import Pixels
+from polaris_relay.plugin.jit import compile_loop
+from polaris_subtraction.background import compute_median
+from polaris_subtraction.difference import Difference
+from polaris_subtraction.matching import Match, Vector
+from polaris_subtraction.refinement import Refinement
+from polaris_subtraction.saturation import Column
+from polaris_subtraction.surfaces import Points
+from polaris_subtraction.thresholds import Peaks
+
+Shapes = NDArray[np.float64]
+"""The rows below, with one column for each source. A value is NaN where the measurement failed."""
+HEIGHT, WIDTH, WING_FACTOR, WING_ERROR = range(4)
+
+_MAX_SOURCE_COUNT = 12
+_CORE_OFFSETS = np.array([0, -1, 1, -1j, 1j])
+_RING_RADII_SIGMA = 1 + 0.75 * np.arange(8)
+"""The last two rings give the background."""
+_RING_OFFSETS = np.outer(_RING_RADII_SIGMA, np.exp(2j * np.pi * (np.arange(12) + 0.5) / 12)).ravel()
+_WING_ERROR_PER_NOISE = 5.0
+"""The error of a wing factor, for a noise of the rings that equals the source's height."""
+_WING_PRIOR = (1.07, 0.07)
+"""Mean and standard deviation. A Gaussian has 1, and a Moffat profile with an exponent of 2.5 has 1.25."""
+_OUTER_WING_SHARE = (0.12, 0.06)
+"""The light beyond the rings over that of the wings within them, and its error, for Moffat profiles."""
+_WING_SCATTER = 0.006
+_WING_RATIO_ERROR = 0.03
+"""The wings of two images differ by about this much, beyond what the match removes."""
+_WIDTH_TOLERANCE = 0.06
+_MIN_WIDTH_ERRORS = (0.3, 0.025)
+"""Without and with confirmation."""
+_MIN_CONFIRMING_COUNT = 3
+_OUTLIER_SIGMA = 2.5
+
+
+class Profile(NamedTuple):
+    width: float
+    width_error: float
+    """The relative error of `width` as that of any one point source."""
+    wing_factor: float
+    wing_error: float
+    is_confirmed: bool
+    """Whether several sources have this width, unlike galaxies, and no more wings than the rings measure."""
+
+
+def _read_pixels(pixels: Pixels, x: Column, y: Column, offsets: Points) -> NDArray[np.float64]:
+    """Return a row for each position. A sample beyond the border is taken from the opposite side."""
+    (height, width), x, y = pixels.shape, np.rint(x)[:, None], np.rint(y)[:, None]
+    columns, rows = x + offsets.real, y + offsets.imag
+    is_inside = (columns >= 0) & (columns < width) & (rows >= 0) & (rows < height)
+    indexes = y * width + x + np.where(is_inside, 1, -1) * (offsets.imag * width + offsets.real)
+    return np.asarray(pixels.take(indexes.astype(np.intp), mode="clip"), np.float64)
+
+
+def _fit_cores(cores: NDArray[np.float64], variance: Vector) -> tuple[Points, Column, Column]:
+    """Return the offset, the height and the width of the Gaussian through each row of five pixels."""
+    left, right, above, below = np.log(cores[:, 1:] / cores[:, :1]).T
+    dx, dy = 0.5 * (left - right) / (left + right), 0.5 * (above - below) / (above + below)
+    is_peak = (np.maximum(left + right, above + below) < 0) & (dx**2 + dy**2 < 1 + variance.max() / 4)
+    heights = cores[:, 0] * np.exp(0.25 * ((right - left) * dx + (below - above) * dy))
+    widths = -2 / ((left + right) * variance[0] + (above + below) * variance[1])
+    return dx + 1j * dy, heights, np.where(is_peak, widths, np.nan)
+
+
+def _list_offsets(variance: Vector) -> Points:
+    rings = _RING_OFFSETS.real * variance[0] ** 0.5 + 1j * _RING_OFFSETS.imag * variance[1] ** 0.5
+    return np.append(_CORE_OFFSETS, rings.round())
+
+
+def _fit_shapes(samples: NDArray[np.float64], variance: Vector) -> Shapes:
+    """`samples` are at `_list_offsets`. The level of a ring is a median, which ignores a neighboring star."""
+    cores, rings = samples[:, :5], samples[:, 5:].reshape(len(samples), 8, 12)
+    sky = compute_median(rings[:, -2:]).sum(axis=1, keepdims=True) / 2
+    centers, heights, widths = _fit_cores(cores - sky, variance)
+    offsets = _list_offsets(variance)[5:] - centers[:, None]
+    exponents = (offsets.real**2 / variance[0] + offsets.imag**2 / variance[1]) / (-2 * widths[:, None])
+    rings = rings - (heights[:, None] * np.exp(exponents)).reshape(rings.shape)
+    levels, fluxes = compute_median(rings), heights * widths
+    wings = (levels - sky)[:, :-2] @ _RING_RADII_SIGMA[:-2] * (_RING_RADII_SIGMA[1] - _RING_RADII_SIGMA[0])
+    noise = 1.6 * compute_median(np.abs(rings - levels[..., None])[:, 4:].reshape(len(rings), 48))
+    return np.array([heights, widths, 1 + wings / fluxes, _WING_ERROR_PER_NOISE * noise / np.abs(fluxes)])
+
+
+def measure_constant_stars(difference: Difference, match: Match) -> list[Shapes]:
+    """Measure the filtered science image and the template. Call this before the score is corrected."""
+    x, y = (match.profile_positions[:_MAX_SOURCE_COUNT] - difference.origin).T
+    offsets = _list_offsets(variance := difference.point_variance)
+    template, score = (_read_pixels(item, x, y, offsets) for item in (difference.template, difference.score))
+    shapes = _fit_shapes(np.vstack([template + score, template]), variance)
+    return [shapes[:, : len(x)], shapes[:, len(x) :]]
+
+
+@compile_loop
+def _combine_estimates(values: Column, errors: Column, prior: tuple[float, float]) -> tuple[float, float]:
+    """Return a weighted mean that resists outliers and NaN, and its error. `prior` is such a pair too."""
+    is_measured = np.isfinite(values + errors)
+    values, variances = values[is_measured], errors[is_measured] ** 2
+    squares = np.zeros(len(values))
+    for _ in range(4):
+        weights = 1 / np.maximum(variances, squares / 4)
+        total = weights.sum() + prior[1] ** -2
+        mean = ((weights * values).sum() + prior[0] / prior[1] ** 2) / total
+        squares = (values - mean) ** 2
+    return mean, math.sqrt(max((weights * squares).sum() / max(len(values), 1), 1) / total)
+
+
+def measure_total_scale(science: Shapes, reference: Shapes, refinement: Refinement) -> tuple[float, float]:
+    """Return the ratio of the stars' total fluxes in the two images, and its relative error."""
+    ratios = (science[:WING_ERROR] / reference[:WING_ERROR]).prod(axis=0)
+    wing_changes = science[WING_FACTOR] / reference[WING_FACTOR] - 1
+    errors = np.hypot(np.hypot(science[WING_ERROR], reference[WING_ERROR]), _WING_SCATTER)
+    logarithms = np.log(ratios) + _OUTER_WING_SHARE[0] * wing_changes
+    prior = math.log(refinement.scale_factor), math.sqrt(refinement.covariance[0, 0] + _WING_RATIO_ERROR**2)
+    logarithm, error = _combine_estimates(logarithms, errors, prior)
+    return math.exp(logarithm), error
+
+
+def _estimate_profile(difference: Difference, stars: Shapes, changes: Peaks, snrs: Column) -> Profile:
+    """Combine the narrowest of `stars` and `changes`. Galaxies and blends are wider, and often brighter."""
+    rows = np.argsort(-snrs, kind="stable")[: min(int((snrs > 10).sum()), _MAX_SOURCE_COUNT)]
+    variance = difference.point_variance
+    samples = _read_pixels(difference.score, changes.x[rows], changes.y[rows], _list_offsets(variance))
+    shapes = _fit_shapes(samples, variance)
+    ratios = difference.point_sigma**2 / difference.filter_variances / 2
+    width_errors = math.sqrt(difference.noise_shares @ (2 * ratios**2 - 2 * ratios + 1)) / snrs[rows]
+    shapes[WING_ERROR] = np.maximum(shapes[WING_ERROR], _WING_ERROR_PER_NOISE / 2 * width_errors)
+    # A change that is much narrower than the others is an artifact.
+    typical_width = compute_median(np.nan_to_num(shapes[WIDTH])) if len(rows) else 0
+    shapes = np.hstack([stars, shapes[:, shapes[WIDTH] > 0.85 * typical_width]])
+    shapes = shapes[:, shapes[WING_ERROR] < _WING_ERROR_PER_NOISE / 5]
+    if shapes.size == 0:
+        return Profile(1.0, _MIN_WIDTH_ERRORS[0], *_WING_PRIOR, is_confirmed=False)
+    widths = np.log(shapes[WIDTH])
+    errors = np.hypot(shapes[WING_ERROR] / _WING_ERROR_PER_NOISE * 1.5, _WING_SCATTER)
+    is_narrow = widths - 2 * errors < (widths + 2 * errors).min() + _WIDTH_TOLERANCE
+    width, width_error = _combine_estimates(widths[is_narrow], errors[is_narrow], (0.0, 1.0))
+    # The other sources may be stars in other seeing. Too large an error costs little, unlike too small a one.
+    spread = math.sqrt(max(compute_median((widths - width) ** 2 - errors**2 / 2), 0))
+    is_confirmed = bool(is_narrow.sum() >= _MIN_CONFIRMING_COUNT)
+    width_error = max(width_error, spread, _MIN_WIDTH_ERRORS[is_confirmed])
+    wing_errors = np.hypot(shapes[WING_ERROR, is_narrow], _WING_SCATTER)
+    factor, error = _combine_estimates(shapes[WING_FACTOR, is_narrow], wing_errors, _WING_PRIOR)
+    outer_share, outer_error = np.multiply(_OUTER_WING_SHARE, max(factor - 1, 0))
+    factor, error = max(factor, 0.9) + outer_share, math.hypot(error, outer_error)
+    return Profile(math.exp(width), width_error, factor, error / factor, is_confirmed and factor < 1.4)
+
+
+def _estimate_widths(
+    difference: Difference, profile: Profile, widths: Column, noise: Column, shape: Column
+) -> tuple[Column, Column]:
+    """Return the best width of each source, and the relative variance of its height times that width.
+
+    `widths` are measured, or NaN. `noise` and `shape` are those of `Peaks`, relative to each height. A
+    faint source gets the profile's width, and a bright one its own, so varying seeing does not bias it.
+    """
+    deviations = np.log(widths / profile.width)
+    # The relative noise of a curvature exceeds that of a height if the source is wider than the filter.
+    ratios = (
+        difference.point_sigma**2 / difference.filter_variances * np.fmax(widths, profile.width)[:, None] / 2
+    )
+    mean_ratio, mean_square = ratios @ difference.noise_shares, ratios**2 @ difference.noise_shares
+    noise_variances = noise * (2 * mean_square - 2 * mean_ratio + 1)
+    variances = np.fmax(profile.width_error**2 + shape, deviations**2 - _OUTLIER_SIGMA**2 * noise_variances)
+    covariances = np.where(np.isfinite(deviations), variances + noise * (mean_ratio - 1), 0)
+    weights = covariances / (variances + noise_variances)
+    corrections = weights * np.nan_to_num(deviations)
+    # The filter hides less of the wings of a wider source.
+    wing_errors = corrections * (0.05 + abs(profile.wing_factor - 1))
+    return profile.width * np.exp(corrections), noise + variances - weights * covariances + wing_errors**2
+
+
+def measure_fluxes(
+    difference: Difference, stars: Shapes, changes: Peaks, is_whole: NDArray[np.bool_], reliability: Column
+) -> tuple[Column, Column, Profile]:
+    """Return the flux of each change, its relative error, and the profile."""
+    noise, scale, shape = np.array([changes.noise, changes.scale, changes.shape]) / changes.scores**2
+    snrs = (noise + scale + shape) ** -0.5 * (is_whole & (changes.flags == 0) & (reliability > 0.5))
+    profile = _estimate_profile(difference, stars, changes, snrs)
+    cores = _read_pixels(difference.score, changes.x, changes.y, _CORE_OFFSETS)
+    widths = np.where(is_whole, _fit_cores(cores, difference.point_variance)[2], math.nan)
+    widths, variances = _estimate_widths(difference, profile, widths, noise, shape)
+    fluxes = 2 * math.pi * difference.point_sigma**2 * profile.wing_factor * widths * changes.scores
+    return fluxes, np.sqrt(variances + scale + profile.wing_error**2), profile
