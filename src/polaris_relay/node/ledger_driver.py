@@ -30,9 +30,13 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.05
 MAX_EVENTS_PER_STEP = 512
-_BACKLOG_TICK_INTERVAL_S = 0.1
-_BACKLOG_STEP_INTERVAL_S = 0.025
-"""A backlog raises the cost of each step and tick, so events then accumulate for this long."""
+_BACKLOG_INTERVALS_S = (0.025, 0.1)
+_QUEUE_INTERVALS_S = (0.08, 0.2)
+"""The least time between steps, and between ticks. With a backlog, events accumulate to share their cost.
+
+Once images wait for credits, their latency depends on the throughput alone. Cameras wait for the summit's
+steps, so it never uses the longer times.
+"""
 _CONDITION_TIME_SHARE = 0.05
 """The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
 _MAX_UNLIMITED_CONDITIONS = 8
@@ -144,11 +148,9 @@ class LedgerDriver:
         with monitor_progress("ledger state machine") as report_progress:
             while not self._is_stopping:
                 events = self._take_events(next_tick_time - time.monotonic())
-                start_time, has_backlog = time.monotonic(), self._core.is_draining_backlog
+                start_time, (step_interval_s, tick_interval_s) = time.monotonic(), self._choose_intervals()
                 if start_time >= next_tick_time:
-                    next_tick_time = start_time + (
-                        _BACKLOG_TICK_INTERVAL_S if has_backlog else TICK_INTERVAL_S
-                    )
+                    next_tick_time = start_time + tick_interval_s
                     self._reserve.maintain()
                     events.append(LedgerCore.handle_tick)
                 for event in (*events, LedgerCore.finish_step):
@@ -156,8 +158,14 @@ class LedgerDriver:
                 self._commit_step()
                 self._release_outputs()
                 report_progress()
-                if has_backlog and len(events) < MAX_EVENTS_PER_STEP:
-                    time.sleep(max(0.0, start_time + _BACKLOG_STEP_INTERVAL_S - time.monotonic()))
+                if step_interval_s and len(events) < MAX_EVENTS_PER_STEP:
+                    time.sleep(max(0.0, start_time + step_interval_s - time.monotonic()))
+
+    def _choose_intervals(self) -> tuple[float, float]:
+        if not self._core.is_draining_backlog:
+            return 0.0, TICK_INTERVAL_S
+        has_queue = self._core.ingest is None and self._core.images.window_load >= 1
+        return _QUEUE_INTERVALS_S if has_queue else _BACKLOG_INTERVALS_S
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         events: list[Event] = []
