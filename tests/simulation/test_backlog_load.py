@@ -147,14 +147,15 @@ def create_busy_scheduler(name="main-relay-0", **instruments):
     return scheduler, take_image_ids
 
 
-def test_processing_sites_start_with_different_halves_of_the_late_images():
+@pytest.mark.parametrize(("now", "shared_count"), [(1000.0, 0), (20.0, 3)], ids=["late", "fresh"])
+def test_processing_sites_start_with_different_halves_of_a_backlog(now, shared_count):
     orders = []
     for name in ("base-relay-0", "main-relay-0"):
         scheduler, take_image_ids = create_busy_scheduler(name)
         for index in range(20):
-            start_task(scheduler, f"image-{index}", index, 1000.0)
-        orders.append(take_image_ids(20, 1000.0))
-    assert set(orders[0][:8]).isdisjoint(orders[1][:8])
+            start_task(scheduler, f"image-{index}", index, now)
+        orders.append(take_image_ids(20, now))
+    assert len(set(orders[0][:8]).intersection(orders[1][:8])) == shared_count
     assert set(orders[0]) == set(orders[1])
 
 

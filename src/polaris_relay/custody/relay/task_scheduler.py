@@ -32,7 +32,9 @@ _MIN_RESULT_BYTES = 32 * 1024
 MAX_PREPARED_RUNS = 32
 """Runs issued in addition to one per worker, so that no worker waits for the store to find its files."""
 _OTHER_SITE_DELAY_S = 600.0
-"""A late image of the other processing site's half lets images pass that were read out this much later."""
+"""An image of the other processing site's half lets those of its class pass that are this much younger."""
+_MAX_DUPLICATED_IMAGES = 3
+"""Both sites process a fresh image at once, unless this many others are already waiting for the workers."""
 _LATE_RUN_DELAY_S = 10.0
 """Among the issued runs, a late one lets the fresh ones pass that are issued up to this much later."""
 _MAX_AWAITED_FILES = 8 * MAX_WINDOW_FILES
@@ -56,7 +58,7 @@ class TaskScheduler:
     """Shares the workers among instruments by weight, and issues the runs of each earliest deadline first.
 
     An image that has started keeps its class at its deadline, so that it finishes. Each processing site
-    starts with another half of the late images.
+    starts with another half of a backlog.
 
     A run that fails is not retried here: the ledger repeats its ProcessRequest until it has a result.
     """
@@ -144,7 +146,8 @@ class TaskScheduler:
     def _queue_image(self, image: _QueuedImage) -> None:
         """The first result of either site is committed, so equal orders would process each image twice."""
         order, is_for_primary = image.order, zlib.crc32(image.key.object_id.encode()) % 2 == 0
-        if not order.is_fresh and self._shares_backlog and is_for_primary != self._is_primary:
+        is_backlog = not order.is_fresh or len(self._queued_images) > _MAX_DUPLICATED_IMAGES
+        if is_backlog and self._shares_backlog and is_for_primary != self._is_primary:
             order = order._replace(readout_monotonic=order.readout_monotonic + _OTHER_SITE_DELAY_S)
         self._queue.add_item(image, order)
 
