@@ -142,3 +142,28 @@ async def test_waiting_images_share_one_request_and_are_sent_once(
         finally:
             await cancel_tasks(*waits)
     assert status.milestones == [Milestone.HELD]
+
+
+async def test_burst_reads_few_headers_ahead_of_its_uploads_and_delays_no_other_instrument(
+    config, tmp_path, monkeypatch
+):
+    started_ids, paths = [], write_files(tmp_path, "file")
+
+    async def block_preparation(client, key, *arguments):
+        started_ids.append(key.object_id)
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(AsyncIngestClient, "_prepare_declaration", block_preparation)
+    async with AsyncIngestClient(config, tmp_path / "journal") as client:
+        tasks = [
+            asyncio.create_task(client.ingest_image(paths, f"late-{index}", readout_time=1e9))
+            for index in range(100)
+        ]
+        await wait_until(lambda: len(started_ids) >= 24)
+        tasks.append(asyncio.create_task(client.ingest_image(paths, "fresh")))
+        tasks.append(
+            asyncio.create_task(client.ingest_image(paths, "other", readout_time=1e9, instrument="B"))
+        )
+        await wait_until(lambda: {"fresh", "other"} <= set(started_ids))
+        assert len(started_ids) == 26
+        await cancel_tasks(*tasks)

@@ -10,9 +10,10 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from functools import partial
 from pathlib import Path
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -57,6 +58,9 @@ class Deliveries:
         self._summit = summit
         self._scheduler = UploadScheduler()
         self._credits = {item: asyncio.Semaphore(_MAX_CONCURRENT_UPLOADS) for item in UploadClass}
+        self._start_credits: WeakValueDictionary[tuple[str | None, bool], asyncio.Semaphore] = (
+            WeakValueDictionary()
+        )
         self._sessions = WaitSessions(connections, summit.list_ledgers)
         self._guard = UploadGuard(connections, self._wait_until_saved, self._get_status)
         self._warning_time = -math.inf
@@ -66,6 +70,20 @@ class Deliveries:
 
     async def close(self) -> None:
         await self._sessions.close()
+
+    @contextlib.asynccontextmanager
+    async def take_start_credit(self, instrument: str | None, readout_time: float) -> AsyncIterator[None]:
+        """Bound the images whose headers are read ahead of their upload, which would starve the uploads.
+
+        Each instrument has credits for its fresh images, and others for its late ones.
+        """
+        deadline = readout_time + self._connections.get_config().get_deadline_s(instrument)
+        for is_fresh in (True, False) if time.time() < deadline else (False,):
+            credits = asyncio.Semaphore(2 * _MAX_CONCURRENT_UPLOADS)
+            async with self._start_credits.setdefault((instrument, is_fresh), credits):
+                if not is_fresh or time.time() < deadline:
+                    yield
+                    return
 
     def open_uploader(
         self, declaration: Declaration, paths: Mapping[str, Path], on_progress: ProgressCallback | None = None

@@ -1,6 +1,7 @@
 """The camera's client. It submits images and references to the summit, and keeps no state about them."""
 
 import asyncio
+import contextlib
 import logging
 import secrets
 import time
@@ -28,7 +29,7 @@ from polaris_relay.client.submission_handle import (
     SubmissionStatus,
     create_submission_status,
 )
-from polaris_relay.client.summit import Summit, add_token
+from polaris_relay.client.summit import Summit, Token, add_token
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import Abandonment, Declaration, Milestone, ObjectStatus
@@ -173,8 +174,11 @@ class AsyncIngestClient(AsyncClient):
                 declaration, submission_id=submission_id, is_readout_time_default=readout_time is None
             )
 
+        credit = self._deliveries.take_start_credit(
+            instrument, start_time if readout_time is None else readout_time
+        )
         status = await self._submit_files(
-            object_key, describe_files, files, Milestone(wait), resubmit, timeout_s, on_progress
+            object_key, describe_files, files, Milestone(wait), resubmit, timeout_s, on_progress, credit
         )
         _check_labels(status, field=field, band=band, instrument=instrument and instrument.strip())
         _check_labels(status, is_calibration=is_calibration, is_archive_only=archive_only)
@@ -388,7 +392,40 @@ class AsyncIngestClient(AsyncClient):
         resubmit: bool,
         timeout_s: float | None,
         on_progress: ProgressCallback | None,
+        credit: contextlib.AbstractAsyncContextManager[None] | None = None,
     ) -> SubmissionStatus:
+        """`credit` is held from the start until the first attempt to upload a science image has ended."""
+        async with Retries(key, timeout_s).limit_time() as retries, contextlib.AsyncExitStack() as credits:
+            await credits.enter_async_context(credit or contextlib.nullcontext())
+            declaration, token_requests = await self._prepare_declaration(
+                key, describe_files, files, resubmit
+            )
+            if not declaration.exposure.is_science:
+                await credits.aclose()  # Its upload waits for those of science images.
+
+            async def upload_files(_: object = None, ledger: str | None = None) -> SubmissionHandle:
+                async with credits:
+                    token = await (
+                        token_requests.pop() if token_requests else self._summit.fetch_token(key, resubmit)
+                    )
+                    return await self._deliveries.upload_files(
+                        add_token(declaration, token), uploader, ledger
+                    )
+
+            paths = {path.name: path for path in files}
+            with self._deliveries.open_uploader(declaration, paths, on_progress) as uploader:
+                retries.count_progress = lambda: uploader.stored_count
+                handle = await retries.retry_operation(upload_files)
+                status = _convert_update(
+                    *await self._deliveries.wait_for_milestone(handle, milestone, retries, upload_files)
+                )
+        if resubmit:
+            _warn_of_unknown_declaration(status)
+        return status
+
+    async def _prepare_declaration(
+        self, key: ObjectKey, describe_files: Callable[[], Declaration], files: list[Path], resubmit: bool
+    ) -> tuple[Declaration, list[asyncio.Task[Token]]]:
         """The request for the token, and its sync, overlap `describe_files`, which runs on a thread."""
         token_requests = [asyncio.create_task(self._summit.fetch_token(key, resubmit))]
         # Marks the exception as retrieved, in case `describe_files` fails too.
@@ -403,24 +440,7 @@ class AsyncIngestClient(AsyncClient):
             # No other host takes part, so a concurrent call with the same declaration is another camera.
             camera_id = declaration.camera_id or secrets.token_hex(16)
             declaration = replace(declaration, camera_id=camera_id, is_single_host=True)
-
-        async def upload_files(_: object = None, ledger: str | None = None) -> SubmissionHandle:
-            token = await (
-                token_requests.pop() if token_requests else self._summit.fetch_token(key, resubmit)
-            )
-            return await self._deliveries.upload_files(add_token(declaration, token), uploader, ledger)
-
-        paths = {path.name: path for path in files}
-        with self._deliveries.open_uploader(declaration, paths, on_progress) as uploader:
-            async with Retries(key, timeout_s).limit_time() as retries:
-                retries.count_progress = lambda: uploader.stored_count
-                handle = await retries.retry_operation(upload_files)
-                status = _convert_update(
-                    *await self._deliveries.wait_for_milestone(handle, milestone, retries, upload_files)
-                )
-        if resubmit:
-            _warn_of_unknown_declaration(status)
-        return status
+        return declaration, token_requests
 
     def _complete_declaration(self, declaration: Declaration) -> Declaration:
         """Return `declaration` with every file that this journal has declared for its submission."""
