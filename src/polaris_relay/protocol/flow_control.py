@@ -14,7 +14,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.scheduling import SchedulingKey
 
-MIN_WINDOW_IMAGES, INITIAL_WINDOW_IMAGES, MAX_WINDOW_IMAGES = 4, 16, 64
+MIN_WINDOW_IMAGES, INITIAL_WINDOW_IMAGES, MAX_WINDOW_IMAGES = 8, 16, 64
 MAX_WINDOW_FILES = 1024
 _GROWTH_PER_S = 1.4
 """The lag that a larger window causes shows only a second or two later."""
