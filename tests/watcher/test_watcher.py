@@ -84,9 +84,10 @@ async def test_id_of_another_instrument_or_frame_type_drops_no_alerts_silently(o
     assert sorted([*published, *observatory.list_withheld_files()]) == sorted(science)
 
 
-async def test_open_file_is_a_problem_until_it_is_closed_and_an_open_log_is_none(observatory):
+@pytest.mark.parametrize("name", ["a.fits", "a.raw"])
+async def test_open_file_is_a_problem_until_it_is_closed_and_an_open_log_is_none(observatory, name):
     await observatory.start_watcher()
-    path = write_file(observatory.directory / "a.fits", encode_exposure(1))
+    path = write_file(observatory.directory / name, encode_exposure(1))
     with (observatory.directory / "camera.log").open("w"):
         with path.open("r+b"):
             await observatory.advance_clock(DEADLINE_S / 2)

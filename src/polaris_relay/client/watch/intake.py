@@ -18,7 +18,7 @@ from polaris_relay.client.watch.scanner import DirectoryScanner, WatchedFile, is
 from polaris_relay.client.watch.unkeyed_journal import UnkeyedHistory
 from polaris_relay.client.watch.writers import find_writable_files
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
+from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, read_fits_header
 
 MAX_BYTES_PER_SCAN = 512 * 1024**2
 """A new file waits for the next scan while these are hashed."""
@@ -40,6 +40,7 @@ class PendingFile(msgspec.Struct, eq=False):
 
     file: WatchedFile
     inspection: Inspection
+    """Without its header, because a backlog can have 100,000 files."""
     inspection_monotonic: float
     assignment: Assignment
     copy_path: Path | None = None
@@ -59,6 +60,13 @@ class PendingFile(msgspec.Struct, eq=False):
 
 def _get_arrival_order(file: WatchedFile) -> int:
     return file.modification_time_ns
+
+
+def _is_fits_file(file: WatchedFile) -> bool:
+    """Only these count as delayed while they are open, because a camera keeps its logs open."""
+    with contextlib.suppress(OSError):
+        return bool(FITS_SUFFIX_PATTERN.search(file.path.name)) or read_fits_header(file.path) is not None
+    return False
 
 
 class FileIntake:
@@ -89,7 +97,7 @@ class FileIntake:
         self.pending: dict[bytes, PendingFile] = {}
         """By fingerprint."""
         self.delayed_files: list[WatchedFile] = []
-        """Those with a `delay_reason`, except for open files that are not FITS, such as logs."""
+        """Those with a `delay_reason`."""
 
     @property
     def scan_errors(self) -> dict[str, str | None]:
@@ -105,12 +113,7 @@ class FileIntake:
         for fingerprint, item in self.pending.items():
             item.vanish_monotonic = None if fingerprint in found else item.vanish_monotonic or now
         files = [file for fingerprint, file in found.items() if fingerprint not in self.pending]
-        self.delayed_files = [
-            file
-            for file in files
-            if file.delay_reason
-            and (file.delay_reason != OPEN_FILE_REASON or FITS_SUFFIX_PATTERN.search(file.path.name))
-        ]
+        self.delayed_files = [file for file in files if file.delay_reason]
         settled_monotonic = now - self._options.settle_s
         due = [
             file
@@ -142,7 +145,7 @@ class FileIntake:
             for path in [*targets, *self._spool_directories]
         }
 
-    def _delay_file(self, file: WatchedFile, reason: str, retry_monotonic: float) -> None:
+    def _delay_file(self, file: WatchedFile, reason: str | None, retry_monotonic: float) -> None:
         file.delay_reason, file.retry_monotonic = reason, retry_monotonic
 
     def _select_files(self, files: list[WatchedFile], now: float) -> list[WatchedFile]:
@@ -172,7 +175,7 @@ class FileIntake:
         for file in (file for file in files if file.path in open_paths):
             file.sample = b""  # A store through a mapping need not change the fingerprint.
             poll_s = min((now - file.change_monotonic) / 10, _MAX_WRITER_POLL_S)
-            self._delay_file(file, OPEN_FILE_REASON, now + poll_s)
+            self._delay_file(file, OPEN_FILE_REASON if _is_fits_file(file) else None, now + poll_s)
         return [file for file in files if file.path not in open_paths]
 
     def _inspect_files(self, files: list[WatchedFile], now: float) -> dict[WatchedFile, Inspection]:
@@ -209,7 +212,7 @@ class FileIntake:
             default = assignments.get(file) or assign_attachment(file, inspection)
             earlier = assigner.find_earlier_assignment(file, inspection, default)
             (ready if earlier or file in science else sidecars).append(
-                PendingFile(file, inspection, now, earlier or default)
+                PendingFile(file, msgspec.structs.replace(inspection, header=None), now, earlier or default)
             )
         for item in sidecars:
             may_join = bool(science) or item.file in inspections

@@ -30,7 +30,9 @@ _TIMESTAMP_RESOLUTION_S = 10.0
 """A directory that was modified more recently can change again without getting another timestamp."""
 _MAX_WRITE_PAUSE_S = 10.0
 """After a longer one, an incomplete file may have been created when the shutter opened."""
-_TEMPORARY_NAME_PATTERN = re.compile(r"^\.|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE)
+_TEMPORARY_NAME_PATTERN = re.compile(
+    r"^\.|^lost\+found$|(\.(tmp|temp|part|partial|filepart|lock)|~)$", re.IGNORECASE
+)
 
 
 class WatchedFile(msgspec.Struct, eq=False):
