@@ -41,6 +41,10 @@ The options were compared by argument. Only the chosen ones were built.
 - One: two versions with one name were ready in one scan, and the watcher stored the second under its path. That name
   paired with nothing, so an exposure under a reused key was neither compared nor withheld. Only another detector is renamed now.
 
+With the loss of the summit's disks as a further draw, 3 of 70 nights failed in the simulator's checker. The summit had sealed without the
+reference, and the proposer named a shared-card file after its reference file, as it does for images without a key. The checker now allows another
+name for exactly the files that the proposer has paired or unpaired. Keeping the summit's name would have labelled alerts with the shared value.
+
 Other mistakes of the first version:
 
 - The list of withheld files omitted any file whose pixels an unwithheld file had. A gzip copy of a `key_reused` file

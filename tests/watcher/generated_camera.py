@@ -69,6 +69,8 @@ class Habits:
     preallocated_share: float
     kill_count: int
     loses_journal: bool
+    has_summit_loss: bool
+    """The summit is cut off, and loses its disks before the link returns."""
 
     @classmethod
     def draw(cls, rng):
@@ -89,6 +91,7 @@ class Habits:
             preallocated_share=rng.choice([0, 0, 0.2]),
             kill_count=rng.choice([0, 1, 3]),
             loses_journal=rng.random() < 0.5,
+            has_summit_loss=rng.random() < 0.3,
         )
 
     @property
@@ -116,6 +119,11 @@ class GeneratedCamera:
             self._plan_exposure(index, 6 + CADENCE_S * index)
         for _ in range(habits.kill_count):
             self._schedule_event(rng.uniform(0, CADENCE_S * (exposure_count + 1)), self._restart_watcher)
+        if habits.has_summit_loss:
+            start_s = rng.uniform(0, CADENCE_S * exposure_count)
+            self._schedule_event(start_s, self._set_link_state, False)
+            self._schedule_event(start_s + rng.uniform(4, 10), self._erase_summit)
+            self._schedule_event(start_s + rng.uniform(10, 25), self._set_link_state, True)
 
     def _schedule_event(self, delay_s, function, *arguments):
         heapq.heappush(self._events, (delay_s, next(self._event_numbers), function, arguments))
@@ -230,6 +238,16 @@ class GeneratedCamera:
             shutil.rmtree(self._observatory.journal_path.parent)
         await self._observatory.advance_clock(self.rng.uniform(0, 4))
         await self._observatory.start_watcher(**self.habits.watch_options)
+
+    async def _set_link_state(self, is_up):
+        cluster = self._observatory.cluster
+        cluster.network.cuts = [] if is_up else [("summit-base", site) for site in ("summit", "base")]
+        cluster.update_topology()
+
+    async def _erase_summit(self):
+        for process in self._observatory.cluster.list_site_processes("summit"):
+            process.replace_disk(None)
+            process.start_process()
 
     async def _handle_notices(self):
         notices, self._notice_count = (

@@ -36,10 +36,19 @@ class PromiseViolationError(Exception):
     """The simulated system has broken a promise. The message starts with P1 to P4 or "progress"."""
 
 
-def _remove_pin(manifest: Manifest) -> Manifest:
+def _remove_pin(manifest: Manifest, other: Manifest) -> Manifest:
+    """A science file that only one of the two manifests pairs may have another detector name in it."""
     if not isinstance(manifest, BatchManifest):
         return manifest
-    entries = tuple(replace(entry, reference=None) for entry in manifest.batch_entries)
+    renamed = {e.file for e in manifest.batch_entries if e.reference} ^ {
+        e.file for e in other.batch_entries if e.reference
+    }
+    entries = tuple(
+        replace(
+            entry, reference=None, detector="" if entry.detector and entry.file in renamed else entry.detector
+        )
+        for entry in manifest.batch_entries
+    )
     manifest = replace(manifest, reference_id=None, reference_problem=None, pipeline_id=None)
     if isinstance(manifest, ImageManifest):
         return replace(manifest, entries=entries, absent_detectors=UNSET)
@@ -187,7 +196,11 @@ class SafetyChecker:
         disk = self.ledger_disks[ledger]
         for sequence, manifest in disk.manifests.items():
             first = self._manifests.setdefault(sequence, manifest)
-            if first is not manifest and first != manifest and _remove_pin(first) != _remove_pin(manifest):
+            if (
+                first is not manifest
+                and first != manifest
+                and _remove_pin(first, manifest) != _remove_pin(manifest, first)
+            ):
                 raise PromiseViolationError(
                     f"P3: sequence number {sequence} names both {first.object_key} and {manifest.object_key}"
                 )
