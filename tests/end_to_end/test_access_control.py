@@ -106,7 +106,8 @@ def test_download_route_refuses_a_relative_file_name(send_request, file_route):
 
 
 def test_upload_of_other_bytes_with_a_valid_ticket_overwrites_nothing(cluster, send_request, file_route):
-    body = encode_declaration("first", "D000.fits.fz")
+    # Only a client that compares the stored digests gets the plan of a submission that it cannot name.
+    body = json.dumps(json.loads(encode_declaration("first", "D000.fits.fz")) | {"is_single_host": True})
     (upload,) = json.loads(send_request("ingest", "summit-ledger", "POST", "/v1/declarations", body)[1])[
         "uploads"
     ]
