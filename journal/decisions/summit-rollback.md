@@ -33,6 +33,9 @@ summit ledgers without a log. An image without a token now commits at once in an
   heartbeats now name the ledgers that await a site, so a processing site returns those credits. The same field lets every ledger's status name the
   command; before, a summit ledger that had not restarted knew no reason. Late images are not exempt, because that would open the whole backlog: behind
   a full window of waiting late images, another late one gets a credit only when theirs expire.
+- **The batch record is restored too (K403).** The gateway of `base` was current without a batch that the summit had committed with `main`. I first
+  listed that as irreducible, because the state equals that after a restart. But here the safe answer, "incomplete", breaks no promise, so a summit ledger now
+  trusts its record only after an attestation. Streams continue on partial evidence.
 
 ## Evidence
 
@@ -40,23 +43,25 @@ All runs were on a shared machine.
 
 | Check | Result |
 | --- | --- |
-| `polaris simulate --host-rollback`, seeds 0 to 5,999 | No violation. 5,970 schedules restore a summit host. |
+| `polaris simulate --host-rollback` at 34c9b8a1, seeds 0 to 39,999 | No violation. 39,825 schedules restore a summit host. Three cores run 44 schedules a second, so the rest of the 100,000 did not fit. |
+| `polaris simulate --scope commit`, seeds 100 to 1,099 | No violation, with 208 rollbacks of summit hosts. |
 | The same generator ported to 4434a9d, seeds 0 to 999 | 337 schedules give two batches, and nothing else fails. With one token for each ID, 291 do. |
 | Seeded bugs, seeds 0 to 299 | `no-freshness` fails 108, `freshness-only-for-main` 52, `missing-token-is-fresh` 25 and `no-vote-log` 3. `one-named-sibling-suffices` and `rebuild-only-new-log` fail none, and have only their scripts. |
-| The audit's phase `host-rollback`, 14 nodes | Passes. |
+| The audit's phase `host-rollback`, 14 nodes | Passes. With the nodes of 4434a9d, both of its restored images get two batches. |
 | Exhaustive model with an upgrade from 0.6.0 in any order, one ledger a site, two ballots, unlimited restarts and losses | No violation with one token (3.7 million states for each order of the partners), a second token (10.2 million each) or a ballot of all three sites (15.3 and 12.0 million). |
+| The same with three summit ledgers, one token and one loss | No violation (171 million states). |
 | The same model, if a token of 0.6.0 counts as fresh, or its log is ignored | Two batches. |
 
 The model restores only hosts that are already upgraded. A snapshot with release 0.6.0 has that release's fault.
 
-A general commit schedule costs 0.2 s of CPU time and restores a summit host in at most a fifth of the seeds. `no-freshness` survived its first 150 seeds, because
+A general commit schedule costs 0.2 s of CPU time and restores a summit host in about a fifth of the seeds. `no-freshness` survived its first 150 seeds, because
 the second partner usually knows the first manifest or the batch. The dedicated schedule costs 0.07 s, because it stops the absent site and the archive and ends a phase with its last commit.
 
 ## What remains
 
 - An ID that gets a second token after a rollback, which now includes a second watcher that first declares an exposure afterwards.
-- A restored batch record. Gateways can then be current without a batch that only the absent site knows. Distrusting the record until an attestation would close
-  that for the summit, but it would make the gateways unready and fail every search after each restart in an outage. It was not built.
+- A restored batch record at `base` or `main` while the summit is absent. The same distrust would close it, but no operator can attest those ledgers yet, so every
+  restart in a summit outage would fail all searches until its end. It was not built.
 - The log grows by 8 bytes an image in memory, which is 15 MB a day at 22 images a second, and each start scans every decided ID twice.
 
 `tests/publication/test_open_faults.py` has the first two as expected failures.

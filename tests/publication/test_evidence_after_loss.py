@@ -38,6 +38,13 @@ def publish_with_partner(cluster, site):
     return other_site
 
 
+def attest_summit(cluster, gateway_name):
+    """A restarted summit equals a restored one, so the gateway is not current before the attestation."""
+    assert_never_current(cluster, gateway_name)
+    for ledger in cluster.camera.ledgers:
+        ledger.attest_disks()
+
+
 def assert_never_current(cluster, gateway_name):
     for _ in range(100):
         cluster.scheduler.advance_clock(0.05)
@@ -53,6 +60,8 @@ def assert_never_current(cluster, gateway_name):
         ("base", "summit", "empty", 1),
         ("main", "main", "empty", 1),
         ("main", "summit", "rollback", 1),
+        ("main", "summit", "host_rollback", 1),
+        ("base", "summit", "host_rollback", 3),
         ("main", "summit", "new_hosts", 3),
     ],
 )
@@ -66,6 +75,8 @@ def test_gateway_is_not_current_while_only_an_absent_site_knows_a_batch(
     stop_sites(cluster, "summit", partner_site)
     if loss == "new_hosts":
         cluster.replace_dead_hosts(*names)
+    elif loss == "host_rollback":
+        cluster.roll_back_hosts(*names)
     else:
         for name in names:
             cluster.lose_disk(name, snapshots[name] if loss == "rollback" else None)
@@ -112,16 +123,22 @@ def test_gateways_are_current_after_a_power_cut_while_one_site_is_absent(absent_
     stop_sites(cluster, "summit", "base", "main")
     start_sites(cluster, *sorted({"summit", "base", "main"} - {absent_site}))
     for site in sorted(GATEWAYS.keys() - {absent_site}):
+        if absent_site != "summit":
+            attest_summit(cluster, GATEWAYS[site])
         assert not list_false_claims(cluster, GATEWAYS[site], 4.0)
 
 
 @pytest.mark.parametrize("ledger", [SUMMIT, BASE])
-def test_gateway_is_current_in_an_ocean_outage_if_the_other_site_has_what_a_ledger_lost(ledger):
+def test_gateway_is_current_in_an_ocean_outage_after_a_loss_at_base_but_not_at_the_summit(ledger):
     cluster = RecordingCluster()
     publish_with_partner(cluster, "base")
     cluster.lose_disk(ledger)
+    if ledger == SUMMIT:  # Nobody may attest an emptied disk.
+        cluster.scheduler.advance_clock(3.0)
+        assert_never_current(cluster, BASE_GATEWAY)
+        start_sites(cluster, "main")
     assert not list_false_claims(cluster, BASE_GATEWAY, 4.0)
-    assert not cluster.ledgers[MAIN].is_running
+    assert cluster.ledgers[MAIN].is_running == (ledger == SUMMIT)
 
 
 def test_gateway_stays_current_in_an_ocean_outage_with_one_new_summit_host_of_three():
@@ -130,6 +147,7 @@ def test_gateway_stays_current_in_an_ocean_outage_with_one_new_summit_host_of_th
     stop_sites(cluster, "summit")
     cluster.replace_dead_hosts(SUMMIT)
     start_sites(cluster, "summit")
+    attest_summit(cluster, BASE_GATEWAY)
     cluster.scheduler.advance_clock(3.0)
     for _ in range(3):
         cluster.submit_object()

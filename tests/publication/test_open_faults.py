@@ -31,12 +31,12 @@ def test_one_batch_for_a_reused_id_after_a_rollback_of_the_whole_summit_host():
     assert not cluster.ledgers[BASE].batches.sequences
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restored batch record equals a current one")
-def test_gateway_is_not_current_while_a_restored_summit_host_hides_a_batch():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K403: a restored batch record is trusted")
+def test_gateway_is_not_current_while_a_restored_host_of_main_hides_a_batch_and_the_summit_is_absent():
     cluster = RecordingCluster()
     publish_with_partner(cluster, "main")
-    stop_sites(cluster, "main")
-    cluster.roll_back_hosts(SUMMIT)
+    stop_sites(cluster, "summit", "main")
+    cluster.roll_back_hosts(MAIN)
     start_sites(cluster, "base")
     assert_never_current(cluster, BASE_GATEWAY)
 

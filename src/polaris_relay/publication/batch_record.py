@@ -61,6 +61,8 @@ class BatchRecord:
         self._batches = batches
         self.is_stale = False
         """Whether the stored record can be neither updated nor deleted, so that the ledger must abstain."""
+        self.is_trusted = node.site != summit_site
+        """At the summit, the record may be from a snapshot of the host unless an operator has attested it."""
         self._sequences: SequenceSet | None = None
         self._inherited_acceptances: frozenset[_Acceptance] = frozenset()
         """Those of earlier processes, which may have passed their batches on."""
@@ -87,7 +89,7 @@ class BatchRecord:
         """Return the batches that an earlier process may have had and this one lacks, or None if unknown."""
         if self._has_recovered:
             return EMPTY_SEQUENCES
-        if self._sequences is None:
+        if self._sequences is None or not self.is_trusted:
             return None
         accepted = (item.sequence for item in self._acceptances & self._inherited_acceptances)
         return (self._sequences | SequenceSet.from_numbers(accepted)) - self._batches.sequences

@@ -66,7 +66,7 @@ class VoteLog:
             partner for partner in Partner if _format_completion_marker(partner) not in self._log
         }
         """Those for which the log was incomplete when this process started."""
-        self._is_attested = False
+        self.is_attested = False
         self._rebuild_cursors = dict.fromkeys(Partner, "")
         """For each partner whose rebuild is unfinished, the last decided image ID that was added."""
 
@@ -86,7 +86,7 @@ class VoteLog:
 
         A new log shows that the ledger is a new host or has lost data, whatever the operator states.
         """
-        self._is_attested = True
+        self.is_attested = True
         return [self._catch_ups[partner].site for partner in Partner if not self._knows_votes(partner)]
 
     def record_vote(self, partner: Partner, image_id: str, incarnations: Collection[bytes]) -> bool:
@@ -118,7 +118,7 @@ class VoteLog:
         return None
 
     def _knows_votes(self, partner: Partner) -> bool:
-        is_attested = self._is_attested and partner not in self._incomplete_partners
+        is_attested = self.is_attested and partner not in self._incomplete_partners
         return is_attested or self._catch_ups[partner].is_synchronized
 
     def _find_wait_cause(self, other: Partner, image_id: str, incarnations: Collection[bytes]) -> str | None:

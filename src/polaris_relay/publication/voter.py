@@ -319,6 +319,7 @@ class Voter:
         if self.vote_log:
             self.vote_log.advance_rebuild()
             self._replicas.awaited_sites = self.vote_log.awaited_sites
+            self.batch_record.is_trusted = self.vote_log.is_attested and not self.vote_log.may_abstain
 
     def _handle_catch_up_request(self, request: CatchUpRequest) -> None:
         origin = request.origin
