@@ -1,11 +1,10 @@
 import random
 from types import SimpleNamespace
-from unittest.mock import patch
 
 import pytest
 
-from polaris_relay.ledger import status
 from polaris_relay.ledger.inventories import InventoryExchange
+from polaris_relay.ledger.milestones import Milestones
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import Inventory, InventoryUpdate
@@ -98,16 +97,18 @@ def test_burst_of_changes_is_sent_at_once_and_a_stream_of_them_at_a_limited_rate
 def test_image_with_late_files_is_saved_only_if_two_sites_each_have_all_of_it():
     sequences = first, late = [SequenceNumber(1, 0), SequenceNumber(2, 0)]
     exchange = InventoryExchange(CONFIG, "summit-ledger", b"summit", Outbox())
-    core = SimpleNamespace(inventories=exchange, ingest=None, holdings=SimpleNamespace(receipts=sequences))
+    context, holdings = SimpleNamespace(config=CONFIG, site="summit"), SimpleNamespace(receipts=sequences)
+    milestones = Milestones(
+        context, SimpleNamespace(references=()), holdings, exchange, None, None, None, None
+    )
 
     def report_receipts(site, version, numbers):
         update = InventoryUpdate(b"", version, Inventory(receipts=SequenceSet.from_numbers(numbers)), None)
         exchange.handle_update(f"{site}-ledger", update, 0)
         exchange.publish_inventory(Inventory(receipts=SequenceSet.from_numbers(sequences)), [], 0)
 
-    with patch.object(status, "_is_distributed", return_value=False):
-        report_receipts("main", 1, [first])
-        report_receipts("base", 1, [late])
-        assert Milestone.SAVED not in core.milestones.list_milestones(sequences)
-        report_receipts("base", 2, sequences)
-        assert Milestone.SAVED in core.milestones.list_milestones(sequences)
+    report_receipts("main", 1, [first])
+    report_receipts("base", 1, [late])
+    assert Milestone.SAVED not in milestones.list_copy_milestones(sequences)
+    report_receipts("base", 2, sequences)
+    assert Milestone.SAVED in milestones.list_copy_milestones(sequences)
