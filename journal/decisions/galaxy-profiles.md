@@ -56,3 +56,5 @@ A bias without a warning is now at most about three times the alert's own error.
 
 The profile was also the median of all sources within 1.6 times the second moments of the narrowest, so galaxies a fifth wider
 outvoted three true stars. The limit is now 1.2 plus three measurement errors.
+
+The [variance model](variance-model.md) has since replaced this check.

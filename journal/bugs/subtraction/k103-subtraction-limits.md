@@ -1,4 +1,4 @@
-# K103: `builtin-1` gives some false alerts and biased fluxes (open)
+# K103: `builtin-1` gives some false alerts and biased fluxes
 
 **Found by.** A review.
 
@@ -32,3 +32,6 @@ registered 4 of the 24 frames, and missed the transient in a fifth. Adding a sta
 false alerts without a warning in 600 frames. But with most of the background subtracted, it silently lost 7 of 8 stars that had changed by 12%.
 
 **Test.** `tests/pipeline/test_known_limits.py`, in which the open parts are expected to fail.
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Photon noise and the fluxes among galaxies are fixed. An
+alert on a lone star has the flag `scale_unmeasured`, and wide rings are refused by name. Of 1,200 rotated frames, 3 have an unflagged false alert.

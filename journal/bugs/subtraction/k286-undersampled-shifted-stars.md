@@ -19,3 +19,6 @@ a peak also raised a dipole by up to 1.8 along each axis.
 
 **Open.** At sigma 0.3, most stars have the moments of hot pixels, which registration must ignore. Of 20 frames, 14 are refused, as before, and one has 10 false alerts
 (`test_shifted_stars_as_narrow_as_hot_pixels_give_no_alert`). A frame with only six stars of sigma 0.35 is not registered, and the batch says that they cannot be measured.
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. The variance model covers the aliasing. Of 40 frames with
+stars of sigma 0.3, 29 are refused by name, and none has a false alert.

@@ -32,3 +32,6 @@ A variable star would bias it. Leaving the noisy aperture corrections out of the
 `test_star_near_the_border_does_not_cancel_the_aperture_correction`.
 
 **Open.** The noise of faint stars remains in the flux scale, and `magnitudeErr`, whose documented formula has no zero point error, does not include it (`test_noise_of_faint_stars_does_not_change_a_magnitude`).
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Fixed. `magnitudeErr` includes the errors of the profile and
+the flux scale, and the pulls of 300 frames have a standard deviation of 0.91.

@@ -1,4 +1,4 @@
-# K288: Stars with wings got a false warning about their fluxes (open)
+# K288: Stars with wings got a false warning about their fluxes
 
 **Found by.** An independent tester, as a lead.
 
@@ -12,3 +12,6 @@ still compared it with the Gaussian.
 **Cost.** None, because no fix is in place.
 
 **Test.** `tests/pipeline/test_known_limits.py::test_vanished_moffat_star_has_no_flux_warning`, which is expected to fail.
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Fixed. Alerts and stars are measured in the same way, and the
+warning is gone.

@@ -18,3 +18,6 @@ fields, 31 are refused, against none. All 16 pairs on one pixel grid are still p
 **Test.** `tests/pipeline/test_difficult_stars.py::test_wide_rings_that_cannot_be_registered_are_refused`; `test_wide_rings_on_one_pixel_grid_give_no_alert` is the control.
 
 **Open.** If no binning lists enough rings either, another field is accepted. That test's last case is expected to fail.
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Fixed. A match that leaves most of the reference's sources in
+the difference is refused by name, as are all 32 of these frames.

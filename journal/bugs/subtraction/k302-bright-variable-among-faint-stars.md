@@ -34,3 +34,6 @@ One star cannot show its own change, and the faint stars limit any method: with 
 
 **Test.** `tests/pipeline/test_difficult_stars.py`: `test_bright_variable_among_faint_stars_is_reported`, `test_two_bright_stars_among_faint_stars_determine_the_flux_scale`
 and `test_undetermined_flux_scale_of_bright_stars_is_named`.
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. A measured limit. A lone bright star's change is found or
+named in 67 of 100 frames at 8.3%, in 97 at 12%, and in all at 20%.

@@ -1,4 +1,4 @@
-# K321: Transients in a nebula were missed (partly open)
+# K321: Transients in a nebula were missed
 
 **Found by.** A review, as a lead.
 
@@ -31,3 +31,6 @@ constant stars get false alerts, with a warning, as they did before (`test_const
 **Changed tests.** The test first showed the bug with seed 0. The fix's commit replaced that by seeds 1, 7 and 5, and tightened the flux tolerance from 25% to 15%. An independent tester found that
 seed 0 still gives 3 of 4 transients with either sign, so it is back as an expected failure. Five of the ten seeds 0 to 9 fail: 0, 2, 3, 5 and 8, the last on the flux tolerance.
 The same commit widened the position tolerance of K323's `test_poisson_sky_of_few_counts_gives_no_alert` from 1.0 to 1.5 pixels. Its sky of 0.05 needs 1.17.
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. The false alerts are fixed, and 193 of 200 transients are
+found. The stated limit covers the rest.

@@ -19,3 +19,6 @@ The fix's commit widened the first one's position tolerance from 1.0 to 1.5 pixe
 
 **Open.** The false alerts that were examined after the fix lie on stars, whose photon noise far exceeds this sky's. That is K103 (`test_stars_on_poisson_sky_of_few_counts_give_no_alert`).
 Counts that a gain or lossy compression has turned into fractions are not recognized (`test_scaled_poisson_sky_of_few_counts_gives_no_alert`).
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Fixed. Steps of any size are recognized, and the model has
+the photons of the stars.

@@ -1,4 +1,4 @@
-# K324: Seeing that varied over a frame biased fluxes (partly open)
+# K324: Seeing that varied over a frame biased fluxes
 
 **Found by.** A review, as a lead.
 
@@ -18,3 +18,6 @@ Detections are unchanged, and so is every result for 200 pairs with uniform seei
 
 **Open.** The subtraction still has one kernel. If the seeing varies in only one image, a star at its extreme can get a false alert (that test's last case). With fewer than twelve
 stars, or widths that scatter, the flux bias remains (`test_fluxes_follow_varying_seeing_with_few_stars`).
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Fixed. A bright alert has its own width, the subtraction
+follows a tilt of the seeing, and the errors include the rest.

@@ -1,4 +1,4 @@
-# K359: A transient on a galaxy was missed among faint stars (partly open)
+# K359: A transient on a galaxy was missed among faint stars
 
 **Found by.** An independent tester.
 
@@ -16,3 +16,6 @@ false alerts, against 14. Star fields, the synthetic sky and the real pairs give
 **Test.** `tests/pipeline/test_difficult_frames.py::test_transient_on_a_galaxy_among_faint_stars_is_reported`.
 
 **Open.** The tolerance that faint stars give applies to galaxies too, and below 15% it is not named, as in K302 (that test's seed 20).
+
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. A measured limit. 193 of 200 such transients are found; the
+others are below 5.5 errors of the flux scale.
