@@ -73,9 +73,9 @@ async def test_start_time_skips_earlier_readouts_that_commit_later(gateway):
 
 
 @pytest.mark.parametrize(
-    ("age_s", "wall_age_s", "is_late"), [(1, 3600, False), (61, 1, True), (None, 61, True), (None, 1, False)]
+    ("age_s", "wall_age_s", "is_late"), [(1, 3600, False), (61, 1, True), (None, 61, True), (None, 1, True)]
 )
-async def test_late_flag_prefers_monotonic_age_to_the_wall_clock(gateway, age_s, wall_age_s, is_late):
+async def test_only_a_monotonic_age_within_the_deadline_is_on_time(gateway, age_s, wall_age_s, is_late):
     async with gateway.open_stream() as reader:
         await gateway.commit_image(
             f"age-{age_s}-{wall_age_s}", age_s=age_s, readout_time=time.time() - wall_age_s
