@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client.download import _choose_paths
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError
@@ -193,3 +194,23 @@ def test_id_of_another_key_and_a_file_without_a_digest_are_refused():
     declaration = Declaration(image.key, replace(image.exposure), [DeclaredFile(NAMES[1])])
     with pytest.raises(InvalidInputError, match="needs a digest"):
         cluster.ledgers[SUMMIT].machine.ingest.declare_object(declaration, cluster.scheduler.now)
+
+
+def test_file_is_judged_by_its_own_labels_and_not_by_those_of_its_declaration():
+    cluster, image = create_image(field="first")
+    image.deliver_file(NAMES[0], file_count=2, field="first")
+    image.exposure = replace(image.exposure, field="other")
+    files = [image.deliver_file(NAMES[1], field="other"), image.deliver_file(NAMES[2], field="first")]
+    wait_for_manifest(cluster, image)
+    assert [image.get_entry(file).origin.withheld for file in files] == [WithheldReason.KEY_REUSED, None]
+
+
+def test_directory_of_versions_has_the_name_of_no_file(tmp_path):
+    cluster, image = create_image()
+    files = [image.deliver_file(name) for name in (NAMES[0], "versions", NAMES[0])]
+    paths = _choose_paths(get_status(cluster, image), tmp_path)
+    assert sorted(paths[file].relative_to(tmp_path).parts[0] for file in files) == [
+        NAMES[0],
+        "versions",
+        "versions_",
+    ]

@@ -116,13 +116,17 @@ async def download_object(
 
 def _choose_paths(status: ObjectStatus, output_directory: Path) -> dict[FileKey, Path]:
     """The first file of each name has that name. Later versions go to versions/DIGEST/NAME."""
-    sealed_files = (entry.file for manifest in status.manifests for entry in manifest.batch_entries)
+    files = [entry.file for manifest in status.manifests for entry in manifest.batch_entries]
+    files += status.unsealed_files
     first_files: dict[str, FileKey] = {}
+    directory_name = "versions"
+    while any(file.name == directory_name for file in files):
+        directory_name += "_"
     return {
         file: output_directory / file.name
         if first_files.setdefault(file.name, file) == file
-        else output_directory / "versions" / file.digest.hex()[:16] / file.name
-        for file in (*sealed_files, *status.unsealed_files)
+        else output_directory / directory_name / file.digest.hex()[:16] / file.name
+        for file in files
     }
 
 

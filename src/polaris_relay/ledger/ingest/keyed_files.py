@@ -115,7 +115,8 @@ def assign_keyed_files(
                 assignment = replace(assignment, detector=first.detector)
             elif any(item.detector == assignment.detector for item in science.values()):
                 assignment = replace(assignment, detector=file.name)  # The detectors share that header value.
-            if declaration.exposure.has_other_labels(exposure):
+            # `classify_entries` compares a file's own labels. Its declaration may have those of others.
+            if file.origin is None and declaration.exposure.has_other_labels(exposure):
                 assignment = replace(assignment, origin=_mark_key_reused(file.origin))
         assignments[label] = assignment
     return assignments
