@@ -58,20 +58,20 @@ Development used seeds below 1,000, with 100 to 500 fields of each kind, so sing
 | --- | --- | --- | --- |
 | K103 | 1,200 rotated: frames with a false alert | 29 | 24, of which 3 unflagged |
 | K204 | 16 with 8 columns of five times the noise: false alerts | 66 | 4 |
-| K204 | The same with 4 columns | 179 | 93 |
+| K204 | The same with 4 columns | 179 | 95 |
 | K286 | 40 with stars of sigma 0.3: refused, with false alerts | 29, 3 | 29, 0 |
-| K287 | 300 of faint stars: rms error and pull of `magnitude` | 0.059, 14.6 | 0.035, 0.91 |
+| K287 | 300 of faint stars: rms error and pull of `magnitude` | 0.059, 14.6 | 0.031, 0.91 |
 | K289 | 32 with wide rings, shifted or of another field: refused | 31 | 32 |
-| K302 | 100 with a change of 8.3%: found, named | 13, 0 | 10, 57 |
+| K302 | 100 with a change of 8.3%: found, named | 13, 0 | 10, 56 |
 | K302 | 12% | 44, 0 | 77, 20 |
-| K302 | 20% | 93, 0 | 99, 1 |
+| K302 | 20% | 93, 0 | 100, 0 |
 | K321 | 200 transients among knots: found | 162 | 193 |
-| K359 | 200 on a galaxy: found | 188 | 193 |
+| K359 | 200 on a galaxy: found | 188 | 195 |
 
 Of all injected changes, the share that is found is within 1.1 points of 4434a9d's in five kinds of field. It rose from 39 to 66% in nebulae and from 78 to 86% under varying
 seeing, and fell from 79 to 73% at few counts, where 4434a9d's purity was 23%. Flagged alerts have too large an error where the flux scale is in doubt (pulls of 0.56 in rotated fields).
 
-The counts of the table precede the last few small changes; the tests of each ID hold after them.
+The count for K103 precedes the last few small changes.
 
 ## Costs
 

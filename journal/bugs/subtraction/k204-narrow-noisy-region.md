@@ -36,4 +36,4 @@ another field were accepted.
 (`test_noisy_strip_of_8_columns_gives_no_alert`). A smaller window would raise the threshold of real sources by chance.
 
 **Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Windows of 3 x 75 pixels find noisy strips, and alerts there
-have the flag `noise_uncertain`. At five times the noise, 16 frames give 4 false alerts with 8 columns, and 93 with 4. That remains a measured limit.
+have the flag `noise_uncertain`. At five times the noise, 16 frames give 4 false alerts with 8 columns, and 95 with 4. That remains a measured limit.

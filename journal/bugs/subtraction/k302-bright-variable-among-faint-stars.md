@@ -36,4 +36,4 @@ One star cannot show its own change, and the faint stars limit any method: with 
 and `test_undetermined_flux_scale_of_bright_stars_is_named`.
 
 **Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. A measured limit. A lone bright star's change is found or
-named in 67 of 100 frames at 8.3%, in 97 at 12%, and in all at 20%.
+named in 66 of 100 frames at 8.3%, in 97 at 12%, and in all at 20%.

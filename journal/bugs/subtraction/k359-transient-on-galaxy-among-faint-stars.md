@@ -17,5 +17,5 @@ false alerts, against 14. Star fields, the synthetic sky and the real pairs give
 
 **Open.** The tolerance that faint stars give applies to galaxies too, and below 15% it is not named, as in K302 (that test's seed 20).
 
-**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. A measured limit. 193 of 200 such transients are found; the
+**Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. A measured limit. 195 of 200 such transients are found; the
 others are below 5.5 errors of the flux scale.
