@@ -53,6 +53,8 @@ Other mistakes of the first version:
   The simulator calls the worker's function directly, and could not show it.
 - The watcher asked once to abandon a lost file. The summit answers with success and does nothing until it has searched every site, so the
   file's siblings never got their notices.
+- An independent tester found that a dated file of another shape counted as a binned preview, and so dropped a windowed exposure's alerts
+  without a name. Another shape is now `key_reused`. The comparison also paired extensions by order, which took an inserted one for other pixels.
 - A science file could join a calibration frame with the same key, where nothing lists or releases it. The frame type is now part of a keyed image's identity.
 
 ## What remains undetectable

@@ -52,3 +52,7 @@ def test_image_ids_are_valid_and_distinct(instrument, key, prefix_length):
         validate_identifier(format_supplement_id(image_id, 99), "image ID")
         assert not is_supplement_id(image_id)
         assert not is_rival_id(image_id)
+
+
+def test_instruments_that_differ_only_in_replaced_characters_have_distinct_ids():
+    assert len({create_exposure_key(name, "1").image_id for name in ("A é", "A ü", "A__")}) == 3

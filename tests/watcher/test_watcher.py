@@ -130,6 +130,25 @@ async def test_file_that_is_overwritten_before_its_upload_is_reported_and_gets_n
     assert f"{path} changed or vanished before it was archived" in caplog.text
 
 
+async def test_fits_sidecar_joins_no_image_of_another_instrument(observatory):
+    await observatory.start_watcher()
+    contents = (
+        encode_fits(draw_pixels(1), {"OBSID": "X", "INSTRUME": "A"}),
+        encode_fits(None, {"OBSID": "X", "INSTRUME": "B"}),
+    )
+    paths = [write_file(observatory.directory / f"{index}.fits", item) for index, item in enumerate(contents)]
+    await observatory.advance_clock(5)
+    paths.append(
+        write_file(
+            observatory.directory / "2.fits", encode_fits(draw_pixels(2), {"OBSID": "X", "INSTRUME": "B"})
+        )
+    )
+    await wait_for_notices(observatory, *paths)
+    assert {path: image_id for image_id, path, _ in observatory.notices} == dict(
+        zip(paths, ["A-X", "B-X", "B-X"], strict=True)
+    )
+
+
 async def test_each_version_of_a_waiting_sidecar_is_archived(observatory):
     await observatory.start_watcher()
     for text in (b"first", b"second"):

@@ -52,9 +52,9 @@ def find_exposure_key(
 
 
 def create_exposure_key(instrument: str | None, key: str) -> ExposureKey:
-    """The ID is INSTRUMENT-KEY. A checksum keeps it distinct if a character of `key` had to be replaced."""
+    """The ID is INSTRUMENT-KEY. A checksum keeps it distinct if a character had to be replaced."""
     name = f"{instrument}-{key}" if instrument else key
-    if _INVALID_ID_PATTERN.search(key):
+    if _INVALID_ID_PATTERN.search(name):
         name = f"{name}_{compute_checksum(name)}"
     return ExposureKey(instrument, shorten_label(key) or key, format_image_id(name))
 

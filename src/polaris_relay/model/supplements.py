@@ -44,10 +44,9 @@ class Comparison(msgspec.Struct, frozen=True, omit_defaults=True):
     """How a version differs from the file that holds its slot. A file that cannot be decoded does not."""
 
     has_other_pixels: bool = False
-    """Beyond quantization."""
-    has_other_shape: bool = False
+    """Beyond quantization, or in the shape of an image."""
     further_extensions: tuple[str, ...] = ()
-    """The names of the version's images after those that both files have."""
+    """The names of the version's images that the other file lacks."""
 
 
 class WithheldAction(enum.StrEnum):

@@ -150,6 +150,8 @@ class FileAssigner:
         images = self._journal.find_images([stated_key]) if stated_key else []
         if not images and not self._options.image_id_pattern:
             images = self._journal.find_images(_list_word_runs(file.relative_path))
+        if instrument := inspection.exposure.instrument:
+            images = [image for image in images if image[1].instrument in (instrument, None)]
         keys = [exposure.key or "" for _, exposure in images]
         # The path "run_12" has the keys "12" and "run_12", and denotes the second.
         images = [

@@ -219,9 +219,7 @@ class SlotCoverage:
                 return
             else:
                 comparison = result
-            # A binned preview cannot be compared, and only the header times show that it is a version.
-            is_dated = None not in (origin.header_time_s, _get_origin(slot.holder).header_time_s)
-            if not comparison.has_other_pixels and (is_dated or not comparison.has_other_shape):
+            if not comparison.has_other_pixels:
                 slot.versions.append((entry, comparison))
                 return
         if candidates and not is_reused:
