@@ -19,3 +19,6 @@ None drained in time (`docs/guarantees.md`). In seed 921, the last host was repl
 At a load average of 175, the two longer runs took 26 minutes, and never saved most of their images. None was repeated on an idle machine.
 
 **Test.** `tests/testbed/test_audit_on_eight_cores.py` runs seed 921 if `POLARIS_AUDIT` is set. It has not been run in that form. Its expected failure is not strict, because the result depends on the speed of the cores.
+
+**The collapse.** Above capacity, throughput fell to zero and stayed there. That is fixed, and `../../decisions/flow-control.md` has the causes and the
+figures. The audit on eight cores has not been repeated since.

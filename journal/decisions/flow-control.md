@@ -1,0 +1,103 @@
+# Flow control
+
+**Result.** Throughput no longer collapses, and no run published a complete image as partial. The target, 90% of the capacity both in a burst and while
+its backlog drains, was met in two of eight configurations. Every figure is one run on a shared machine whose load average reached 145, with
+all 30 (or 22) nodes and three clients on the same 5 or 2 cores, files of 32 kB, TCP proxies as links, a disk, and a pipeline that does nothing. The measured
+capacity of one configuration varied between 0.35 and 0.80 a second, so differences below about 30% mean nothing.
+
+## The problem
+
+After five times the capacity for a minute, release 0.6.0 published nothing: 0.00 of 0.56 images a second, with three partial batches. Every fresh image
+was open at once, and repeated its requests by timer. The relays spent their share of the cores on files for images that were far from their turn, so the
+workers fell from 0.84 to 0.11 cores. An image lost its priority at its deadline, when it was nearly done.
+
+## The design
+
+`docs/protocol.md` states the rules. These are the reasons.
+
+- **The ledger's window is the credit, and a request for files grants it.** The pull path already existed, so a summit relay only has to stop pushing. No new
+  message is needed, and nodes of 0.6.0 work beside new ones. The relay keeps a withheld file's forwarding, so a fresh request makes it a push again.
+- **Saving waits for batches only while a site is overloaded and is publishing.** A credit that always waited for the batch would stop saving when a pipeline or
+  a voter is broken.
+- **Fresh and late images have separate windows,** so no rule has to balance them. Links and workers use one start-time fair queue. Virtual-clock tags in the
+  old heaps were rejected, because they punish an instrument for capacity that it used while nobody else needed it.
+- **Timeouts include the ledgers' lag.** We expected fixed windows to be enough. The simulator, once it had CPU costs, collapsed with them just as before: 64 open
+  images put 15 s of events in the queue of a slow ledger, and every reply then looked lost. Real runs had not shown this, because the summit was slower still.
+
+## Each change's gain
+
+Real processes, three ledgers a site, five cores. The capacity is that of a closed loop with 3 or 32 images in flight. A burst of 30 s has five times that
+rate, and the next 30 to 45 s a fifth of it. Cells are the share of the capacity in the burst, and then in the drain.
+
+| Added in this row | 189 files | 1 file |
+| --- | --- | --- |
+| Nothing | 0.25, 0.14 | 0.66, 0.50 |
+| Push credits, fixed windows, repeats on evidence | 0.67, 0.70 | 0.52, 0.24 |
+| Lag; clients that are notified and upload 12 images at a time | 0.60, 0.89 | 0.63, 0.58 |
+| The sites share fresh backlogs; longer steps; a client reads few headers ahead | 0.82, 1.04 | 0.94, 0.98, and later 0.45, 0.60 |
+
+With one file, the first two rows were limited by the summit: 700 objects were declared and waiting, and 3 to 5 a second were uploaded. The three changes of
+the last row were not measured apart. The postponement of full garbage collections has no measurement of its own.
+
+The simulator separates the others. Images have eight files, and the ledger of `base` is the bottleneck. Cells are batches a second.
+
+| Left out | Capacity | Burst, 15 s | The next three periods of 15 s |
+| --- | --- | --- | --- |
+| Nothing | 1.6 | 1.06 | 1.5, 2.9, 2.0 |
+| The ledger's windows | 1.6 | 0.26 | 0.7, 4.4, 2.5 |
+| Their adaptation to the lag | 1.6 | 0.33 | 2.3, 2.5, 3.4 |
+| The lag in timeouts | 1.1 | 0.60 | 0.7, 1.2, 1.5 |
+| Push credits | 1.6 | 0.93 | 2.1, 2.7, 2.8 |
+| Fetching at the rate of batches | 1.6 | 0.93 | 1.1, 3.0, 1.9 |
+| Both uses of the lag, before they existed | 1.1 | 0.53 | 0, 0, 0.3 |
+| Everything (4434a9d with the CPU costs) | 1.1 | 0.53 | 0, 0, 0.4 |
+
+Push credits gain nothing there, because the simulated relays are not the bottleneck. They are for the workers of real ones.
+
+## The target
+
+| Files | Ledgers a site | Cores | Capacity a second | Burst | Drain |
+| --- | --- | --- | --- | --- | --- |
+| 189 | 1 | 5 | 1.00 | 1.05 | 1.37 |
+| 189 | 3 | 5 | 0.80 | 0.82 | 1.04 |
+| 1 | 1 | 5 | 24.5 | 0.87 | 0.80 |
+| 1 | 3 | 5 | 9.17 | 0.94 | 0.98 |
+| The same, with the final code | | | 10.7 | 0.45 | 0.60 |
+| 189 | 1 | 2 | 0.25 | 0.67 | 1.72 |
+| 189 | 3 | 2 | 0.13 | 0.24 | 1.16 |
+| 1 | 1 | 2 | 5.07 | 1.08 | 1.42 |
+| 1 | 3 | 2 | 1.73 | 1.18 | 0.68 |
+| The same, with the final code | | | 0.70 | 0.87 | 1.21 |
+
+The other rows had a smallest window of four images, and some a prototype of the client's limit. Those of 189 files on two cores count fewer than ten batches
+in the burst. A ratio exceeds 1 because each image of a backlog is processed at one site. The longer run that had shown the collapse now publishes 0.68 a second in its
+burst, 0.56 and then 1.00, at a capacity of 0.68.
+
+Two things stand in the way. While the summit takes five times the load, it and the clients use 0.7 of about 1.7 cores that idle nodes leave. And **an image
+that is pulled seems to cost more than one that is pushed.** In the better run of single files, the clients uploaded little faster than the cluster published, and most
+images were probably pushed. In the worse one `base` received manifests at 8.4 a second, and files at 4 to 8. A pull adds a share query, a request and look-ups at each
+site, and two round trips to an image's time in a small window. Granting credits without a share query is the next thing to try.
+
+## Where the time goes
+
+One burst of 28 images of 189 files in 15 s, with three ledgers a site on five cores. That is the size of this run, and far below the target's load.
+
+It took 45 s. The limit is about 15.5 s, which is the last readout: writing and syncing each file at four sites takes 0.44 ms of CPU time, or 2 s of five cores in all.
+
+| Seconds from the first readout until | Half of the images | 90% | The last |
+| --- | --- | --- | --- |
+| Sealed at the summit | 13.1 | 25.9 | 27.3 |
+| Held at `base` | 27.9 | 38.3 | 40.9 |
+| Held at `archive` | 28.9 | 38.8 | 41.6 |
+| Processed at one site | 32.5 | 42.6 | 44.7 |
+| Committed | 32.8 | 43.0 | 45.2 |
+| At the subscriber | 32.9 | 43.0 | 45.2 |
+
+An image's median latency was 24 s, and its longest 30 s. Up to the 90%, the cores spent 81% of their time in user code, 16% in system calls for sockets and files, 1.5% in
+network interrupts, 0.2% waiting for the disk and 0.7% idle. Relays used 2.1 cores, ledgers 1.5, workers 0.6, and gateways and clients 0.3. The last images were the last that
+were read out, and waited for the others, so there is no tail. The machines were busy, and each needs less to do: most of the ledgers' time does not depend on the load.
+
+## Other runs
+
+The audit's phases `burst` and `burst-with-faults` passed every check once on five cores, with 76 images and one ledger a site. The scenario `burst` on five cores delivered
+and archived all 240 images correctly, and **failed P4**: 28 were late, by up to 9 s. It has not run on more cores, and neither has the audit on eight.
