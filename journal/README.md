@@ -24,9 +24,11 @@
 - [Worker processes, threads or several relays](decisions/data-path-designs.md)
 - [An image is its declaration](decisions/declarations.md)
 - [Defocused frames, wide references and sensitivity](decisions/defocused-frames.md)
+- [Delivery times are recorded (K81, K137, K397)](decisions/delivery-records.md)
 - [Design review](decisions/design-review.md)
 - [Independent review of the encrypted streams](decisions/encrypted-streams-review.md)
 - [Encrypted data streams in threads](decisions/encrypted-streams.md)
+- [The watcher takes each file's exposure from the file](decisions/exposure-keys.md)
 - [Which HDUs are searched, how they are numbered, and what a crash costs](decisions/extension-selection.md)
 - [Extra faults in the simulator and the audit](decisions/extra-faults.md)
 - [A plug-in's own fields](decisions/extra-fields.md)
@@ -34,6 +36,7 @@
 - [Fan-out to 5,000 subscribers](decisions/fan-out.md)
 - [A costly subscriber delays only itself](decisions/filter-cost.md)
 - [The first start on a small machine](decisions/first-start.md)
+- [Flags, calibrated fluxes and footprints (K399, K400)](decisions/footprints.md)
 - [Fields whose sources are galaxies](decisions/galaxy-profiles.md)
 - [Process metrics of a gateway with several workers](decisions/gateway-process-metrics.md)
 - [Goodput against other movers, and TCP against paced UDP](decisions/goodput-peers.md)
@@ -47,14 +50,17 @@
 - [Keeping a replaced host out](decisions/host-replacement.md)
 - [The ingest client](decisions/ingest-client.md)
 - [Instrument keywords](decisions/instrument-keywords.md)
+- [Several instruments on one cluster (K381, K382)](decisions/instruments.md)
 - [A relay crashed after an interrupted upload](decisions/interrupted-upload-crash.md)
 - [Which Kafka errors end the export](decisions/kafka-errors.md)
 - [Lateness is judged where the batch arrives](decisions/late-at-the-subscriber.md)
 - [Moving clients between ledger replicas](decisions/ledger-failover-in-clients.md)
 - [Memory and descriptors of ledgers and gateways](decisions/ledger-memory.md)
 - [Link emulator](decisions/link-emulator.md)
+- [Input that lossy compression has made ambiguous (K95, K239, K322, K375)](decisions/lossy-input.md)
 - [Five kinds of manifest, and a ledger without a shared state object](decisions/manifest-kinds.md)
 - [Memory growth through a night](decisions/memory-growth.md)
+- [Requests name a submission, and "saved" lists bytes](decisions/named-submissions.md)
 - [A bucket as a site's copy](decisions/object-store.md)
 - [Removing OpenCV](decisions/opencv.md)
 - [Trying the pipeline on files that it was not tuned on](decisions/other-real-files.md)
@@ -106,6 +112,7 @@
 - [Tokens that work in a partition and can be revoked](decisions/subscriber-tokens.md)
 - [The subtraction as its own package](decisions/subtraction-package.md)
 - [The summit's streams, space and memory](decisions/summit-budgets.md)
+- [A summit host that returns to a snapshot](decisions/summit-rollback.md)
 - [One mechanism for alerts that a batch lacks](decisions/supplementary-images.md)
 - [Making BBR deliver a burst](decisions/transport-congestion.md)
 - [Detecting link failures](decisions/transport-failure-detection.md)
@@ -116,6 +123,7 @@
 - [Streams, chunks and processes](decisions/transport-streams.md)
 - [Alarms that stay true](decisions/true-alarms.md)
 - [A batch does not wait for a dead summit host](decisions/unreachable-files.md)
+- [One variance model for the subtraction](decisions/variance-model.md)
 - [Recovery, quarantine and the release of registers](decisions/voter-recovery.md)
 - [Detecting a hung node](decisions/watchdog.md)
 - [What makes two watched files the same exposure](decisions/watcher-identity.md)
@@ -179,6 +187,8 @@
 - [K316: A subscriber stayed at a cut-off gateway while `base` published](bugs/delivery/k316-subscriber-stays-at-a-cut-off-gateway.md)
 - [K334: `fetch` asked for a retry when every file was abandoned](bugs/delivery/k334-fetch-without-files.md)
 - [K356: A gateway kept a wrong `late` flag after it had received the camera's clock](bugs/delivery/k356-cached-age-without-clock-sample.md)
+- [K392, K393: an incomplete answer looked like a success](bugs/delivery/k392-incomplete-answers.md)
+- [K394, K395, K396: cursor files, Kafka envelopes and proxies](bugs/delivery/k394-subscriber-state-and-proxies.md)
 
 ## bugs/ingest
 
@@ -233,8 +243,10 @@
 - [K348: a rival image could not abandon a lost file](bugs/ingest/k348-lost-file-of-a-rival.md)
 - [K354: a coordinator was told "saved" for a declared file that was never uploaded](bugs/ingest/k354-declared-file-at-a-stale-ledger.md)
 - [K362: A wait after a submission that could not read its files was told "saved"](bugs/ingest/k362-wait-after-unreadable-files.md)
-- [K371: A coordinator is told "saved" after the summit has lost an abandoned file that had arrived (open)](bugs/ingest/k371-lost-upload-of-an-abandoned-file.md)
-- [K377: A fresh image's ingest is slow again behind 1,000 waiting images (open)](bugs/ingest/k377-fresh-ingest-behind-waiting-images.md)
+- [K371: A coordinator is told "saved" after the summit has lost an abandoned file that had arrived](bugs/ingest/k371-lost-upload-of-an-abandoned-file.md)
+- [K377: A fresh image's ingest is slow again behind 1,000 waiting images](bugs/ingest/k377-fresh-ingest-behind-waiting-images.md)
+- [K378, K379: the client trusted an ID once it had forgotten its own files](bugs/ingest/k378-client-forgot-its-files.md)
+- [K385: an overdue image became "on time" when `polaris ingest` delivered it](bugs/ingest/k385-overdue-image-became-on-time.md)
 
 ## bugs/operations
 
@@ -280,6 +292,7 @@
 - [K291: `PolarisPublicationStalled` fired throughout an ocean outage](bugs/operations/k291-false-publication-stalled-alert.md)
 - [K298: A reader could not fetch from a bucket that was newer than the reader's bundle](bugs/operations/k298-reader-bundle-predates-a-bucket.md)
 - [K369: The cluster was healthy while a processing site could not vote](bugs/operations/k369-abstaining-ledger-is-healthy.md)
+- [K398: status and the dashboard did not say which image was affected](bugs/operations/k398-affected-images.md)
 
 ## bugs/references
 
@@ -304,7 +317,7 @@
 - [K206: `reference add` ignored a corrected field or band](bugs/references/k206-relabeled-reference.md)
 - [K349: A disk read error was committed as a defect of the FITS file](bugs/references/k349-read-error-fails-detectors.md)
 - [K351: Files pair with another detector's reference after a change of `keywords.detector`](bugs/references/k351-detector-keyword-change.md)
-- [K353: `reprocess` could not pair an image from before `keywords.detector` was set (partly open)](bugs/references/k353-reprocess-before-keywords.md)
+- [K353: `reprocess` could not pair an image from before `keywords.detector` was set](bugs/references/k353-reprocess-before-keywords.md)
 
 ## bugs/storage
 
@@ -364,6 +377,8 @@
 - [K350: A relay crashed on a closed database](bugs/storage/k350-closed-database.md)
 - [K358: an image with a file named " .." never reached MinIO](bugs/storage/k358-dot-names-never-reach-minio.md)
 - [K372: A site with a bucket released nothing for an arriving file that did not fit](bugs/storage/k372-no-release-for-an-arriving-file.md)
+- [K388, K389: a proxy's reply or a throttle condemned intact objects](bugs/storage/k388-proxies-condemn-objects.md)
+- [K391: a summit without free inodes evicted nothing](bugs/storage/k391-no-free-inodes.md)
 
 ## bugs/subtraction
 
@@ -375,7 +390,7 @@
 - [K98: Time cards were ignored or contradicted without a problem entry](bugs/subtraction/k98-time-cards.md)
 - [K100: Three values were wrong, with only a warning](bugs/subtraction/k100-wrong-with-a-warning.md)
 - [K101: A plug-in's alert had no cutouts](bugs/subtraction/k101-cutouts-without-registration.md)
-- [K103: `builtin-1` gives some false alerts and biased fluxes (open)](bugs/subtraction/k103-subtraction-limits.md)
+- [K103: `builtin-1` gives some false alerts and biased fluxes](bugs/subtraction/k103-subtraction-limits.md)
 - [K104: Unsigned PLIO images decoded 32,768 too high](bugs/subtraction/k104-unsigned-plio.md)
 - [K105: Half of an image was silently not searched](bugs/subtraction/k105-partly-searched-image.md)
 - [K106: A zero point per second was corrected twice](bugs/subtraction/k106-count-rate-unit.md)
@@ -396,24 +411,25 @@
 - [K259: Masking failed on an image with replicated pixels](bugs/subtraction/k259-replicated-pixels-crash-masking.md)
 - [K286: Undersampled, shifted stars gave false alerts](bugs/subtraction/k286-undersampled-shifted-stars.md)
 - [K287: Faint stars biased magnitudes and fluxes](bugs/subtraction/k287-faint-stars-bias-magnitudes.md)
-- [K288: Stars with wings got a false warning about their fluxes (open)](bugs/subtraction/k288-false-flux-warning.md)
+- [K288: Stars with wings got a false warning about their fluxes](bugs/subtraction/k288-false-flux-warning.md)
 - [K289: Wide rings without paired sources were subtracted unregistered](bugs/subtraction/k289-wide-rings-unregistered.md)
 - [K300: Transients in a star cluster were missed](bugs/subtraction/k300-cluster-transients-missed.md)
 - [K301: Dim sky beside padding was masked](bugs/subtraction/k301-dim-sky-beside-padding.md)
 - [K302: A bright star's change was missed if the other stars were faint](bugs/subtraction/k302-bright-variable-among-faint-stars.md)
 - [K309: A transient on a galaxy was missed among undersampled stars](bugs/subtraction/k309-transient-on-galaxy-undersampled.md)
 - [K315: Wrong fluxes in a nebula had no warning](bugs/subtraction/k315-nebula-flux-warning-lost.md)
-- [K321: Transients in a nebula were missed (partly open)](bugs/subtraction/k321-transients-in-a-nebula.md)
-- [K322: HCOMPRESS with a scale turned undefined pixels into false alerts (partly open)](bugs/subtraction/k322-hcompress-undefined-pixels.md)
+- [K321: Transients in a nebula were missed](bugs/subtraction/k321-transients-in-a-nebula.md)
+- [K322: HCOMPRESS with a scale turned undefined pixels into false alerts](bugs/subtraction/k322-hcompress-undefined-pixels.md)
 - [K323: A sky of few counts gave false alerts](bugs/subtraction/k323-sky-of-few-counts.md)
-- [K324: Seeing that varied over a frame biased fluxes (partly open)](bugs/subtraction/k324-varying-seeing.md)
+- [K324: Seeing that varied over a frame biased fluxes](bugs/subtraction/k324-varying-seeing.md)
 - [K325: The tolerance of undersampled stars hid transients on galaxies](bugs/subtraction/k325-galaxy-among-undersampled-stars.md)
 - [K326: Scattered undefined pixels biased fluxes](bugs/subtraction/k326-scattered-undefined-pixels.md)
 - [K352: `builtin-1` raised IndexError for a match without overlap](bugs/subtraction/k352-match-without-overlap.md)
-- [K359: A transient on a galaxy was missed among faint stars (partly open)](bugs/subtraction/k359-transient-on-galaxy-among-faint-stars.md)
+- [K359: A transient on a galaxy was missed among faint stars](bugs/subtraction/k359-transient-on-galaxy-among-faint-stars.md)
 - [K373: A faint sky near the `BLANK` value was masked](bugs/subtraction/k373-sky-near-blank-masked.md)
 - [K374: Scattered undefined pixels gave too high fluxes among galaxies](bugs/subtraction/k374-undefined-pixels-exclude-stars.md)
-- [K375: The darker part of a floating-point HCOMPRESS tile is masked (open)](bugs/subtraction/k375-darker-part-of-a-tile-masked.md)
+- [K375: The darker part of a floating-point HCOMPRESS tile is masked](bugs/subtraction/k375-darker-part-of-a-tile-masked.md)
+- [K386, K387: A plug-in changed a stored file, and its children outlived its timeout](bugs/subtraction/k386-plug-in-isolation.md)
 
 ## bugs/tests
 
@@ -516,6 +532,7 @@
 - [K368: A stopped watcher's scan could write the journal after the next watcher had read it](bugs/watcher/k368-scan-outlives-the-journal-lock.md)
 - [K370: A sidecar that followed a slow write by over 10 s missed its image (partly open)](bugs/watcher/k370-sidecar-after-a-slow-write.md)
 - [K376: An undated dead detector is split from its image if the reference has another suffix (open)](bugs/watcher/k376-undated-dead-detector-with-another-suffix.md)
+- [K380, K383, K384: preallocated files, silent watchers and touched files](bugs/watcher/k380-k383-k384-completion-and-silence.md)
 
 ## bugs/watchlists
 
