@@ -7,8 +7,6 @@ import pytest
 
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.model.ranges import EMPTY_RANGES
-from polaris_relay.model.sequence import EMPTY_SEQUENCES
-from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.protocol.custody_messages import (
     CustodyQuery,
     CustodySignal,
@@ -19,6 +17,7 @@ from polaris_relay.protocol.custody_messages import (
 )
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.simulation.relay_store import MemoryFileStore, RelayDisk
 from tests.storage.samples import SampleFile
 
 TICK_COUNT = 40
@@ -27,9 +26,7 @@ TICK_COUNT = 40
 def create_sending_relay(site, urgency):
     """Return a relay that has one file ready for the first relay of `site`."""
     outbox, file, peer = Outbox(), SampleFile().key, f"{site}-relay-0"
-    store = SimpleNamespace(
-        manifests=EMPTY_SEQUENCES, claims=NO_CLAIMS, faults=(), free_bytes=10**9, capacity_bytes=10**9
-    )
+    store = MemoryFileStore(RelayDisk(), lambda file: None)
     config = plan_cluster(ClusterOptions()).config
     core = RelayCore(config, "base-relay-0", store, [], outbox, random.Random(0))
     core.handle_view(NetworkView(frozenset([peer])), 0.0)

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ObjectStoreConfig
-from polaris_relay.ledger.eviction import EVICTION_SPACE_MULTIPLE
 from polaris_relay.ledger.object_store.offloading import Offloader
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
@@ -22,11 +21,12 @@ from polaris_relay.protocol.object_store_messages import (
     RestoreRequest,
     format_bucket_id,
 )
-from polaris_relay.storage.space import get_reserved_bytes
+from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, get_reserved_bytes
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_orphans import retake_exposure
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links, save_images
 from tests.simulation.test_small_disks import (
     FILE_SIZES,
@@ -34,7 +34,6 @@ from tests.simulation.test_small_disks import (
     create_cluster,
     delete_files,
     limit_capacity,
-    retake_exposure,
 )
 
 
@@ -64,6 +63,7 @@ def create_bucket_cluster(monkeypatch):
         def serve_requests():
             contents, now = ledger.machine.bucket, cluster.scheduler.now
             contents.record_contact(now)
+            contents.is_listed = True
             contents.update_records(RecordKind.MANIFEST, contents.uploaded, EMPTY_SEQUENCES)
             contents.uploaded = EMPTY_SEQUENCES
             while requests.withheld:

@@ -10,7 +10,6 @@ from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.ledger.health_facts import find_space_shortage
 from polaris_relay.ledger.status import get_object_status
-from polaris_relay.ledger.verification import SCRUB_PASS_INTERVAL_S
 from polaris_relay.model.api import Abandonment
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.manifest import Exposure
@@ -28,7 +27,6 @@ from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scop
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_declarations import declare_again
-from tests.simulation.test_own_files import NAMES, create_host, create_rival, upload_once
 from tests.simulation.test_repair import OCEAN_LINKS, cut_links, save_images
 from tests.simulation.test_replicated_custody import record_messages
 
@@ -463,93 +461,6 @@ def test_full_summit_does_not_count_the_lost_files_of_an_unsaved_image_as_evicte
     ledger = cluster.ledgers[SUMMIT].machine
     assert not ledger.inventories.is_saved(*ledger.manifests.list_sequences(partial.key))
     assert not ledger.holdings.evicted
-
-
-def retake_exposure(cluster, site):
-    """Return the files of an exposure with one upload, and those of the retake that has won its ID."""
-    aborted = cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000))
-    upload_once(cluster, create_host(cluster, aborted, -15, camera_id="camera"), stalled=NAMES[1:])
-    retake = upload_once(cluster, create_host(cluster, create_rival(aborted), 0, camera_id="camera"))
-    cluster.scheduler.advance_clock(5.0)
-    assert count_files(cluster, site, retake.files.values()) == len(NAMES)
-    assert count_files(cluster, site, aborted.files.values()) == 1
-    return aborted.files.values(), retake.files.values()
-
-
-@pytest.mark.parametrize("site", ["summit", "base"])
-def test_eviction_deletes_the_files_of_a_submission_that_lost_the_id(site):
-    cluster = create_cluster()
-    aborted_files, retake_files = retake_exposure(cluster, site)
-    limit_capacity(cluster, site, 0)
-    cluster.wait_until(lambda: not count_files(cluster, site, retake_files), "the eviction")
-    assert not count_files(cluster, site, aborted_files)
-
-
-@pytest.mark.parametrize(
-    ("site", "lacking_sites", "relay_count"),
-    [("summit", ["base", "main", "archive"], 1), ("base", ["main", "archive"], 3)],
-)
-def test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted(site, lacking_sites, relay_count):
-    cluster = create_cluster(relay_count)
-    aborted_files, retake_files = retake_exposure(cluster, site)
-    for lacking_site in lacking_sites:
-        delete_files(cluster, lacking_site, aborted_files)
-    limit_capacity(cluster, site, 0)
-    cluster.wait_until(lambda: not count_files(cluster, site, retake_files), "the eviction")
-    assert count_files(cluster, site, aborted_files) == 1
-    cluster.restart_ledger(f"{site}-ledger")
-    cluster.wait_until(lambda: not count_files(cluster, site, aborted_files), "the second eviction", 40.0)
-    assert sum(count_files(cluster, lacking_site, aborted_files) for lacking_site in lacking_sites) >= 2
-    cluster.scheduler.advance_clock(5.0)
-    requests = cluster.network.add_filter(VerificationRequest, FileRequest, ReleaseFiles)
-    cluster.scheduler.advance_clock(10.0)
-    assert not requests.withheld
-
-
-@pytest.mark.parametrize("ledger_count", [1, 3], ids=["lost ledger disk", "other active ledger"])
-def test_scrubber_finds_the_file_without_a_manifest_that_a_ledger_has_no_record_of(ledger_count):
-    options = SimulationOptions(Scope.SYSTEM, 1, 0, {"base": ledger_count}, tick_interval_s=0.2)
-    cluster = ScriptedCluster(options)
-    aborted_files, retake_files = retake_exposure(cluster, "base")
-    delete_files(cluster, "archive", aborted_files)
-    limit_capacity(cluster, "base", 0)
-    cluster.wait_until(lambda: not count_files(cluster, "base", retake_files), "the eviction")
-    assert count_files(cluster, "base", aborted_files)
-    if ledger_count == 1:
-        cluster.lose_disk(BASE)
-    else:
-        cluster.ledgers[BASE].crash_process()
-    timeout_s = 2 * SCRUB_PASS_INTERVAL_S + 20.0  # The first pass begins after two intervals.
-    cluster.wait_until(lambda: not count_files(cluster, "base", aborted_files), "the eviction", timeout_s)
-
-
-@pytest.mark.parametrize(
-    "is_retaken",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K224: no ledger knows of the file"
-            ),
-        ),
-    ],
-)
-def test_full_base_evicts_a_file_of_which_it_has_no_record(is_retaken):
-    cluster = create_cluster()
-    aborted = cluster.camera.create_submission(file_sizes=dict.fromkeys(NAMES, 1000))
-    aborted_files = upload_once(cluster, aborted, stalled=NAMES[1:]).files.values()
-    cluster.scheduler.advance_clock(3.0)
-    cluster.relays["summit-relay-0"].replace_disk(None)
-    cluster.relays["summit-relay-0"].start_process()
-    cluster.lose_disk(SUMMIT)
-    if is_retaken:
-        cluster.camera.submit_until_finished(retake := create_rival(aborted))
-        cluster.wait_until(lambda: retake.is_finished, "the retake")
-    assert count_files(cluster, "base", aborted_files)
-    limit_capacity(cluster, "base", 0)
-    cluster.scheduler.advance_clock(20.0)
-    assert not count_files(cluster, "base", aborted_files)
 
 
 def test_stored_images_are_not_recorded_as_evicted_after_a_catalog_loss():

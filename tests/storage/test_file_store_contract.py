@@ -210,5 +210,5 @@ async def test_confirmation_writes_a_transit_copy_to_disk_once_there_is_space(ba
     await backend.store.delete_files([sample.key for sample in SAMPLES[:2]], EMPTY_SEQUENCES)
     assert (await backend.store.confirm_share(manifest, False, {})).held == [0]
     await backend.restart_store()
-    expected = Share([0], [], unlisted_files=tuple(sample.key for sample in SAMPLES[2:4]))
-    assert await backend.store.confirm_share(manifest, True, {}) == expected
+    assert await backend.store.confirm_share(manifest, True, {}) == Share([0], [])
+    assert backend.store.take_unlisted_files() == {manifest.object_key: [item.key for item in SAMPLES[2:4]]}

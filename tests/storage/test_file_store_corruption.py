@@ -418,16 +418,16 @@ async def test_unreadable_file_is_not_claimed_until_a_read_succeeds(open_store, 
     assert await store.confirm_share(manifest, False, {}) == Share([0, 1, 2], [])
 
 
-async def test_verification_names_the_intact_files_that_no_manifest_lists(open_store):
+async def test_store_names_the_files_that_no_confirmed_manifest_lists(open_store):
     store = await open_store()
     samples, manifest = await store_image(store)
     content = bytes(1000)
-    intact, corrupt = (replace(item.key, size=1000, digest=blake3(content).digest()) for item in samples[:2])
-    assert await store.write_files([(intact, content), (corrupt, content)]) == [None, None]
-    flip_bit(await store.get_path(corrupt), 10)
-    assert (await store.confirm_share(manifest, False, {})).unlisted_files == (intact, corrupt)
-    assert await store.confirm_share(manifest, True, {}) == Share([0, 1, 2], [], unlisted_files=(intact,))
-    assert list_claimed_indexes(store, manifest) == [0, 1, 2]
+    version = replace(samples[0].key, size=1000, digest=blake3(content).digest())
+    unsealed = replace(version, object_key=replace(version.object_key, object_id="unsealed"))
+    assert await store.write_files([(version, content), (unsealed, content)]) == [None, None]
+    assert await store.confirm_share(manifest, False, {}) == Share([0, 1, 2], [])
+    store._maintenance.run_cycle()
+    assert store.take_unlisted_files() == {version.object_key: [version], unsealed.object_key: [unsealed]}
 
 
 @pytest.mark.parametrize("is_already_detected", [False, True])

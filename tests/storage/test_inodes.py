@@ -7,9 +7,8 @@ import pytest
 
 from polaris_relay.deployment.doctor.host_checks import check_disk
 from polaris_relay.deployment.doctor.results import Severity
-from polaris_relay.ledger.holdings import EVICTION_SPACE_MULTIPLE
 from polaris_relay.storage.files.disk_space import DiskSpace
-from polaris_relay.storage.space import get_reserved_bytes
+from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, get_reserved_bytes
 
 BLOCK_BYTES, BLOCK_COUNT = 4096, 250_000
 

@@ -54,6 +54,7 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     custody.ManifestDelivery: Sender.LEDGER | Sender.RELAY,
     custody.VerificationRequest: Sender.REMOTE_LEDGER,
     custody.VerificationReply: Sender.REMOTE_LEDGER,
+    custody.OrphanQuery: Sender.RELAY,
     object_store.BucketRequest: Sender.LOCAL_LEDGER,
     object_store.BucketReply: Sender.LOCAL_RELAY,
     object_store.BucketFault: Sender.LOCAL_RELAY,

@@ -20,12 +20,7 @@ from operator import and_
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.eviction import EVICTING_ROLES, REQUIRED_COPY_COUNT
-from polaris_relay.ledger.holdings import (
-    BULK_SPACE_MULTIPLE,
-    EVICTION_SPACE_MULTIPLE,
-    REFILL_SPACE_MULTIPLE,
-    SiteHoldings,
-)
+from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
@@ -40,6 +35,7 @@ from polaris_relay.model.shares import group_by_count, join_sequences
 from polaris_relay.protocol.custody_messages import FileRequest, Urgency
 from polaris_relay.protocol.network import NetworkView
 from polaris_relay.protocol.object_store_messages import RestoreRequest
+from polaris_relay.storage.space import BULK_SPACE_MULTIPLE, EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE
 
 WINDOW_OBJECTS = 128
 WINDOW_FILES = 6000

@@ -29,6 +29,7 @@ from polaris_relay.ledger.manifest_sync import ManifestSync
 from polaris_relay.ledger.migration import Migration, delete_obsolete_state
 from polaris_relay.ledger.milestones import Milestones
 from polaris_relay.ledger.object_store.contents import BucketContents
+from polaris_relay.ledger.orphans import OrphanClassifier
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.ledger.overdue_images import OverdueImageFinder
 from polaris_relay.ledger.readout_records import ReadoutRecords
@@ -61,6 +62,7 @@ from polaris_relay.protocol.custody_messages import (
     ManifestDelivery,
     ManifestList,
     ManifestRequest,
+    OrphanQuery,
     ProcessResults,
 )
 from polaris_relay.protocol.ingest_messages import UploadReport
@@ -166,6 +168,7 @@ class LedgerCore:
                 self.sequences,
                 self.publisher.is_token_issuer,
             )
+        self._orphans = OrphanClassifier(context, manifests, holdings, bucket, self.ingest)
         self._migration = Migration(context, manifests, holdings, contents, self.ingest)
 
         # Alerts.
@@ -230,6 +233,8 @@ class LedgerCore:
                 self.publisher.handle_files_stored({file.object_key for file in files})
             case ComparisonReply() as reply if self.supplements is not None:
                 self.supplements.comparer.handle_reply(reply)
+            case OrphanQuery() as query:
+                self._orphans.handle_query(source, query, now)
             case ManifestRequest() as request:
                 self._manifest_sync.handle_request(source, request, now)
             case ManifestDelivery() as delivery:

@@ -190,7 +190,4 @@ class Custodian:
         self, ledger: str, request_id: int, verification: Verification, now: float
     ) -> None:
         self._running_request_ids.remove(request_id)
-        reply = VerificationReply(
-            request_id, verification.verified, tuple(sorted(verification.unlisted_files))
-        )
-        self._context.outbox.send(ledger, reply)
+        self._context.outbox.send(ledger, VerificationReply(request_id, verification.verified))

@@ -65,8 +65,6 @@ class DurableSets:
     """The objects to which COPY_LIMIT applies. The others were stored by a release without second copies."""
     remote_receipts = _DurableSet("remote-receipts")
     """At the summit, the objects that the primary site or an archive has last listed."""
-    with_unlisted_files = _DurableSet("with-unlisted-files")
-    """The manifests whose last share query has found a file of their object that no manifest lists."""
     unscrubbed = _DurableSet("unscrubbed")
     unscrubbed_during_absence = _DurableSet("unscrubbed-during-absence")
     """The rest of the pass that runs in place of `unscrubbed` while a relay is absent."""

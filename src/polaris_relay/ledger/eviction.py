@@ -11,9 +11,6 @@ An image of which the site has no file, as after a disk replacement, could only 
 recorded as evicted without being fetched. That deletes nothing, so the receipts of two other sites suffice.
 The record follows a share query that has found no file, because a relay without a catalog claims none.
 
-The files of an aborted exposure are in no manifest, so no site fetches them. They are released under the same
-invariant. If two other sites lack them, the evicting site has them sent there, and evicts the image again.
-
 Each round carries its own evidence, so replicas that evict at the same time can only free more space than
 was needed. A round expires on this ledger's clock and its release on the relay's, so a replica that resumes
 after a pause deletes nothing on old evidence.
@@ -29,24 +26,22 @@ from operator import and_
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.holdings import EVICTION_SPACE_MULTIPLE, SiteHoldings
+from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
-from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import (
     EvictionNotice,
-    FileRequest,
     ReleaseFiles,
-    Urgency,
     VerificationReply,
     VerificationRequest,
 )
-from polaris_relay.transport.routing import find_tree_path
+from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE
 
 logger = logging.getLogger(__name__)
 
@@ -83,8 +78,6 @@ class _Round:
     pending_ledgers: dict[str, str]
     """The ledger that was asked at each site that has not replied."""
     verified: list[SequenceSet] = field(default_factory=list)
-    unlisted_holders: dict[FileKey, set[str]] = field(default_factory=dict)
-    """The sites that have verified each file that they know no manifest of."""
 
 
 @dataclass
@@ -92,8 +85,6 @@ class _Release:
     manifest: Manifest
     sequences: SequenceSet
     """All manifests of the image that were verified."""
-    unlisted_holders: dict[FileKey, set[str]]
-    """See `_Round.unlisted_holders`."""
     inventory_version: int
     """The first version of this ledger's inventory without the receipts."""
     query_time: float
@@ -182,8 +173,6 @@ class Evictor:
             return
         del current.pending_ledgers[site]
         current.verified.append(reply.verified)
-        for file in reply.unlisted_files:
-            current.unlisted_holders.setdefault(file, set()).add(site)
         for key, sequences in list(current.images.items()):
             if sum(not sequences - verified for verified in current.verified) >= REQUIRED_COPY_COUNT:
                 del current.images[key]
@@ -192,9 +181,8 @@ class Evictor:
                     self._update_withdrawn()
                     version = self._inventories.version + 1
                     deadline = current.deadline + WITHDRAWAL_DELAY_S + self._inventories.timeout_s
-                    holders = current.unlisted_holders
                     self._pending_releases.append(
-                        _Release(manifest, sequences, holders, version, now + WITHDRAWAL_DELAY_S, deadline)
+                        _Release(manifest, sequences, version, now + WITHDRAWAL_DELAY_S, deadline)
                     )
         if not current.pending_ledgers or not current.images:
             self._finish_round(current, now)
@@ -301,9 +289,7 @@ class Evictor:
         """Return the manifests of as many of the oldest images as the fullest relay needs to release."""
         holdings = self._holdings
         candidates = (evictable & holdings.stored) - self._deferred
-        remains = self._context.sets.with_unlisted_files & evictable & (holdings.evicted | holdings.offloaded)
-        remains -= holdings.stored | self._deferred
-        if self._deferred and (not (candidates or remains) or now >= self._retry_time):
+        if self._deferred and (not candidates or now >= self._retry_time):
             self._deferred, self._next_round_time = EMPTY_SEQUENCES, now + ROUND_INTERVAL_S
             return {}
         needed_bytes = min(
@@ -324,12 +310,6 @@ class Evictor:
             elif manifest.object_key not in selected:
                 selected[manifest.object_key] = _collect_sequences(released)
                 needed_bytes -= sum(file.size for file in {e.file for item in released for e in item.entries})
-        # Only one joins a round, and its size does not count, so files that no site accepts delay no image.
-        for manifest in filter(None, map(self._manifests.get_manifest, itertools.islice(remains, 1))):
-            if released := self._list_released_manifests(manifest.object_key, evictable):
-                selected.setdefault(manifest.object_key, _collect_sequences(released))
-            else:
-                self._defer_manifests(_collect_sequences([manifest]), now)
         return selected
 
     def _defer_manifests(self, sequences: SequenceSet, now: float) -> None:
@@ -360,7 +340,6 @@ class Evictor:
         # A relay obeys one release for each query, so that release has the files of the other manifests too.
         others = [other for other in released if other.entries and other.sequence != manifest.sequence]
         other_files = [entry.file for other in others for entry in other.entries]
-        other_files += self._select_unlisted_files(release, result, now)
         is_eviction = bool(verified & self._holdings.stored) or bool(verified - self._holdings.offloaded)
         for relay, indexes in result.shares.items():
             if others and is_eviction:
@@ -369,40 +348,3 @@ class Evictor:
             self._context.outbox.send(relay, ReleaseFiles(files, result.query_id, is_eviction))
             for item in (manifest, *others):
                 self._holdings.record_eviction(relay, item.sequence, now)
-
-    def _select_unlisted_files(
-        self, release: _Release, result: ShareQueryResult, now: float
-    ) -> list[FileKey]:
-        """Return the unlisted files that two other sites have verified, and have the others sent there."""
-        key, holders = result.manifest.object_key, release.unlisted_holders
-        listed = {entry.file for item in self._manifests.list_manifests(key) for entry in item.entries}
-        # A relay that has lost its catalog may hold one that it does not name.
-        verified = {f for f in holders if f.object_key == key and len(holders[f]) >= REQUIRED_COPY_COUNT}
-        if any(reply.report.manifests - self._manifests.sequences for reply in result.replies.values()):
-            verified.clear()  # An unknown manifest may list them.
-        if remaining := result.unlisted_files - listed - verified:
-            self._defer_manifests(release.sequences, now)
-            age_s = self._context.timeline.estimate_manifest_age(result.manifest, now)
-            self._request_copies(sorted(remaining), holders, age_s)
-        else:
-            self._context.sets.with_unlisted_files -= release.sequences
-        return sorted(verified - listed)
-
-    def _request_copies(self, files: list[FileKey], holders: dict[FileKey, set[str]], age_s: float) -> None:
-        """Have each site on the way to a verifier pass `files` on. Each call moves them by one link."""
-        context = self._context
-        files_by_link: dict[tuple[str, str], dict[FileKey, None]] = {}
-        for verifier in self._list_verifiers():
-            path = find_tree_path(context.config, context.view.live_links, context.site, verifier) or []
-            for file in files:
-                for link in reversed(list(itertools.pairwise(path))):
-                    if link[1] in holders.get(file, ()):
-                        break
-                    files_by_link.setdefault(link, {})[file] = None
-        for (source, destination), missing in files_by_link.items():
-            absent_relays = self._inventories.get_inventory(destination).absent_relays
-            targets = [r for r in context.placement.list_relays(destination) if r not in absent_relays]
-            if targets:
-                request = FileRequest({context.rng.choice(targets): list(missing)}, Urgency.BACKLOG, age_s)
-                for relay in context.config.list_nodes(source, NodeRole.RELAY):
-                    context.outbox.send(relay, request, Urgency.BACKLOG.request_priority)

@@ -4,12 +4,11 @@ import itertools
 
 from polaris_relay.ledger.acquisition import Acquisition
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.ledger.holdings import BULK_SPACE_MULTIPLE
 from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
-from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
+from polaris_relay.storage.space import BULK_SPACE_MULTIPLE, get_reserved_bytes, is_needed_for_alerts
 
 _MAX_NAMED_IMAGES = 5
 _STARTUP_GRACE_S = 10.0

@@ -30,10 +30,6 @@ from polaris_relay.protocol.network import NetworkView
 from polaris_relay.storage.space import get_reserved_bytes
 
 REQUEST_INTERVAL_S = 0.25
-BULK_SPACE_MULTIPLE = 1.25
-EVICTION_SPACE_MULTIPLE = 2.0
-REFILL_SPACE_MULTIPLE = 4.0
-"""Free space, in multiples of a relay's reserve, below which bulk stops, eviction runs and refill stops."""
 
 _RESTART_DEADLINE_SHARE = 1 / 6
 _MAX_EXAMINED_MANIFESTS = 32

@@ -1,7 +1,7 @@
 """Composes this site's inventory, and chooses the ledgers that receive it."""
 
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.holdings import BULK_SPACE_MULTIPLE, SiteHoldings
+from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.inventories import InventoryExchange
@@ -13,6 +13,7 @@ from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.custody_messages import Inventory
 from polaris_relay.protocol.object_store_messages import format_bucket_id
+from polaris_relay.storage.space import BULK_SPACE_MULTIPLE
 
 
 class InventoryPublisher:

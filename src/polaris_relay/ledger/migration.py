@@ -20,6 +20,7 @@ from polaris_relay.storage.catalog import Catalog
 _OBSOLETE_KEY_PREFIXES = (
     "lookup/",
     "set/lookup-indexed",
+    "set/with-unlisted-files",
     *("set/complete", "set/share/", "set/placed/", "count/", "generations/"),  # The receipts of 0.3.0.
     "set/examined-for-late-files",  # Release 0.4.0 overlooked some late files, so all are examined again.
 )

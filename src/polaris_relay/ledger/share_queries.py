@@ -16,7 +16,6 @@ from dataclasses import dataclass, field
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.shares import StorageFault
@@ -48,11 +47,6 @@ class ShareQueryResult:
     def shares(self) -> dict[str, list[int]]:
         """The indexes of the manifest entries that each relay holds."""
         return {relay: reply.held for relay, reply in self.replies.items()}
-
-    @property
-    def unlisted_files(self) -> set[FileKey]:
-        """The files of the object that a relay holds, and of which it knows no manifest."""
-        return set[FileKey]().union(*(reply.unlisted_files for reply in self.replies.values()))
 
     @property
     def missing_entries(self) -> list[FileEntry]:
@@ -135,7 +129,6 @@ class ShareQueryTracker:
                 del self._queries[query_id]
                 replies = {relay: query.replies[relay] for relay in reports}
                 result = ShareQueryResult(query.manifest, query_id, replies)
-                self._record_unlisted_files(result)
                 query.callback(result, now)
         running_counts = Counter(query.urgency for query in self._queries.values())
         for urgency, queued in self._queued.items():
@@ -163,13 +156,6 @@ class ShareQueryTracker:
         interval_s += self._context.lags.reply_lag_s
         reply_time, answered_send_time = self._reply_times.get(process[0], (-math.inf, -math.inf))
         return max(now - max(reply_time - send_time, 0.0), answered_send_time) >= send_time + interval_s
-
-    def _record_unlisted_files(self, result: ShareQueryResult) -> None:
-        sets, sequence = self._context.sets, result.manifest.sequence
-        if result.unlisted_files:
-            sets.with_unlisted_files = sets.with_unlisted_files.with_number(sequence)
-        elif self._holdings.has_no_pending_relays:
-            sets.with_unlisted_files = sets.with_unlisted_files.without_number(sequence)
 
     def _expire_reads(self, query_id: int, query: _Query, now: float) -> None:
         """Answer with a fault for each relay that keeps reporting, and whose disk hangs."""

@@ -18,7 +18,6 @@ from polaris_relay.ledger.object_store.requests import BucketRequestTracker
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.api import VerifyProblem, VerifyReport
-from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -49,8 +48,6 @@ class Verification:
     needs_one_copy: bool = False
     """Whether the object store is read only for files that the relays lack."""
     verified: SequenceSet = field(default_factory=SequenceSet)
-    unlisted_files: set[FileKey] = field(default_factory=set)
-    """Collected only with `needs_one_copy`."""
     running_count: int = 0
     file_count: int = 0
 
@@ -187,8 +184,6 @@ class Verifier:
         missing_names = sorted({e.file.name for e in result.missing_entries} - fault_names - {*corrupt_names})
         report.problems += _list_storage_problems(result)
         report.object_count += 1
-        if verification.needs_one_copy:
-            verification.unlisted_files.update(*(reply.unlisted_files for reply in replies))
         verification.file_count += len(manifest.entries)
         if corrupt_names:
             report.problems.append(VerifyProblem(str(manifest.object_key), "corrupt", corrupt_names))

@@ -11,7 +11,7 @@ from functools import reduce
 import msgspec
 from msgspec.structs import replace
 
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
@@ -135,7 +135,5 @@ class Share(msgspec.Struct, frozen=True):
     faults: tuple[StorageFault, ...] = ()
     missing: tuple[int, ...] = ()
     """Indexed files that this verification did not find on the disk."""
-    unlisted_files: tuple[FileKey, ...] = ()
-    """Files of the object that no confirmed manifest lists. A verification names only the intact ones."""
     lost: tuple[int, ...] = ()
     """Files that were found missing or corrupt before this verification, and have not been stored again."""

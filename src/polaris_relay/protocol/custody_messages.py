@@ -208,7 +208,6 @@ class ShareReply(Message, frozen=True):
     """The relay's state just after it confirmed the share."""
     faults: tuple[StorageFault, ...] = ()
     missing: tuple[int, ...] = ()
-    unlisted_files: tuple[FileKey, ...] = ()
     lost: tuple[int, ...] = ()
 
 
@@ -388,8 +387,23 @@ class VerificationRequest(Message, frozen=True):
 class VerificationReply(Message, frozen=True):
     request_id: int
     verified: SequenceSet
-    unlisted_files: tuple[FileKey, ...] = ()
-    """`Share.unlisted_files` of these objects."""
+
+
+ORPHAN_QUERY_TIMEOUT_S = 5.0
+
+
+class OrphanQuery(Message, frozen=True):
+    """Relay to every ledger of the cluster: which of these files belong to no manifest or submission?"""
+
+    query_id: int
+    files: list[FileKey]
+
+
+class OrphanReply(Message, frozen=True):
+    """A ledger that may lack a manifest or a submission of its site sends no reply."""
+
+    query_id: int
+    files: list[FileKey]
 
 
 class ComparisonRequest(Message, frozen=True):

@@ -141,6 +141,14 @@ class FileStore:
     def counters(self) -> dict[str, int]:
         return self._store.counters.values.copy()
 
+    def take_unlisted_files(self) -> dict[ObjectKey, list[FileKey]]:
+        """Return the files in no confirmed manifest, for each object that was examined since the last call.
+
+        Confirmations and the background audit examine objects, so every indexed one recurs. No I/O.
+        """
+        unlisted = self._store.unlisted_files
+        return {key: unlisted.pop(key) for key in list(unlisted)}
+
     async def write_chunk(self, chunk: Chunk, data: ChunkData, *, is_copy: bool = False) -> FileCustody:
         """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error.
 

@@ -2,6 +2,11 @@
 
 from polaris_relay.protocol.custody_messages import Urgency
 
+BULK_SPACE_MULTIPLE = 1.25
+EVICTION_SPACE_MULTIPLE = 2.0
+REFILL_SPACE_MULTIPLE = 4.0
+"""Free space, in multiples of a relay's reserve, below which bulk stops, eviction runs and refill stops."""
+
 _MAX_RESERVED_BYTES = 64 * 10**9
 """About ten real-size images."""
 

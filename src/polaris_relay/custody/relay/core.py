@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
+from polaris_relay.custody.relay.orphans import OrphanCollector
 from polaris_relay.custody.relay.sender import FileSender
 from polaris_relay.custody.relay.share_reporter import ShareReporter, StoreState
 from polaris_relay.custody.relay.slow_uploads import SlowUploadTracker
@@ -34,6 +35,7 @@ from polaris_relay.protocol.custody_messages import (
     ManifestList,
     ManifestListRequest,
     ManifestRequest,
+    OrphanReply,
     ProcessRequest,
     Refusal,
     ReleaseFiles,
@@ -41,6 +43,7 @@ from polaris_relay.protocol.custody_messages import (
     ShareQuery,
     Urgency,
 )
+from polaris_relay.protocol.ingest_messages import UploadQuery
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
 from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.storage.space import get_reserved_bytes
@@ -90,6 +93,7 @@ class RelayCore:
             outbox,
             self._instructions,
         )
+        self._orphans = OrphanCollector(config, store, self._reporter, outbox, rng)
         self.slow_uploads = SlowUploadTracker(config)
         self._live_ledgers: frozenset[str] = frozenset()
         self._unsent_signals: dict[str, list[FileCustody]] = {}
@@ -108,6 +112,7 @@ class RelayCore:
     ) -> None:
         """Start moving a file that the camera uploaded and that is now durable."""
         self._unreported_files[file] = None
+        self._orphans.record_use([file.object_key])
         order = SchedulingKey(urgency, readout_monotonic, forwarding.instrument)
         self._sender.push_upload(file, forwarding, order, now)
 
@@ -115,6 +120,7 @@ class RelayCore:
         self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float, now: float
     ) -> None:
         """Signal, forward and process. `custody` is the store's answer to the write of `chunk`."""
+        self._orphans.record_use([chunk.file.object_key])
         self._unsent_signals.setdefault(peer, []).append(custody)
         if custody.is_durable and custody.refusal is None:
             for other_peer in self._querying_peers.get(chunk.file, ()):
@@ -159,7 +165,10 @@ class RelayCore:
             case CustodySignal() as signal:
                 self._sender.handle_signal(envelope.source, signal, now)
             case CustodyQuery() as query:
+                self._orphans.record_use(file.object_key for file in query.files)
                 self._answer_query(envelope.source, query)
+            case OrphanReply() as reply:
+                self._orphans.handle_reply(envelope.source, reply, now)
             case FileRequest() as request:
                 self._sender.handle_request(request, envelope.sent_time)
             case ManifestListRequest(request_time):
@@ -187,6 +196,7 @@ class RelayCore:
         self._sender.handle_tick(now)
         self._reporter.slow_uploads = self.slow_uploads.list_oldest_uploads(now)
         self._reporter.handle_tick(now)
+        self._orphans.handle_tick(now)
 
     def get_query_order(self, key: ObjectKey, now: float) -> float:
         """Order store queries by readout for fresh images, and otherwise by arrival, so that none starves."""
@@ -245,7 +255,10 @@ class RelayCore:
                 self._urgencies.mark_resolved(object_key)
                 self._tasks.cancel_queued_tasks(object_key)
                 self._sender.handle_image_resolved(object_key)
+            case UploadQuery(object_key):
+                self._orphans.record_use([object_key])
             case ShareQuery() as query:
+                self._orphans.record_use([query.manifest.object_key])
                 self._reporter.handle_query(envelope.source, query, now)
             case ReportRequest() as report_request:
                 self._reporter.handle_report_request(envelope.source, report_request)

@@ -19,7 +19,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
-from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -59,6 +59,7 @@ class StoreState(Protocol):
     def free_bytes(self) -> int: ...
     @property
     def capacity_bytes(self) -> int: ...
+    def take_unlisted_files(self) -> dict[ObjectKey, list[FileKey]]: ...
 
 
 class _Query(NamedTuple):
@@ -104,6 +105,7 @@ class ShareReporter:
         self._retry_times: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
         """By query ID, the time from which a repeated query starts another confirmation."""
         self._latest_queries: FIFOCache[ObjectKey, _Query] = FIFOCache(MAX_TRACKED_QUERIES)
+        self._query_keys: FIFOCache[int, ObjectKey] = FIFOCache(MAX_TRACKED_QUERIES)
         self._running_deletions: dict[ObjectKey, _Deletion] = {}
 
     def handle_ledger_connected(self, ledger: str, now: float) -> None:
@@ -131,16 +133,29 @@ class ShareReporter:
             self._instructions.append(ConfirmShare(manifest, query.verify, candidates, callback))
 
     def handle_release(self, release: ReleaseFiles, now: float) -> None:
-        queries = self._latest_queries.items()
-        key = next((key for key, query in queries if query.query_id == release.query_id), None)
-        if key is None or now > (query := self._latest_queries.pop(key)).reply_time + RELEASE_TIMEOUT_S:
+        key = self._query_keys.get(release.query_id)
+        if key is None or not self._is_latest_query(key, release.query_id):
+            return
+        if now > (query := self._latest_queries.pop(key)).reply_time + RELEASE_TIMEOUT_S:
             return
         released = SequenceSet.from_numbers([query.sequence])
         evicted = released if release.is_eviction else EMPTY_SEQUENCES
-        self._running_deletions[key] = _Deletion(released, evicted)
+        self.delete_files(key, [file for file in release.files if file.object_key == key], released, evicted)
         self._broadcast_report(now)
-        files = [file for file in release.files if file.object_key == key]
+
+    def delete_files(
+        self,
+        key: ObjectKey,
+        files: list[FileKey],
+        released: SequenceSet = EMPTY_SEQUENCES,
+        evicted: SequenceSet = EMPTY_SEQUENCES,
+    ) -> bool:
+        """Start the deletion and return True, unless another one of the object is running."""
+        if key in self._running_deletions:
+            return False
+        self._running_deletions[key] = _Deletion(released, evicted)
         self._instructions.append(DeleteFiles(files, evicted, partial(self._finish_deletion, key)))
+        return True
 
     def handle_eviction_notice(self, notice: EvictionNotice) -> None:
         self._instructions.append(DeleteFiles([], notice.sequences, self._broadcast_report))
@@ -169,6 +184,7 @@ class ShareReporter:
         key = query.manifest.object_key
         if query.query_id not in self._retry_times:
             self._latest_queries[key] = _Query(query.query_id, ledger, query.manifest.sequence)
+            self._query_keys[query.query_id] = key
         elif not self._is_latest_query(key, query.query_id):
             self._latest_queries.pop(key, None)
         self._retry_times[query.query_id] = now + CONFIRMATION_TIMEOUT_S
@@ -194,7 +210,6 @@ class ShareReporter:
             self._create_report(),
             share.faults,
             share.missing,
-            share.unlisted_files,
             share.lost,
         )
         self._outbox.send(ledger, reply)

@@ -80,6 +80,7 @@ class IngestCore:
         self.is_ready = readiness.is_ready
         self.find_submission = objects.find_leading_submission
         self.list_unsealed_keys = objects.list_unsealed_keys
+        self.may_seal_files = objects.may_seal_files
         self.is_waiting_for_space = self._planner.is_waiting_for_space
         self.seal_due_objects = self._sealer.seal_due_objects
         self.abandon_files = abandoner.abandon_files

@@ -321,6 +321,10 @@ class OpenObjects:
             if relay not in item.files_by_relay or not item.files_by_relay[relay] <= item.contents.files
         ]
 
+    def may_seal_files(self, storage_key: ObjectKey) -> bool:
+        """Whether the object is open, or a relay may have a declaration that this ledger has not read."""
+        return bool(self.list_objects(storage_key)) or not self._recovered_relays.issuperset(self._relays)
+
     def has_recovered(self, now: float) -> bool:
         """Whether the relays that answer have sent their declarations."""
         timeout_s, relays = self._context.config.settings.link_timeout_s, self._holdings.reports

@@ -12,7 +12,7 @@ from functools import partial
 
 from polaris_relay.config.cluster import ObjectStoreConfig, SiteRole
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.holdings import EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE, SiteHoldings
+from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -25,6 +25,7 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import ReleaseFiles, Urgency
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind, format_bucket_id
+from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE
 
 logger = logging.getLogger(__name__)
 

@@ -20,7 +20,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
-from polaris_relay.model.identifiers import FileKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.protocol.block_digests import compute_block_digests
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
@@ -80,6 +80,8 @@ class ChunkStore:
         self.transit = TransitCache(self.locks, self.reorder_cache, self.memory)
         self.index = FileIndex(self.layout, stale_marker_path)
         self.unindexed = UnindexedFiles(self.layout, self.index)
+        self.unlisted_files: dict[ObjectKey, list[FileKey]] = {}
+        """For each object that was examined recently, the files that no confirmed manifest lists."""
         self.complete = CompleteFiles(self.layout, self.index, self.unindexed, self.counters)
         self.presence = PresenceChecker(self.layout, self.index, self.partials, self.transit)
         self.space = DiskSpace(

@@ -68,6 +68,9 @@ class Maintenance:
         self._audit_row_id = rows[-1][0] if len(rows) == _ROWS_PER_AUDIT else math.inf
         for _, row in rows:
             detect_missing_files(self._store, row)
+            if not row.sequences:
+                files = (entry.get_file(row.key) for entry in row.entries.values())
+                self._store.unlisted_files[row.key] = sorted(files)
         return sum(len(row.entries) for _, row in rows)
 
     def _collect_garbage(self) -> None:

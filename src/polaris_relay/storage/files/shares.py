@@ -72,7 +72,8 @@ def confirm_share(
                 corrupt.append(index)
         except (OSError, RetryableError) as error:
             faults.append(store.faults.record_fault(key, file.name, error))
-    unlisted_files = _list_unlisted_files(store, manifest, verify)
+    with contextlib.suppress(OSError, RetryableError):
+        store.unlisted_files[key] = _list_unlisted_files(store, manifest)
     unreadable_names = {fault.file_name for fault in faults}
     if manifest_fault := _store_manifest(store, manifest):
         faults.append(manifest_fault)
@@ -84,25 +85,18 @@ def confirm_share(
     if faults:
         logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
     lost = {*store.index.find_lost_entries(manifest)}.difference(held, corrupt, missing) if verify else ()
-    return Share(list(held), corrupt, tuple(faults), missing, unlisted_files, tuple(sorted(lost)))
+    return Share(list(held), corrupt, tuple(faults), missing, tuple(sorted(lost)))
 
 
-def _list_unlisted_files(store: ChunkStore, manifest: Manifest, verify: bool) -> tuple[FileKey, ...]:
+def _list_unlisted_files(store: ChunkStore, manifest: Manifest) -> list[FileKey]:
     key = manifest.object_key
-    try:
-        listed = {(entry.file.name, entry.file.digest) for entry in manifest.entries}
-        entries = store.index.copy_entries(key).values()
-        files = {entry.get_file(key) for entry in entries if (entry.name, entry.digest) not in listed}
-        for sequence in store.index.get_sequences(key) if files else ():
-            if other := read_manifest(store.layout, sequence):
-                files -= {entry.file for entry in other.entries}
-        return tuple(
-            file
-            for file in sorted(files)
-            if not verify or (store.verify_file(file) and store.is_indexed_and_held(file))
-        )
-    except (OSError, RetryableError):
-        return ()
+    listed = {(entry.file.name, entry.file.digest) for entry in manifest.entries}
+    entries = store.index.copy_entries(key).values()
+    files = {entry.get_file(key) for entry in entries if (entry.name, entry.digest) not in listed}
+    for sequence in store.index.get_sequences(key) if files else ():
+        if other := read_manifest(store.layout, sequence):
+            files -= {entry.file for entry in other.entries}
+    return sorted(files)
 
 
 def _is_missing(store: ChunkStore, file: FileKey) -> bool:

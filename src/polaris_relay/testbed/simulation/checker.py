@@ -1,7 +1,8 @@
 """The safety promises, checked against the simulated disks at every step that can change them.
 
 P1: a custody signal names only synced blocks. Each file of a saved image is at two sites, and so is each file
-    of which a site has deleted its last copy.
+    of which a site has deleted its last copy. Only an eviction, or a release to the object store, deletes
+    a site's last copy. An orphan, which no manifest lists, is exempt from both rules.
 P3: every node stores the same complete batch for an image, most ledgers of two sites have its bytes, and a
     sequence number names one manifest, apart from the reference that the proposer resolves. No detector has
     alerts in two batches among those of an image and its supplementary images.
@@ -162,6 +163,17 @@ class SafetyChecker:
         if self._sites[relay] not in self._find_counted_sites(file):
             self.eviction_count += 1
             self._check_copies(file, f"deleted by {relay}")
+
+    def check_release(self, relay: str, file: FileKey) -> None:
+        """Check the state after `relay` has deleted an intact copy of `file` that its site does not evict."""
+        if self._sites[relay] not in self._find_counted_sites(file):
+            raise PromiseViolationError(f"P1: {relay} has released the last copy of {file} at its site")
+
+    def find_unlisted_files(self, files: Iterable[FileKey]) -> set[FileKey]:
+        """Return those of `files` that no manifest on any disk lists."""
+        stores = [disk.manifests for disk in self.relay_disks.values()]
+        stores += [disk.manifests for disk in self.ledger_disks.values()]
+        return set(files) - {e.file for store in stores for item in store.values() for e in item.entries}
 
     def check_publication(self, node: str, batch: CommittedBatch) -> None:
         header = BatchHeader.from_batch(batch)

@@ -19,7 +19,7 @@ from polaris_relay.ledger.ingest.tickets import Ticket
 from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.protocol.custody_messages import Chunk, CustodySignal, Urgency
+from polaris_relay.protocol.custody_messages import Chunk, CustodySignal, OrphanQuery, Urgency
 from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     DeclarationReport,
@@ -111,6 +111,8 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         config = self._environment.config
         self._store = MemoryFileStore(self.disk, partial(self._checker.record_sync, self.name))
         self._busy_peers: set[str] = set()
+        self._orphans: set[FileKey] = set()
+        """The files that no manifest listed when the last OrphanQuery about them was sent."""
         self._defers_file_messages = False
         self.machine = RelayCore(config, self.name, self._store, self.pipeline_ids, self._outbox, rng)
 
@@ -131,6 +133,9 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         for outgoing in messages:
             if isinstance(outgoing.message, CustodySignal):
                 self._checker.check_signal(self.name, outgoing.message)
+            elif isinstance(outgoing.message, OrphanQuery):
+                self._orphans.difference_update(outgoing.message.files)
+                self._orphans |= self._checker.find_unlisted_files(outgoing.message.files)
         if messages and not is_deferring:
             self._defers_file_messages = True
             resume_messages = self.create_callback(self._resume_file_messages)
@@ -182,9 +187,7 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
             case LoadManifest():
                 instruction.callback(self.disk.manifests.get(instruction.sequence), now)
             case DeleteFiles():
-                store.record_evictions(instruction.evicted)
-                for file in instruction.files:
-                    self._delete_file(file)
+                self._delete_files(instruction)
                 instruction.callback(now)
             case RunTask(task):
                 unusable = [file for file in (task.science, task.reference) if not store.verify_file(file)]
@@ -194,9 +197,24 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
             case _:
                 assert_never(instruction)
 
+    def _delete_files(self, instruction: DeleteFiles) -> None:
+        self._store.record_evictions(instruction.evicted)
+        held_files = list(filter(self.disk.holds_file, instruction.files))
+        for file in instruction.files:
+            self._delete_file(file)
+        if not instruction.evicted and not self._environment.config.sites[self.site].object_store:
+            for file in held_files:
+                if not self._is_orphan(file):
+                    self._checker.check_release(self.name, file)
+
     def _delete_file(self, file: FileKey) -> None:
         was_held = self.disk.holds_file(file)
         self._store.delete_file(file)
         if was_held:
             self._scheduler.trace_event(self.name, "deletes", file)
-            self._checker.check_deletion(self.name, file)
+            if not self._is_orphan(file):
+                self._checker.check_deletion(self.name, file)
+
+    def _is_orphan(self, file: FileKey) -> bool:
+        entries = (entry for manifest in self.disk.manifests.values() for entry in manifest.entries)
+        return file in self._orphans and all(entry.file != file for entry in entries)

@@ -120,12 +120,17 @@ class MemoryFileStore:
                 (share.held if not verify or self.verify_file(entry.file) else share.corrupt).append(index)
         held = RangeSet.from_values(share.held)
         self._disk.claims = self.claims.with_share(manifest.sequence, held, candidates)
-        key, disk = manifest.object_key, self._disk
-        listed = {e.file for item in disk.manifests.values() if item.object_key == key for e in item.entries}
-        files = sorted({file for file in disk.blocks if file.object_key == key} - listed)
-        unlisted = tuple(f for f in files if disk.is_complete(f) and (not verify or self.verify_file(f)))
         lost = [index for index in lost if index not in held]
-        return Share(share.held, share.corrupt, unlisted_files=unlisted, lost=tuple(lost))
+        return Share(share.held, share.corrupt, lost=tuple(lost))
+
+    def take_unlisted_files(self) -> dict[ObjectKey, list[FileKey]]:
+        """Examines every object in each call."""
+        disk = self._disk
+        listed = {entry.file for manifest in disk.manifests.values() for entry in manifest.entries}
+        unlisted: dict[ObjectKey, list[FileKey]] = {file.object_key: [] for file in disk.blocks}
+        for file in sorted(filter(disk.is_complete, disk.blocks.keys() - listed)):
+            unlisted[file.object_key].append(file)
+        return unlisted
 
     def record_evictions(self, sequences: SequenceSet) -> None:
         self._disk.claims = self.claims.with_evictions(sequences)
