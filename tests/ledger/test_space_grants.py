@@ -28,6 +28,8 @@ class Summit:
 
     def list_granted(self, indexes, free_bytes, now=0.0, *, is_fresh=False, total_bytes=IMAGE_BYTES):
         granted = []
+        for index in self.missing_counts:
+            self.grants.record_change(ObjectKey(ObjectKind.IMAGE, str(index)))
         for index in indexes:
             key, missing_count = (
                 ObjectKey(ObjectKind.IMAGE, str(index)),
@@ -98,3 +100,16 @@ def test_object_whose_grant_ended_unused_waits_for_space_only_after_a_refusal(su
     assert not summit.grants.is_waiting(key, now)
     assert summit.list_granted([0], 1500, now + 1) == []
     assert summit.grants.is_waiting(key, now + 1)
+
+
+@pytest.mark.parametrize("free_bytes", [10**9, 10 * IMAGE_BYTES], ids=["granted", "queued"])
+def test_request_and_estimate_examine_only_the_objects_that_have_changed(free_bytes):
+    examined_keys = []
+    grants = SpaceGrants(lambda key: examined_keys.append(key) or FILE_COUNT, lambda key: 0)
+    for index in range(1000):
+        key = ObjectKey(ObjectKind.IMAGE, str(index))
+        with contextlib.suppress(StorageFullError):
+            request = SpaceRequest(key, FILE_COUNT, FILE_COUNT, IMAGE_BYTES, True, index)
+            grants.request_grant(request, [free_bytes], index / 1000)
+        assert grants.estimate_upload_bytes(index / 1000) == (index + 1) * IMAGE_BYTES
+    assert len(examined_keys) == 1000

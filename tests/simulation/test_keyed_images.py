@@ -25,6 +25,7 @@ from tests.simulation.test_sealing import (
     wait_for_manifest,
     wait_until_saved,
 )
+from tests.simulation.test_small_disks import count_files, limit_capacity
 
 
 class KeyedImage:
@@ -214,3 +215,18 @@ def test_directory_of_versions_has_the_name_of_no_file(tmp_path):
         "versions",
         "versions_",
     ]
+
+
+def test_partial_image_that_the_summit_has_evicted_takes_and_saves_further_files():
+    cluster, image = create_image()
+    first_name, *late_names = FILE_SIZES
+    first_file = image.deliver_file(first_name)
+    image.wait_until_saved(first_file)
+    limit_capacity(cluster, "summit", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "summit", [first_file]), "the eviction")
+    limit_capacity(cluster, "summit", 1000 * len(late_names))
+    assert not get_status(cluster, image).summary.saved
+    late_files = [image.deliver_file(name) for name in late_names]
+    image.wait_until_saved(first_file, *late_files)
+    cluster.wait_until(lambda: get_status(cluster, image).summary.saved, "the saved image")
+    cluster.wait_until(lambda: not any(map(cluster.checker.is_awaiting_alerts, late_files)), "the alerts")

@@ -1,6 +1,7 @@
 """Sites that are short of space delete only safe copies, and keep passing files on."""
 
 import contextlib
+import re
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +11,6 @@ from polaris_relay.ledger import eviction
 from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.ledger.health_facts import find_space_shortage
 from polaris_relay.ledger.status import get_object_status
-from polaris_relay.model.api import Abandonment
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
@@ -23,7 +23,8 @@ from polaris_relay.protocol.custody_messages import (
     VerificationReply,
     VerificationRequest,
 )
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.storage.space import get_burst_bytes, get_capacity_for_burst
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_declarations import declare_again
@@ -63,21 +64,40 @@ def assert_idle(cluster):
     assert not [item for item in messages if isinstance(item[2], ReleaseFiles | FileRequest)]
 
 
-def test_summit_keeps_a_partial_image_until_it_is_saved():
+def is_saved(cluster, key):
+    status = get_object_status(cluster.ledgers[SUMMIT].machine, key, cluster.scheduler.now)
+    return status.summary.saved
+
+
+@pytest.mark.parametrize("restarts_ledger", [False, True])
+def test_evicted_partial_image_is_saved_only_with_its_late_file(restarts_ledger):
     cluster = create_cluster(seal_timeout_s=2.0)
     partial = cluster.camera.create_submission()
     partial.stalled_names = {"D1.fits"}
+    first_file, late_file = partial.files.values()
     cluster.camera.submit_until_finished(partial)
     cluster.wait_for_commit()
-    newer_files = save_images(cluster)
-    limit_capacity(cluster, "summit", 0)
-    cluster.wait_until(lambda: cluster.checker.eviction_count, "an eviction")
     cluster.scheduler.advance_clock(5.0)
-    assert count_files(cluster, "summit", partial.files.values()) == 1
-    assert count_files(cluster, "summit", newer_files) == 0
+    assert count_files(cluster, "summit", [first_file])
+
+    replies = cluster.network.add_filter(VerificationReply, source=ARCHIVE)
+    cluster.network.add_filter(VerificationReply, source=MAIN)
+    limit_capacity(cluster, "summit", 0)
+    cluster.scheduler.advance_clock(10.0)
+    assert count_files(cluster, "summit", [first_file])
+    cluster.network.release_filter(replies)
+    cluster.wait_until(lambda: not count_files(cluster, "summit", [first_file]), "the eviction")
+    cluster.network.filters.clear()
+    if restarts_ledger:
+        cluster.restart_ledger(SUMMIT)
+    cluster.scheduler.advance_clock(10.0)
+    assert not partial.is_finished and not is_saved(cluster, partial.key)
 
     partial.stalled_names = set()
     cluster.wait_until(lambda: partial.is_finished, "the late file")
+    assert is_saved(cluster, partial.key)
+    cluster.wait_until(lambda: not cluster.checker.is_awaiting_alerts(late_file), "its alerts")
+    assert (partial.key.object_id, late_file.name) in cluster.checker.alert_images
     limit_capacity(cluster, "summit", 0)
     cluster.wait_until(lambda: not count_files(cluster, "summit", partial.files.values()), "its eviction")
     assert_idle(cluster)
@@ -247,10 +267,10 @@ def submit_partial_image(cluster, file_count, missing_count):
 
 
 @pytest.mark.parametrize("seal_timeout_s", [2.0, 600.0], ids=["sealed", "unsealed"])
-def test_image_that_does_not_fit_leaves_the_space_that_completes_a_partial_image(seal_timeout_s):
+def test_partial_image_and_an_image_that_does_not_fit_beside_it_are_both_saved(seal_timeout_s):
     cluster = create_cluster(seal_timeout_s=seal_timeout_s)
-    limit_capacity(cluster, "summit", 5_500_000)
     partial = submit_partial_image(cluster, file_count=4, missing_count=1)
+    limit_capacity(cluster, "summit", 2_500_000)
     whole = cluster.camera.create_submission(file_sizes=dict.fromkeys(partial.files, 1_000_000))
     cluster.camera.submit_until_finished(whole)
     cluster.scheduler.advance_clock(15.0)
@@ -279,7 +299,6 @@ def test_full_summit_with_a_partial_image_evicts_for_each_new_image(relay_count)
     cluster.wait_until(lambda: count_files(cluster, "archive", files) == len(files), "the archive's copies")
 
 
-@pytest.mark.xfail(strict=True, reason="K174: partial images that are never completed fill the summit")
 def test_partial_images_do_not_stop_the_summit():
     cluster = create_cluster(seal_timeout_s=2.0)
     for _ in range(3):
@@ -399,20 +418,14 @@ def test_summit_evicts_for_a_large_image_while_small_ones_arrive():
 
 
 @pytest.mark.parametrize("seal_timeout_s", [2.0, 600.0], ids=["sealed", "unsealed"])
-def test_abandoning_missing_files_frees_a_summit_that_is_full_of_partial_images(seal_timeout_s):
+def test_summit_that_is_full_of_partial_images_needs_no_operator(seal_timeout_s):
     cluster = create_cluster(seal_timeout_s=seal_timeout_s, deadline_s=20.0)
     partials = [submit_partial_image(cluster, file_count=3, missing_count=1) for _ in range(3)]
     limit_capacity(cluster, "summit", 0)
     whole = cluster.camera.create_submission(file_sizes=FILE_SIZES)
     cluster.camera.submit_until_finished(whole)
-    cluster.scheduler.advance_clock(2.0)
-    ledger = cluster.ledgers[SUMMIT]
-    assert f"`polaris abandon {partials[0].key.object_id}`" in find_space_shortage(ledger.machine)
-    abandonment = Abandonment(None, partials[-1].submission_id)
-    ledger.run_event(
-        ledger.machine.ingest.abandon_files, partials[-1].key, abandonment, cluster.scheduler.now
-    )
     cluster.wait_until(lambda: whole.is_finished, "the whole image", 30.0)
+    assert not any(is_saved(cluster, partial.key) for partial in partials)
 
 
 def test_summit_that_is_full_of_partial_images_publishes_the_last_one():
@@ -525,7 +538,6 @@ def test_summit_with_space_for_one_image_takes_a_burst_without_a_stall():
         cluster.wait_until(lambda count=count: len(cluster.checker.published) >= count, "the next batch", 5.0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K174: partial images fill the summit")
 def test_burst_that_is_granted_on_an_outdated_capacity_is_published():
     cluster = create_cluster(deadline_s=10.0)
     limit_capacity(cluster, "summit", 15_000_000)
@@ -534,9 +546,36 @@ def test_burst_that_is_granted_on_an_outdated_capacity_is_published():
     assert len(cluster.checker.published) == len(submissions)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K303: each image waits for an eviction")
-def test_burst_at_a_summit_with_space_for_one_image_meets_the_deadline():
+def test_summit_that_is_too_small_for_a_burst_names_the_capacity():
     cluster = create_cluster(deadline_s=10.0)
-    submissions = submit_burst(cluster)
+    submit_burst(cluster)
+    cluster.scheduler.advance_clock(0.5)
+    shortage = find_space_shortage(cluster.ledgers[SUMMIT].machine)
+    needed_mb, capacity_mb = map(float, re.search(r"need (\S+) MB.*capacity of (\d+) MB", shortage).groups())
+    assert 80 <= needed_mb <= 95
+    assert get_burst_bytes(int(capacity_mb * 1e6)) == pytest.approx(needed_mb * 1e6, rel=0.01)
+
+
+def test_burst_at_a_full_summit_of_the_named_capacity_waits_for_no_eviction():
+    cluster = create_cluster(deadline_s=10.0)
+    limit_capacity(cluster, "summit", get_capacity_for_burst(9 * 10_000_000))
+    save_images(cluster, 10, file_sizes={"D0.fits": 18_000_000, "D1.fits": 18_000_000})
+    cluster.scheduler.advance_clock(20.0)
+    assert cluster.checker.eviction_count
+    cluster.network.add_filter(VerificationRequest, source=SUMMIT)
+    submissions = [cluster.submit_object() for _ in range(9)]
     cluster.scheduler.advance_clock(cluster.config.settings.deadline_s)
-    assert len(cluster.checker.published) == len(submissions)
+    assert all(item.key.object_id in cluster.checker.published for item in submissions)
+
+
+def test_one_round_evicts_many_small_images():
+    cluster = create_cluster()
+    submissions = [cluster.camera.create_submission(file_sizes={"D0.fits": 2_000_000}) for _ in range(80)]
+    for submission in submissions:
+        cluster.camera.submit_until_finished(submission)
+    cluster.wait_for_convergence()
+    messages = record_messages(cluster)
+    limit_capacity(cluster, "summit", 0)
+    cluster.scheduler.advance_clock(10.0)
+    assert cluster.checker.eviction_count >= 36
+    assert len({item[2].request_id for item in messages if isinstance(item[2], VerificationRequest)}) == 1

@@ -139,7 +139,6 @@ class LedgerCore:
             share_queries,
             bucket,
             self._check_batch,
-            self._find_extended_manifests,
         )
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
         self._inventory_publisher = InventoryPublisher(

@@ -5,7 +5,6 @@ Every replica answers requests. Only the active one starts work of its own, whic
 and reads. Each policy is safe when several replicas run it at once.
 """
 
-from collections.abc import Callable
 from functools import partial
 
 from polaris_relay.config.cluster import SiteRole
@@ -25,7 +24,6 @@ from polaris_relay.ledger.rebalancing import Rebalancer
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.verification import BatchCheck, Scrubber, Verification, Verifier
-from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.protocol.custody_messages import (
     FilesStored,
     InventoryAcknowledgement,
@@ -67,7 +65,6 @@ class Custodian:
         share_queries: ShareQueryTracker,
         bucket: BucketContents,
         check_batch: BatchCheck,
-        find_extended: Callable[[], SequenceSet],
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -98,7 +95,7 @@ class Custodian:
             second_copies,
             check_batch,
         )
-        self._evictor = Evictor(*common, inventories, find_extended)
+        self._evictor = Evictor(*common, inventories)
         self._rebalancer = Rebalancer(*common, second_copies)
         self._scrubber = Scrubber(context, manifests, holdings, self.verifier)
 

@@ -5,7 +5,7 @@ answer to a request of this round. The standby counts only sites that never evic
 evictions cannot rely on each other's copy.
 
 An image is evicted with all of its manifests. It stays while a manifest that cannot be evicted lists one of
-its files, and at the source site until the whole image is saved.
+its files. A partial image is evicted like any other, and its late files get manifests of their own.
 
 An image of which the site has no file, as after a disk replacement, could only displace another. It is
 recorded as evicted without being fetched. That deletes nothing, so the receipts of two other sites suffice.
@@ -19,7 +19,6 @@ after a pause deletes nothing on old evidence.
 import itertools
 import logging
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
@@ -47,9 +46,11 @@ logger = logging.getLogger(__name__)
 
 EVICTING_ROLES = (SiteRole.SOURCE, SiteRole.STANDBY)
 REQUIRED_COPY_COUNT = 2
-MAX_IMAGES_PER_ROUND = 16
+MAX_IMAGES_PER_ROUND = 1024
+MAX_FILES_PER_ROUND = 4096
 MAX_BYTES_PER_ROUND = 4 * 10**9
-"""A round frees nothing until it ends, so it takes no further image once it has this many bytes."""
+"""A round frees nothing until it ends, so it takes no further image once it has reached a limit."""
+MAX_RELEASES_PER_TICK = 64
 ROUND_TIMEOUT_S = 60.0
 """A round may take this long, or twice as long as the one before it did."""
 REQUEST_INTERVAL_S = 480.0
@@ -110,10 +111,7 @@ class Evictor:
         holdings: SiteHoldings,
         share_queries: ShareQueryTracker,
         inventories: InventoryExchange,
-        find_extended: Callable[[], SequenceSet],
     ) -> None:
-        """`find_extended` returns the manifests of the images that have declared, unsealed additions."""
-        self._find_extended = find_extended
         self._context = context
         self._manifests = manifests
         self._images = images
@@ -142,7 +140,9 @@ class Evictor:
             self._record_absent_images(now)
         self._start_queries()
         self._update_withdrawn()
-        while self._pending_releases and self._is_due(self._pending_releases[0], now):
+        for _ in range(min(len(self._pending_releases), MAX_RELEASES_PER_TICK)):
+            if not self._is_due(self._pending_releases[0], now):
+                break
             release = self._pending_releases.popleft()
             self._share_queries.start_query(release.manifest, partial(self._release_image, release))
         if has_second_copies and not self._round:
@@ -212,8 +212,6 @@ class Evictor:
     def _find_evictable(self) -> SequenceSet:
         receipts = [self._inventories.get_inventory(site).receipts for site in self._list_verifiers()]
         needed = self._manifests.references | self._images.without_local_batch | self._images.required
-        if self._context.role is SiteRole.SOURCE:
-            needed |= self._context.sets.incomplete | self._find_extended()
         return _find_replicated(receipts, self._manifests.sequences - needed)
 
     def _list_released_manifests(self, key: ObjectKey, evictable: SequenceSet) -> list[Manifest]:
@@ -302,9 +300,11 @@ class Evictor:
             self._manifests.iterate_by_readout(candidates - in_use, self._context.timeline.wall_time),
             filter(None, map(self._manifests.get_manifest, reversed(in_use))),
         )
-        for manifest in itertools.islice(ordered, MAX_EXAMINED_IMAGES):
-            if needed_bytes <= 0 or len(selected) >= MAX_IMAGES_PER_ROUND:
+        file_count = 0
+        for manifest in itertools.islice(ordered, MAX_IMAGES_PER_ROUND):
+            if needed_bytes <= 0 or file_count >= MAX_FILES_PER_ROUND:
                 break
+            file_count += len(manifest.entries)
             if not (released := self._list_released_manifests(manifest.object_key, evictable)):
                 self._defer_manifests(_collect_sequences([manifest]), now)
             elif manifest.object_key not in selected:

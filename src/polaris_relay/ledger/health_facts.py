@@ -8,7 +8,7 @@ from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.model.shares import group_by_count, join_sequences
-from polaris_relay.storage.space import BULK_SPACE_MULTIPLE, get_reserved_bytes, is_needed_for_alerts
+from polaris_relay.storage.space import get_capacity_for_burst, get_reserved_bytes, is_needed_for_alerts
 
 _MAX_NAMED_IMAGES = 5
 _STARTUP_GRACE_S = 10.0
@@ -73,11 +73,13 @@ def explain_space_shortage(core: LedgerCore, acquisition: Acquisition) -> str | 
 
 def find_space_shortage(core: LedgerCore) -> str | None:
     """Every object becomes the first of its window in time, so the others need no check."""
-    is_source_full = core.ingest and core.holdings.compute_shortage_bytes(BULK_SPACE_MULTIPLE)
-    if is_source_full and (key := core.holdings.find_blocking_partial_image()):
+    reports, expected_bytes = core.holdings.reports.values(), core.holdings.expected_bytes
+    required_bytes = get_capacity_for_burst(expected_bytes)
+    capacity_bytes, free_bytes = sum(r.capacity_bytes for r in reports), sum(r.free_bytes for r in reports)
+    if reports and expected_bytes > free_bytes and required_bytes > capacity_bytes:
         return (
-            "it stores only partial images, which it cannot evict, so ingest stops. Ingest their missing "
-            f"files, or run `polaris abandon {key.object_id}` and repeat that for the others"
+            f"the declared images need {expected_bytes / 1e6:,.6g} MB, and wait for evictions. Such a burst "
+            f"needs a capacity of {required_bytes / 1e6:,.0f} MB instead of {capacity_bytes / 1e6:,.0f} MB"
         )
     acquisitions = (item for item in core.acquirer.acquisitions.values() if item.window_index == 0)
     return next(filter(None, (explain_space_shortage(core, item) for item in acquisitions)), None)

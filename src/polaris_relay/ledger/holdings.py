@@ -8,31 +8,30 @@ A relay on a read-only host cannot record a failed read, so its next process cla
 counts only after a verification.
 """
 
-import itertools
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.receipts import ReceiptCalculator
 from polaris_relay.ledger.shared_files import SharedPlacementChecker, unify_placement
-from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.model.identifiers import NodeRole, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault, join_sequences
 from polaris_relay.protocol.custody_messages import RelayReport, ReportRequest
 from polaris_relay.protocol.network import NetworkView
-from polaris_relay.storage.space import get_reserved_bytes
+from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, get_burst_bytes, get_reserved_bytes
 
 REQUEST_INTERVAL_S = 0.25
 
 _RESTART_DEADLINE_SHARE = 1 / 6
-_MAX_EXAMINED_MANIFESTS = 32
 _MAX_IMMEDIATE_EVALUATIONS = 64
 """Up to this many held objects keep their receipts while their claims pass from one rule to another."""
 
@@ -248,28 +247,6 @@ class SiteHoldings:
         layout, manifest = tuple(placement.list_relays(site)), unify_placement(self._manifests, manifest)
         return placement.assign_shares(site, manifest, layout, self.absent_relays, has_second_copy)[1]
 
-    def find_blocking_partial_image(self) -> ObjectKey | None:
-        """Return the first stored image if every stored image is partial, so that none can be evicted."""
-        if any(self._iterate_whole_images()):
-            return None
-        partial = filter(None, map(self._manifests.get_manifest, self.stored & self._sets.incomplete))
-        return next((manifest.object_key for manifest in partial), None)
-
-    def list_evictable_bytes(self) -> list[int]:
-        """Return a lower bound of the size of each answering relay's files of whole images."""
-        files: dict[str, set[FileKey]] = {relay: set() for relay in self.reports}
-        for manifest in itertools.islice(self._iterate_whole_images(), _MAX_EXAMINED_MANIFESTS):
-            for relay, indexes in self._get_derived().calculator.list_shares(manifest).items():
-                files[relay].update(manifest.entries[index].file for index in indexes)
-        return [sum(file.size for file in share) for share in files.values()]
-
-    def _iterate_whole_images(self) -> Iterator[Manifest]:
-        incomplete = self._sets.incomplete  # It has only the first manifest of each partial image.
-        candidates = self.stored - self._manifests.references - incomplete - self._sets.defeated
-        for manifest in filter(None, map(self._manifests.get_manifest, candidates)):
-            if not any(item in incomplete for item in self._manifests.list_sequences(manifest.object_key)):
-                yield manifest
-
     def find_without_files(self) -> SequenceSet:
         return self._calculator.find_without_files()
 
@@ -308,6 +285,7 @@ class SiteHoldings:
         """Return the bytes that the answering relays can share and stay above both limits of free space.
 
         A negative result is the amount that they must delete together for the fullest to reach the limits.
+        At the source site, the limit of eviction and all higher ones include the space for a burst.
         """
         spare_sizes = [
             report.free_bytes
@@ -317,7 +295,10 @@ class SiteHoldings:
             )
             for report in self.reports.values()
         ]
-        return len(spare_sizes) * min(spare_sizes) - self.expected_bytes if spare_sizes else math.inf
+        used_bytes = self.expected_bytes
+        if self._context.role is SiteRole.SOURCE and reserve_multiple >= EVICTION_SPACE_MULTIPLE:
+            used_bytes += get_burst_bytes(sum(report.capacity_bytes for report in self.reports.values()))
+        return len(spare_sizes) * min(spare_sizes) - used_bytes if spare_sizes else math.inf
 
     def update_object_store(self, sequences: SequenceSet, is_reachable: bool) -> None:
         """`sequences` are the objects in the bucket that need no local copy. Only a relay can serve them."""

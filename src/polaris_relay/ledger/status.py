@@ -224,7 +224,7 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         unavailable_count=len(unavailable),
         postponed_count=len(unavailable and unavailable & core.acquirer.find_postponed()),
         at_risk_count=health_facts.count_unsaved_images(core, unavailable),
-        space_shortage=health_facts.find_space_shortage(core) or _explain_refusals(core, partial_ids, now),
+        space_shortage=_explain_space_shortage(core, partial_ids, now),
         oldest_needed_time=health_facts.find_oldest_needed_time(core),
         lacking_image_counts=_count_lacking_images(core),
         linked_sites=sorted(
@@ -305,12 +305,13 @@ def _is_submission_overdue(core: LedgerCore, submission: Submission, now: float)
     )
 
 
-def _explain_refusals(core: LedgerCore, image_ids: list[str], now: float) -> str | None:
+def _explain_space_shortage(core: LedgerCore, image_ids: list[str], now: float) -> str | None:
     keys = (ObjectKey(ObjectKind.IMAGE, image_id) for image_id in image_ids)
     refused_ids = [
         key.object_id for key in keys if core.ingest and core.ingest.is_waiting_for_space(key, now)
     ]
-    return f"it refuses the uploads of {', '.join(refused_ids)}" if refused_ids else None
+    refusals = f"it refuses the uploads of {', '.join(refused_ids)}" if refused_ids else None
+    return "; ".join(filter(None, [refusals, health_facts.find_space_shortage(core)])) or None
 
 
 def _count_second_copies(core: LedgerCore, duplicated: SequenceSet) -> int:

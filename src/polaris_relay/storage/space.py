@@ -16,6 +16,16 @@ def get_reserved_bytes(capacity_bytes: int) -> int:
     return min(capacity_bytes // 10, max(10**9, capacity_bytes // 100), _MAX_RESERVED_BYTES)
 
 
+def get_burst_bytes(capacity_bytes: int) -> int:
+    """Return the space that a source site of `capacity_bytes` frees ahead of need, above its reserves."""
+    return min(capacity_bytes // 4, max(_MAX_RESERVED_BYTES, capacity_bytes // 20))
+
+
+def get_capacity_for_burst(burst_bytes: int) -> int:
+    """The inverse of `get_burst_bytes`."""
+    return burst_bytes * (4 if burst_bytes <= _MAX_RESERVED_BYTES else 20)
+
+
 def is_needed_for_alerts(urgency: Urgency) -> bool:
     """Whether a write may use the reserved space and the transit cache."""
     return urgency <= Urgency.REFERENCE

@@ -70,7 +70,7 @@ class IngestCore:
         self._resolver = DeclarationResolver(
             context, inventories, references, contents, pinner, objects, readiness, is_token_issuer
         )
-        self._planner = UploadPlanner(context, manifests, holdings, contents, acquirer, objects)
+        self._planner = UploadPlanner(context, holdings, acquirer, objects)
         self._sealer = Sealer(context, manifests, holdings, images, offers, objects, sequences)
         abandoner = FileAbandoner(
             context, manifests, holdings, inventories, contents, acquirer, losses, objects, self._sealer

@@ -7,7 +7,7 @@ and a ledger reads them back when it starts, so the loss of its disk loses no de
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -149,6 +149,8 @@ class OpenObjects:
         self.checks = Timers[OpenObject]()
         """When the sealer next decides whether to seal each object."""
         self._queries = Timers[OpenObject]()
+        self.on_change: Callable[[ObjectKey], None] = lambda key: None
+        """Called when an object is opened or closed, or its files or declared names change."""
         self._changed_objects: set[OpenObject] = set()
         self._extended_sequences: dict[OpenObject, list[SequenceNumber]] = {}
         """The manifests of each object with pending additions, unless it is in `_changed_objects`."""
@@ -194,6 +196,7 @@ class OpenObjects:
     def _record_change(self, open_object: OpenObject) -> None:
         self.checks.schedule_item(open_object, -math.inf)
         self._changed_objects.add(open_object)
+        self.on_change(open_object.key)
 
     def find_extended_manifests(self) -> SequenceSet:
         """Return the manifests of the objects with pending additions. Only changed objects are examined."""
@@ -223,6 +226,7 @@ class OpenObjects:
         self.checks.cancel_item(open_object)
         self._queries.cancel_item(open_object)
         self._changed_objects.discard(open_object)
+        self.on_change(open_object.key)
         if self._extended_sequences.pop(open_object, None):
             self._extended = None
 

@@ -5,6 +5,7 @@ Invariants:
 - Any replica may seal. They take turns only to avoid duplicate manifests, which are harmless.
 - An image is sealed without a declared file only if that is abandoned, or if its camera has stopped and the
   deadline is near or `seal_timeout_s` has passed. Only the relays' reports show that a camera has stopped.
+  A summit that refuses its files, and has no image to evict, counts it as stopped.
   No time counts in which the summit cannot take files, or is taking those of an earlier image.
 - A sealed image is closed only after a manifest has recorded each of its declared files.
 """
@@ -159,7 +160,10 @@ class Sealer:
             return False
         if not (awaited_names := submission.list_awaited_names(contents)):
             return True
-        if not self._has_camera_stopped(open_object, submission, now):
+        # Without a stored image, only the eviction of this one can free the space for its other files.
+        stored_images = self._holdings.stored - self._manifests.references
+        needs_eviction = open_object.refusing_relays and not stored_images
+        if not needs_eviction and not self._has_camera_stopped(open_object, submission, now):
             return False
         age_s = self._context.timeline.estimate_age(open_object.key, submission.exposure, now)
         # After an outage that outlasted the deadline, a camera gets that long again to send most files.
@@ -212,8 +216,7 @@ class Sealer:
         file_bytes = next((file.size for file in submission.files.values()), 0)
         is_full = all(report.free_bytes < file_bytes for report in holdings.reports.values())
         awaited_names = submission.assignments.keys() - submission.files.keys() - submission.abandoned_names
-        is_waiting = is_full and bool(awaited_names and holdings.stored - self._manifests.references)
-        return is_waiting and holdings.find_blocking_partial_image() is None
+        return is_full and bool(awaited_names and holdings.stored - self._manifests.references)
 
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         key, contents = open_object.key, open_object.contents

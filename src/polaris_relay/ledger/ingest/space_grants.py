@@ -3,20 +3,22 @@
 Only a sealed object can be evicted, so uploads that shared the last free bytes would block each other.
 
 Invariant: the missing files of all granted objects fit in the free space, unless only one object has a grant.
-That one may exceed the free space, because its upload starts the eviction that lets it finish. While a
-partial object needs less space, it must fit after the evictions, because neither can be evicted until it is
-complete.
+That one may exceed the free space, because its upload starts the eviction that lets it finish.
 
 Only the active replica grants, because a refused client asks every replica. Grants are in memory. After
 a restart, the objects that already have files are granted first.
+
+The sums over objects are updated with each change, so no call visits every open object.
 """
 
+import bisect
 import itertools
 import math
 from collections import deque
-from collections.abc import Callable, Collection, Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import Callable, Collection
+from dataclasses import dataclass, replace
 
+from polaris_relay.ledger.ingest.timers import Timers
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.identifiers import ObjectKey
 
@@ -24,10 +26,13 @@ REQUEST_TIMEOUT_S = 5.0
 """A request leaves the queue if its client does not repeat it, and a grant ends if it is unused."""
 _MIN_UPLOAD_BYTES_PER_S = 20e6
 """Extends the timeout of a grant by the time that one file may take."""
+_CHECK_INTERVAL_S = 0.5
 _MAX_UNKNOWN_GRANTS = 16
 """A replica that cannot grant assumes this many concurrent grants, each of the size of its own request."""
 REPORT_DELAY_S = 1.0
 """A relay's report of its free space may omit the files that it stored this recently."""
+
+_QueueOrder = tuple[float, bool, bool, float]
 
 
 @dataclass(slots=True)
@@ -41,7 +46,7 @@ class SpaceRequest:
     readout_time: float
 
 
-@dataclass(slots=True)
+@dataclass(frozen=True, slots=True)
 class _Entry:
     request: SpaceRequest
     file_bytes: float
@@ -50,25 +55,33 @@ class _Entry:
     """With a grant, when the object last got a file or was unable to. Else the time of the last request."""
     stored_bytes: int = 0
     is_granted: bool = False
-    is_deferred: bool = False
-    """It does not fit, and leaves the free space to a partial object. It reserves no space in the queue."""
     expiry_time: float = -math.inf
     """When its last grant ended unused, which puts it behind the other objects."""
 
     @property
-    def missing_bytes(self) -> float:
+    def missing_bytes(self) -> int:
         """The missing files may be larger than the mean."""
-        request = self.request
-        return max(request.missing_count * self.file_bytes, (request.total_bytes or 0) - self.stored_bytes)
-
-    def sum_usable_bytes(self, relay_free_bytes: Collection[int]) -> float:
-        return sum(size - size % self.file_bytes for size in relay_free_bytes)
+        by_mean_bytes = round(self.request.missing_count * self.file_bytes)
+        return max(by_mean_bytes, (self.request.total_bytes or 0) - self.stored_bytes)
 
     @property
-    def queue_order(self) -> tuple[bool, float, bool, bool, float]:
+    def queue_order(self) -> _QueueOrder:
         request = self.request
         has_no_files = request.missing_count == request.file_count and not self.stored_bytes
-        return not self.is_granted, self.expiry_time, has_no_files, not request.is_fresh, request.readout_time
+        return self.expiry_time, has_no_files, not request.is_fresh, request.readout_time
+
+
+class _Sum:
+    """One value for each object, and their total."""
+
+    def __init__(self) -> None:
+        self.total = 0
+        self._values: dict[ObjectKey, int] = {}
+
+    def set_value(self, key: ObjectKey, value: int) -> None:
+        self.total += value - self._values.pop(key, 0)
+        if value:
+            self._values[key] = value
 
 
 class SpaceGrants:
@@ -76,33 +89,45 @@ class SpaceGrants:
         self,
         count_missing_files: Callable[[ObjectKey], int],
         sum_stored_bytes: Callable[[ObjectKey], int],
-        estimate_missing_bytes: Callable[[], Mapping[ObjectKey, float]] = dict,
-        list_evictable_bytes: Callable[[], list[int]] = list,
+        get_sibling_progress_time: Callable[[ObjectKey], float] = lambda key: -math.inf,
     ) -> None:
-        """`estimate_missing_bytes` covers the objects that have some of their files, but not all.
-
-        `list_evictable_bytes` has a size for each relay, in the order of `relay_free_bytes`.
-        """
-        self._list_evictable_bytes = list_evictable_bytes
-        self._estimate_missing_bytes = estimate_missing_bytes
-        self._sum_stored_bytes = sum_stored_bytes
+        """`get_sibling_progress_time` is finite for an object that was declared at another replica."""
         self._count_missing_files = count_missing_files
+        self._sum_stored_bytes = sum_stored_bytes
+        self._get_sibling_progress_time = get_sibling_progress_time
         self._entries: dict[ObjectKey, _Entry] = {}
-        self._recent_writes: deque[tuple[float, float]] = deque()
+        self._queue: list[tuple[_QueueOrder, ObjectKey]] = []
+        """The entries without a grant, sorted."""
+        self._file_sizes: list[float] = []
+        """The `file_bytes` of every entry, sorted."""
+        self._changed_keys: dict[ObjectKey, None] = {}
+        self._timeouts, self._sibling_checks = Timers[ObjectKey](), Timers[ObjectKey]()
+        self._full_time = -math.inf
+        """When a request last found no relay with space for a file of any entry."""
+        self._granted_bytes, self._missing_count = _Sum(), _Sum()
+        self._requested_bytes = _Sum()
+        """The missing files of the open objects that have an entry."""
+        self._unrequested_count = _Sum()
+        """The missing files of the other open objects."""
+        self._sibling_count = _Sum()
+        """Those of them that may be arriving after a sibling's `check_spare_space`."""
+        self._recent_writes: deque[tuple[float, int]] = deque()
         """The time and the size in bytes of the uploads of the last REPORT_DELAY_S."""
+        self._recent_bytes = 0
         self.file_bytes = 0.0
         """The latest known mean size of a file. It applies to a request without `total_bytes`."""
 
     def record_file_size(self, file_bytes: float) -> None:
         self.file_bytes = file_bytes
 
-    def estimate_upload_bytes(self, keys: Iterable[ObjectKey]) -> int:
-        """Return the size of the objects' missing files, each by its own file size if it has a request."""
-        total_bytes = 0.0
-        for key in keys:
-            entry = self._entries.get(key)
-            total_bytes += self._count_missing_files(key) * (entry.file_bytes if entry else self.file_bytes)
-        return int(total_bytes)
+    def record_change(self, key: ObjectKey) -> None:
+        """Call this when the result of a callback may have changed for `key`."""
+        self._changed_keys[key] = None
+
+    def estimate_upload_bytes(self, now: float) -> int:
+        """Return the size of all missing files, by their object's own file size if it has a request."""
+        self._apply_changes(now)
+        return self._requested_bytes.total + int(self._unrequested_count.total * self.file_bytes)
 
     def is_waiting(self, key: ObjectKey, now: float) -> bool:
         """Whether the object's latest request for a grant was refused, and is recent."""
@@ -111,111 +136,104 @@ class SpaceGrants:
         return entry.expiry_time < entry.activity_time and now <= entry.activity_time + REQUEST_TIMEOUT_S
 
     def check_spare_space(
-        self,
-        request: SpaceRequest,
-        relay_free_bytes: Collection[int],
-        missing_count: int,
-        *,
-        is_reserved: bool,
+        self, request: SpaceRequest, relay_free_bytes: Collection[int], now: float, *, is_reserved: bool
     ) -> None:
-        """For a replica that cannot grant: raise StorageFullError unless all `missing_count` files fit.
+        """For a replica that cannot grant: raise StorageFullError unless all missing files fit.
 
         `is_reserved` means that the active replica knows the object. Until then, it may be granting the same
-        space to objects that `missing_count` omits.
+        space to objects that this replica does not know.
         """
+        self.record_change(request.object_key)
+        self._apply_changes(now)
         file_bytes = max(self.file_bytes, (request.total_bytes or 0) / request.file_count)
-        missing_count += 0 if is_reserved else _MAX_UNKNOWN_GRANTS * request.missing_count
-        needed_bytes = (missing_count + len(relay_free_bytes)) * file_bytes
+        unknown_count = 0 if is_reserved else _MAX_UNKNOWN_GRANTS * request.missing_count
+        needed_bytes = (self._missing_count.total + unknown_count + len(relay_free_bytes)) * file_bytes
         if request.missing_count and needed_bytes > sum(relay_free_bytes):
             raise StorageFullError(f"only the active ledger can grant space to {request.object_key}")
 
-    def request_grant(
-        self,
-        request: SpaceRequest,
-        relay_free_bytes: Collection[int],
-        now: float,
-        sibling_keys: Iterable[ObjectKey] = (),
-    ) -> None:
-        """Return if the object may upload its missing files. Raises StorageFullError if it must wait.
-
-        `sibling_keys` are the objects that may be uploading after a sibling's `check_spare_space`.
-        """
+    def request_grant(self, request: SpaceRequest, relay_free_bytes: Collection[int], now: float) -> None:
+        """Return if the object may upload its missing files. Raises StorageFullError if it must wait."""
         key = request.object_key
         if not request.missing_count:
             return
-        self._update_entries(max(relay_free_bytes, default=math.inf), now)
+        self._apply_changes(now)
+        self._expire_entries(max(relay_free_bytes, default=math.inf), now)
         if request.total_bytes is not None:
             self.record_file_size(request.total_bytes / request.file_count)
-        entry = self._entries.setdefault(key, _Entry(request, self.file_bytes, now))
-        if entry.is_granted:
+        self.record_change(key)
+        if (previous := self._entries.get(key)) and previous.is_granted:
             return
-        entry.request, entry.file_bytes, entry.activity_time = request, self.file_bytes, now
-        entry.stored_bytes = self._sum_stored_bytes(key)
-        entry.is_deferred = self._would_block_partial_object(entry, relay_free_bytes)
-        order = entry.queue_order
-        preceding = [
-            item for item in self._entries.values() if item.queue_order < order and not item.is_deferred
-        ]
-        reserved_bytes = sum(other.missing_bytes for other in preceding)
-        if relay_free_bytes:
-            reserved_bytes += self.estimate_upload_bytes(
-                item for item in sibling_keys if item not in self._entries
-            )
+        expiry_time = previous.expiry_time if previous else -math.inf
+        entry = _Entry(request, self.file_bytes, now, self._sum_stored_bytes(key), expiry_time=expiry_time)
+        self._set_entry(key, entry)
+        self._sibling_count.set_value(key, 0)
         # A relay's last free bytes hold no whole file.
         free_bytes = sum(max(byte_count - entry.file_bytes, 0) for byte_count in relay_free_bytes)
-        free_bytes = max(free_bytes - sum(byte_count for _, byte_count in self._recent_writes), 0)
-        if entry.is_deferred or (reserved_bytes and reserved_bytes + entry.missing_bytes > free_bytes):
+        free_bytes = max(free_bytes - self._recent_bytes, 0)
+        reserved_bytes = self._granted_bytes.total
+        reserved_bytes += int(self._sibling_count.total * self.file_bytes) if relay_free_bytes else 0
+        preceding_count = bisect.bisect_left(self._queue, (entry.queue_order,))
+        preceding_sizes = (self._entries[self._queue[i][1]].missing_bytes for i in range(preceding_count))
+        totals = itertools.accumulate(preceding_sizes, initial=reserved_bytes)
+        if any(total and total + entry.missing_bytes > free_bytes for total in totals):
             raise StorageFullError(
-                f"no space for {key} at the summit yet: needed_bytes={entry.missing_bytes:.0f} "
-                f"free_bytes={free_bytes:.0f} preceding_object_count={len(preceding)}"
+                f"no space for {key} at the summit yet: needed_bytes={entry.missing_bytes} "
+                f"free_bytes={free_bytes:.0f} granted_bytes={reserved_bytes} queue_index={preceding_count}"
             )
-        entry.is_granted = True
+        self._set_entry(key, replace(entry, is_granted=True))
 
-    def _would_block_partial_object(self, entry: _Entry, relay_free_bytes: Collection[int]) -> bool:
-        """Whether `entry` exceeds the space that evictions can free, and a partial object needs less."""
-        key = entry.request.object_key
-        # A repair has no open submission, so only its upload starts an eviction.
-        if not entry.file_bytes or not self._count_missing_files(key):
-            return False
-        usable_bytes = entry.sum_usable_bytes(relay_free_bytes)
-        if entry.missing_bytes <= usable_bytes - sum(byte_count for _, byte_count in self._recent_writes):
-            return False
-        missing_bytes = self._estimate_missing_bytes()
-        own_bytes = missing_bytes.get(key, entry.missing_bytes)
-        uploading_keys = {
-            item.request.object_key
-            for item in self._entries.values()
-            if item.is_granted and item.expiry_time == -math.inf
-        }
-        if not any(missing_bytes[other] < own_bytes for other in missing_bytes.keys() - uploading_keys):
-            return False
-        sizes = itertools.zip_longest(relay_free_bytes, self._list_evictable_bytes(), fillvalue=0)
-        return entry.missing_bytes > entry.sum_usable_bytes([free + evictable for free, evictable in sizes])
+    def _set_entry(self, key: ObjectKey, entry: _Entry | None) -> None:
+        if previous := self._entries.pop(key, None):
+            del self._file_sizes[bisect.bisect_left(self._file_sizes, previous.file_bytes)]
+            if not previous.is_granted:
+                del self._queue[bisect.bisect_left(self._queue, (previous.queue_order, key))]
+        self._granted_bytes.set_value(key, entry.missing_bytes if entry and entry.is_granted else 0)
+        if entry:
+            self._entries[key] = entry
+            bisect.insort(self._file_sizes, entry.file_bytes)
+            self._timeouts.schedule_item(key, entry.activity_time + REQUEST_TIMEOUT_S)
+            if not entry.is_granted:
+                bisect.insort(self._queue, (entry.queue_order, key))
 
-    def _update_entries(self, max_free_bytes: float, now: float) -> None:
+    def _apply_changes(self, now: float) -> None:
         while self._recent_writes and self._recent_writes[0][0] < now - REPORT_DELAY_S:
-            self._recent_writes.popleft()
-        is_full = all(max_free_bytes < entry.file_bytes for entry in self._entries.values())
-        for key, entry in list(self._entries.items()):
-            if entry.is_granted:
-                self._update_grant(entry, max_free_bytes, now, is_full=is_full)
-            if not entry.request.missing_count or (
-                not entry.is_granted and now > entry.activity_time + REQUEST_TIMEOUT_S
-            ):
-                del self._entries[key]
+            self._recent_bytes -= self._recent_writes.popleft()[1]
+        keys, self._changed_keys = self._changed_keys, {}
+        for key in keys | dict.fromkeys(self._sibling_checks.take_due_items(now)):
+            count, entry = self._count_missing_files(key), self._entries.get(key)
+            if entry and entry.is_granted and count < entry.request.missing_count:
+                self._record_upload(entry, count, now)
+            self._missing_count.set_value(key, count)
+            self._requested_bytes.set_value(key, int(count * entry.file_bytes) if entry else 0)
+            self._unrequested_count.set_value(key, 0 if entry else count)
+            progress_time = self._get_sibling_progress_time(key) if count and not entry else -math.inf
+            self._sibling_count.set_value(key, count if now < progress_time + REQUEST_TIMEOUT_S else 0)
+            if progress_time > -math.inf:
+                timeout_time = progress_time + REQUEST_TIMEOUT_S
+                check_time = timeout_time if now < timeout_time else now + REQUEST_TIMEOUT_S
+                self._sibling_checks.schedule_item(key, check_time)
 
-    def _update_grant(self, entry: _Entry, max_free_bytes: float, now: float, *, is_full: bool) -> None:
-        request = entry.request
-        upload_s = entry.file_bytes / _MIN_UPLOAD_BYTES_PER_S if entry.file_bytes <= max_free_bytes else 0.0
-        missing_count = self._count_missing_files(request.object_key)
-        if missing_count < request.missing_count:
-            previous_bytes, entry.stored_bytes = (
-                entry.missing_bytes,
-                self._sum_stored_bytes(request.object_key),
-            )
-            request.missing_count, entry.activity_time = missing_count, now
-            self._recent_writes.append((now, previous_bytes - (entry.missing_bytes if missing_count else 0)))
-        elif is_full:
-            entry.activity_time = now
-        elif now > entry.activity_time + REQUEST_TIMEOUT_S + upload_s:
-            entry.is_granted, entry.expiry_time, entry.activity_time = False, now, now
+    def _record_upload(self, entry: _Entry, missing_count: int, now: float) -> None:
+        key, request = entry.request.object_key, replace(entry.request, missing_count=missing_count)
+        updated = replace(entry, request=request, activity_time=now, stored_bytes=self._sum_stored_bytes(key))
+        written_bytes = entry.missing_bytes - (updated.missing_bytes if missing_count else 0)
+        self._recent_writes.append((now, written_bytes))
+        self._recent_bytes += written_bytes
+        self._set_entry(key, updated if missing_count else None)
+
+    def _expire_entries(self, max_free_bytes: float, now: float) -> None:
+        if self._file_sizes and max_free_bytes < self._file_sizes[0]:
+            self._full_time = now
+        for key in self._timeouts.take_due_items(now):
+            if (entry := self._entries.get(key)) is None:
+                continue
+            deadline = entry.activity_time + REQUEST_TIMEOUT_S
+            if entry.is_granted:
+                deadline = max(deadline, self._full_time + REQUEST_TIMEOUT_S)
+            has_upload_time = entry.is_granted and entry.file_bytes <= max_free_bytes
+            if now <= deadline + has_upload_time * entry.file_bytes / _MIN_UPLOAD_BYTES_PER_S:
+                self._timeouts.schedule_item(key, max(deadline, now + _CHECK_INTERVAL_S))
+                continue
+            queued = replace(entry, is_granted=False, expiry_time=now, activity_time=now)
+            self._set_entry(key, queued if entry.is_granted else None)
+            self.record_change(key)

@@ -1,62 +1,47 @@
 """Tells a client which files to upload to which relays, once the summit has space for them."""
 
-import itertools
+import math
 
 from msgspec.structs import replace
 
 from polaris_relay.ledger.acquisition import Acquirer
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
-from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
+from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.open_objects import OpenObjects
-from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S, SpaceGrants, SpaceRequest
+from polaris_relay.ledger.ingest.space_grants import SpaceGrants, SpaceRequest
 from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.ledger.ingest.tickets import Ticket, encode_ticket
-from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.api import Declaration, Upload, UploadPlan
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
-
-_MAX_EXAMINED_PARTIAL_IMAGES = 8
-"""A space grant considers this many sealed partial images, the newest ones, to bound its catalog reads."""
-_EXPECTED_BYTES_INTERVAL_S = 0.5
-_MAX_OBJECTS_PER_TICK = 16
-"""With more open objects, their missing bytes are summed only every _EXPECTED_BYTES_INTERVAL_S."""
 
 
 class UploadPlanner:
     def __init__(
         self,
         context: LedgerContext,
-        manifests: ManifestIndex,
         holdings: SiteHoldings,
-        contents: ContentsIndex,
         acquirer: Acquirer,
         open_objects: OpenObjects,
     ) -> None:
         self._context = context
-        self._manifests = manifests
         self._holdings = holdings
-        self._contents = contents
         self._acquirer = acquirer
         self._open_objects = open_objects
-        self._estimate_time = context.start_time
         self._space_grants = SpaceGrants(
-            self._count_missing_files,
-            self._sum_stored_bytes,
-            self._estimate_missing_bytes,
-            self._holdings.list_evictable_bytes,
+            self._count_missing_files, self._sum_stored_bytes, self._get_sibling_progress_time
         )
+        open_objects.on_change = self._space_grants.record_change
+        for key in open_objects.objects:
+            self._space_grants.record_change(key)
 
     def handle_manifest(self, manifest: Manifest) -> None:
         if manifest.entries:
             self._space_grants.record_file_size(manifest.total_bytes / len(manifest.entries))
 
     def handle_tick(self, now: float) -> None:
-        objects = self._open_objects.objects
-        if len(objects) <= _MAX_OBJECTS_PER_TICK or now >= self._estimate_time + _EXPECTED_BYTES_INTERVAL_S:
-            self._estimate_time = now
-            self._holdings.expected_bytes = self._space_grants.estimate_upload_bytes(objects)
+        self._holdings.expected_bytes = self._space_grants.estimate_upload_bytes(now)
 
     def is_waiting_for_space(self, key: ObjectKey, now: float) -> bool:
         """Whether the object is queued for a grant, or a relay refuses one of its files."""
@@ -120,22 +105,11 @@ class UploadPlanner:
         submission = self._open_objects.find_leading_submission(key)
         return sum(file.size for file in submission.files.values()) if submission else 0
 
-    def _estimate_missing_bytes(self) -> dict[ObjectKey, float]:
-        """Return the space that completes each partial object, by the mean size of the files that it has."""
-        missing_bytes = {}
-        newest = itertools.islice(reversed(self._contents.incomplete), _MAX_EXAMINED_PARTIAL_IMAGES)
-        for manifest in filter(None, map(self._manifests.get_manifest, newest)):
-            contents = self._contents.get_contents(manifest.object_key)
-            if sizes := [entry.file.size for entry in contents.entries.values()]:
-                missing_bytes[manifest.object_key] = len(contents.missing_names) * sum(sizes) / len(sizes)
-        for key in self._open_objects.objects:
-            submission, missing_count = (
-                self._open_objects.find_leading_submission(key),
-                self._count_missing_files(key),
-            )
-            if submission and submission.files and missing_count:
-                missing_bytes[key] = missing_count * self._sum_stored_bytes(key) / len(submission.files)
-        return missing_bytes
+    def _get_sibling_progress_time(self, key: ObjectKey) -> float:
+        submission = self._open_objects.find_leading_submission(key)
+        if submission and submission.declaring_ledger in self._context.replicas.siblings:
+            return self._open_objects.objects[key].progress_time
+        return -math.inf
 
     def _list_free_bytes(self) -> list[int]:
         """Relays that share a host may report the same file system, so their reports are averaged."""
@@ -159,18 +133,10 @@ class UploadPlanner:
             readout_time=exposure.readout_time,
         )
         if self._context.replicas.is_active or not self._holdings.reports:
-            sibling_keys = (
-                item.key
-                for item in self._open_objects.objects.values()
-                if now < item.progress_time + REQUEST_TIMEOUT_S
-                and (leading := item.find_leading_submission())
-                and leading.declaring_ledger in self._context.replicas.siblings
-            )
-            self._space_grants.request_grant(request, self._list_free_bytes(), now, sibling_keys)
+            self._space_grants.request_grant(request, self._list_free_bytes(), now)
         else:
-            missing_count = sum(map(self._count_missing_files, self._open_objects.objects))
             open_object = self._open_objects.objects.get(key)
             is_reserved = open_object is None or open_object.is_known_to_active
             self._space_grants.check_spare_space(
-                request, self._list_free_bytes(), missing_count, is_reserved=is_reserved
+                request, self._list_free_bytes(), now, is_reserved=is_reserved
             )

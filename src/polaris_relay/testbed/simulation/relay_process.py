@@ -17,7 +17,7 @@ from polaris_relay.custody.relay.instructions import (
 )
 from polaris_relay.ledger.ingest.tickets import Ticket
 from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
-from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.protocol.custody_messages import Chunk, CustodySignal, OrphanQuery, Urgency
 from polaris_relay.protocol.ingest_messages import (
@@ -71,7 +71,9 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
     def store_upload(self, file: FileKey, ticket: Ticket) -> None:
         now, uploads = self._scheduler.now, self.machine.slow_uploads
         uploads.finish_write(uploads.start_write(file.object_key, ticket.exposure, now - ticket.age_s), now)
+        self._refused_keys.add(file.object_key)
         if self._store.write_blocks(file, file.all_blocks, Urgency.FRESH):
+            self._refused_keys.remove(file.object_key)
             self.disk.uploads[ticket.submission_id, file] = None
             self.machine.send_to_ledgers(
                 create_upload_report(file.object_key, [(ticket.submission_id, file)], is_complete=False)
@@ -97,7 +99,10 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
             entries = [
                 entry for entry in disk.uploads if entry[1].object_key == key and disk.is_complete(entry[1])
             ]
-            self._outbox.send(envelope.source, create_upload_report(key, entries, is_complete=True))
+            report = create_upload_report(
+                key, entries, is_complete=True, lacks_space=key in self._refused_keys
+            )
+            self._outbox.send(envelope.source, report)
         elif isinstance(query, DeclarationQuery):
             records = [record for item in self.disk.declarations.values() for record in item.values()]
             self._outbox.send(envelope.source, DeclarationReport(records))
@@ -111,6 +116,7 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         config = self._environment.config
         self._store = MemoryFileStore(self.disk, partial(self._checker.record_sync, self.name))
         self._busy_peers: set[str] = set()
+        self._refused_keys: set[ObjectKey] = set()
         self._orphans: set[FileKey] = set()
         """The files that no manifest listed when the last OrphanQuery about them was sent."""
         self._defers_file_messages = False
