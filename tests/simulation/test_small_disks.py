@@ -543,7 +543,8 @@ def test_burst_that_is_granted_on_an_outdated_capacity_is_published():
     limit_capacity(cluster, "summit", 15_000_000)
     submissions = [cluster.submit_object() for _ in range(9)]
     cluster.scheduler.advance_clock(60.0)
-    assert len(cluster.checker.published) == len(submissions)
+    assert all(item.is_finished and item.key.object_id in cluster.checker.published for item in submissions)
+    assert len(cluster.checker.alert_images) == sum(len(item.files) for item in submissions)
 
 
 def test_summit_that_is_too_small_for_a_burst_names_the_capacity():

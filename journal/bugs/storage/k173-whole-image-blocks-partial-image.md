@@ -22,3 +22,5 @@ The first attempt exempted a ledger without reports, and so gave the space away 
 The need of a partial image is estimated from the mean size of its files, for the open objects and the 8 newest sealed ones.
 In one run of that history with the fix, every client finished, but 21 of 214 images waited over 60 s for their batch, up to 161 s. Of
 those, 19 were images of 5 MB, a third of the summit's space.
+
+**Superseded.** The summit now evicts partial images, and the tests have changed with that rule. See [K174](k174-partial-images-fill-the-summit.md).

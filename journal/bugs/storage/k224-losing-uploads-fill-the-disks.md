@@ -16,15 +16,30 @@ lack the files, it has them sent there, and tries again later.
 A ledger that has lost its disk, or has become active between the two evictions, lacks that set. The scrubber queries the evicted images too, so its
 next pass restores the set. In the simulator the files went after 28 to 37 s, at both sites.
 
-**Open.** The files stay if the summit loses every disk before the seal, and no image takes the ID again. Queries, verifications and releases all name an object
-by its manifest, and none exists. A fix needs a second way to delete files, with new messages between all sites, and was not built. It would free the
-uploads that were in progress at one such loss.
-`main` and `archive` keep them on disk even with a bucket, because theirs are the last copies.
+**What both left open.** The files stayed if the summit lost every disk before the seal, because each message named an object by its manifest. `main` and
+`archive` kept every such file for good, and the other sites sent them theirs.
 
-**Tests.** In `tests/simulation/test_small_disks.py`: `test_eviction_deletes_the_files_of_a_submission_that_lost_the_id`,
-`test_file_without_a_manifest_is_copied_to_two_sites_and_then_evicted`, `test_scrubber_finds_the_file_without_a_manifest_that_a_ledger_has_no_record_of`,
-and the expected failure of `test_full_base_evicts_a_file_of_which_it_has_no_record`.
-Also `test_bucket_sites.py::test_full_site_evicts_the_file_that_a_release_to_its_bucket_has_left` and
-`tests/storage/test_file_store_corruption.py::test_verification_names_the_intact_files_that_no_manifest_lists`.
+**Third fix, which replaces both.** A relay asks every ledger of the cluster about the files that none of its confirmed manifests lists, and deletes those that
+all of them disown within 5 s. The store finds the candidates in work that it does anyway: confirmations, and the background audit of its catalog. Ledgers keep no state.
 
-**Cost.** The other sites read such an image once more for each attempt.
+| Danger | Why no listed file is deleted |
+| --- | --- |
+| A partition, or a dead node with the only manifest | Every ledger must answer, and answers only while all its relays report. |
+| A ledger has lost its disk | It is silent for 5 s after its start, and until it has its relays' manifests and declarations and its bucket's listing. |
+| A relay has lost its catalog | That adds candidates, and the ledgers list them. |
+| A clock step | The timeout is monotonic, and the retention is no part of the argument. |
+| The camera uploads the file again after the answers | Any upload, chunk or query of the object cancels the deletion. A relay that has seen none has claimed nothing. |
+
+"Held" and "saved" are computed from manifests, so a file with either is listed. The residue is an image that was held, not saved, when every disk of the summit was
+destroyed before its manifest left. No record of it exists then, and its camera still has the files.
+
+| Rejected | Reason |
+| --- | --- |
+| An age alone | An ocean outage or a clock step would delete the files of a manifest that has not arrived. |
+| The summit's word alone | It knows nothing after the loss of its disks. |
+| A vote that a ledger runs | It needs a state machine and two more messages, and the relay must still guard against a new upload. |
+
+**Cost.** Nothing expires while any ledger or relay is absent or runs release 0.6.0. A restart of a relay starts its day of retention again. The deletion revokes
+the relay's claims on the object until the next share query. An orphan that was stored before its relay lost its catalog is never indexed again, and stays.
+
+**Tests.** `tests/simulation/test_orphans.py`, and `test_store_names_the_files_that_no_confirmed_manifest_lists` in `tests/storage/test_file_store_corruption.py`.

@@ -1,6 +1,6 @@
 # K303: a burst of images waits for evictions at a nearly full summit
 
-Found by a review of a simulator sweep (`polaris simulate --seed 40265`). Seeds 61092 and 61191 show it too. It is open, and has no fix.
+Found by a review of a simulator sweep (`polaris simulate --seed 40265`). Seeds 61092 and 61191 show it too.
 
 **Symptom.** A summit with little space took one image for each round of eviction. With ticks of 0.5 s, a round took 8 s, and the last of 9 images
 missed its deadline. No data is lost.
@@ -20,8 +20,20 @@ has been withdrawn (2.3 s). The traces show no idle wait longer than the 1 s bet
 None is kept. The time stays proportional to the burst: an image cannot leave the summit before two other sites hold it, so each takes at least its transfer
 across the ocean. Forwarding uploads from memory would remove the wait, but the summit would then acknowledge files that it does not store.
 
-**Tests.** In `tests/simulation/test_small_disks.py`: `test_burst_at_a_summit_with_space_for_one_image_meets_the_deadline`, which is expected to fail, and
-`test_summit_with_space_for_one_image_takes_a_burst_without_a_stall`. The first used to reduce the capacity in the instant of the declarations. The ledger then granted
-all nine images on its previous report, and two partial images filled the disk, which is K174.
+**That test asked for the impossible.** An acknowledged image stays on the summit's disk until two other sites hold it and have read it again. With space for one
+image, nine therefore need nine ocean transfers, batches and verifications in sequence. The table's last row, which is already unsafe, takes 15.5 s for a deadline of 10 s.
+It is a requirement on the capacity.
 
-**Cost.** None, because nothing has changed.
+**Fix.** The summit keeps the space for a burst free: a quarter of its capacity up to 64 GB, which is ten large images or thousands of small ones, or 5% if that is
+more. It is added to the limit of eviction and to every higher one, so refills, second copies and buckets keep their order. A size learned from recent images was rejected,
+because it is unknown after a restart, and a first burst has no history. `disk_full` names the capacity for the images that are declared.
+
+A round took 16 images in at least 3 s, which is about 5 a second against a mean of 22. It now takes up to 1,024 images, 4,096 files or 4 GB, and sends 64 releases a tick. A relay
+finds a release's query by its ID, where it searched up to 4,096. The rate of eviction on real processes was not measured.
+
+`SpaceGrants` visited every open object in each request and twice a second. It now keeps sums that each change updates, a sorted queue and timers.
+
+**Tests.** In `tests/simulation/test_small_disks.py`: `test_burst_at_a_full_summit_of_the_named_capacity_waits_for_no_eviction`,
+`test_summit_that_is_too_small_for_a_burst_names_the_capacity` and `test_one_round_evicts_many_small_images`.
+
+**Cost.** A full summit holds fewer old images, by the space for a burst.

@@ -16,3 +16,6 @@ unsealed files on the relay, and manifests without a receipt for which the relay
 **The finder's script.** It waits 40 s for the drain and then expects one batch with every detector. Since K15 the image is sealed at 50 s, so
 the script fails with three detectors in a supplementary image. Its replacement requires the drain to end, always removes the relay, and requires
 each detector's alerts once over the image and its supplementary images. That passes.
+
+**Checked again (T9).** A replacement that also fetches the image and compares every byte passes: the drain ends when the image is sealed, with no file left on the relay.
+The script for a deleted second copy (K319), which had failed once under load, passed twice at a load average of about 80. That failure was not reproduced.

@@ -11,3 +11,5 @@ declared file is missing or unsealed.
 **Test.** `tests/simulation/test_small_disks.py::test_summit_keeps_a_partial_image_until_it_is_saved`.
 
 **Cost.** Partial images that nobody completes or abandons keep their space at the summit, and can fill it.
+
+**Superseded.** The summit now evicts partial images, and the tests have changed with that rule. See [K174](k174-partial-images-fill-the-summit.md).
