@@ -92,6 +92,8 @@ def test_evicted_partial_image_is_saved_only_with_its_late_file(restarts_ledger)
         cluster.restart_ledger(SUMMIT)
     cluster.scheduler.advance_clock(10.0)
     assert not partial.is_finished and not is_saved(cluster, partial.key)
+    summary = get_object_status(cluster.ledgers[SUMMIT].machine, partial.key, cluster.scheduler.now).summary
+    assert summary.partial and summary.copies["summit"] == "evicted"
 
     partial.stalled_names = set()
     cluster.wait_until(lambda: partial.is_finished, "the late file")

@@ -394,6 +394,7 @@ def _summarize_contents(
     if missing_names and contents.sequences:
         copies = get_copy_states(core.milestones.get_site_copies(), contents.sequences)
         summary.partial_copies = [site for site, state in copies.items() if state is CopyState.HELD]
+        summary.copies |= {site: state for site, state in copies.items() if state is CopyState.EVICTED}
     assignments = submission.assignments.values() if submission else ()
     summary.has_detectors = any(map(has_detectors, contents.manifests)) or any(
         a.detector for a in assignments
