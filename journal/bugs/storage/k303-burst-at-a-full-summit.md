@@ -37,3 +37,6 @@ finds a release's query by its ID, where it searched up to 4,096. The rate of ev
 `test_summit_that_is_too_small_for_a_burst_names_the_capacity` and `test_one_round_evicts_many_small_images`.
 
 **Cost.** A full summit holds fewer old images, by the space for a burst.
+
+**Found on the way.** A second copy whose files had arrived, and that no relay had claimed when the space ran out, stayed while images were evicted. It is now released with
+the others (`test_repair.py::test_second_copies_go_before_the_summit_evicts_for_a_burst`).

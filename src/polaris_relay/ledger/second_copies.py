@@ -148,7 +148,9 @@ class SecondCopyPlanner:
         previous, self.additions = self.additions, {}
         self.planned = self.releases = self.lacking_space = EMPTY_SEQUENCES
         if (spare_bytes := self._compute_spare_bytes(RELEASE_LIMIT)) < 0:
-            self.releases, previous = self._select_releases(-spare_bytes), {}
+            # The files of an interrupted copy may have arrived, and no relay claims them until a query.
+            interrupted = SequenceSet.from_numbers(previous)
+            self.releases, previous = self._select_releases(-spare_bytes) | interrupted, {}
         if self._context.placement.count_hosts(self._context.site, self._holdings.absent_relays) > 1:
             self._select_additions(previous, is_gap, now)
         single_copies = self._holdings.receipts - self._holdings.duplicated
