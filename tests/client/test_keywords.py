@@ -3,7 +3,7 @@ import pytest
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.fits.files import is_truncated
 from polaris_relay.fits.keywords import KeywordMap, validate_keyword_map
-from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from tests.client.fits_files import write_fits
 
@@ -68,6 +68,15 @@ def test_files_that_disagree_need_a_majority(tmp_path, caplog, bands, expected):
     paths = [write_fits(tmp_path / f"{index}.fits", FILTER=band) for index, band in enumerate(bands)]
     assert create_declaration(KEY, paths).exposure.band == expected
     assert "the headers disagree" in caplog.text
+
+
+@pytest.mark.parametrize("instruments", ["AAB", "AB"])
+def test_files_of_several_instruments_are_refused_unless_one_is_stated(tmp_path, instruments):
+    paths = [write_fits(tmp_path / f"{index}.fits", INSTRUME=name) for index, name in enumerate(instruments)]
+    with pytest.raises(InvalidInputError, match=r"2 instruments, .* one image for each .* --instrument"):
+        create_declaration(KEY, paths)
+    assert create_declaration(KEY, paths, instrument="A").exposure.instrument == "A"
+    assert create_declaration(KEY, [paths[0], write_fits(tmp_path / "none.fits")]).exposure.instrument == "A"
 
 
 def test_mapping_replaces_the_conventions_and_reports_absent_cards(tmp_path, caplog):

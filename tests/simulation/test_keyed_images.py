@@ -66,8 +66,10 @@ class KeyedImage:
         return next(entry for manifest in manifests for entry in manifest.entries if entry.file == file)
 
 
-def create_image(ledger_count=1, **labels):
-    cluster = RecordingCluster(Scope.SYSTEM, ledger_counts={"summit": ledger_count}, deadline_s=12.0)
+def create_image(ledger_count=1, seal_timeout_s=600.0, **labels):
+    cluster = RecordingCluster(
+        Scope.SYSTEM, ledger_counts={"summit": ledger_count}, deadline_s=12.0, seal_timeout_s=seal_timeout_s
+    )
     cluster.camera.submit_until_finished(cluster.camera.create_submission(ObjectKind.REFERENCE, FILE_SIZES))
     cluster.wait_for_convergence()
     return cluster, KeyedImage(cluster, **labels)
@@ -101,6 +103,30 @@ def test_files_of_a_partial_image_are_saved_and_a_late_detector_gets_its_alerts(
     late_file = image.deliver_file(NAMES[3])
     wait_until_saved(cluster, image)
     cluster.wait_until(lambda: ("keyed", late_file.name) in cluster.checker.alert_images, "the supplement")
+
+
+@pytest.mark.parametrize("guider_delay_s", [0.0, 12.0, 35.0], ids=["unsealed", "sealed", "closed"])
+def test_file_that_the_reference_lacks_does_not_replace_a_missing_detector(guider_delay_s):
+    cluster, image = create_image(seal_timeout_s=15.0)
+    files = [image.deliver_file(name) for name in NAMES[:3]]
+    cluster.scheduler.advance_clock(guider_delay_s)
+    files += [image.deliver_file(name) for name in ("guider.fits", "guider.fits.fz")]
+    image.wait_until_saved(*files)
+    wait_for_batch(cluster, image)
+    cluster.scheduler.advance_clock(2.0)
+    status = get_status(cluster, image, MAIN)
+    assert status.missing_files == ["unnamed/5"]
+    assert NAMES[3] in status.detector_problems
+    image.deliver_file(NAMES[3])
+    wait_until_saved(cluster, image)
+
+
+@pytest.mark.parametrize(("file_count", "names"), [(None, NAMES), (4, NAMES[:3])])
+def test_image_with_a_file_that_the_reference_lacks_is_sealed_at_its_count(file_count, names):
+    cluster, image = create_image()
+    files = [image.deliver_file(name, file_count=file_count) for name in ("guider.fits", *names)]
+    manifest = wait_for_manifest(cluster, image, timeout_s=1.0)
+    assert (list_files(manifest), manifest.missing_files) == (sorted(files), ())
 
 
 def test_abandoned_detector_lets_the_image_be_saved():

@@ -105,7 +105,7 @@ def create_declaration(
 
     def find_label(name: str, find: Callable[[Header], HeaderLabel]) -> str | None:
         labels = {path: find(header) for path, header in headers.items()}
-        if object_key.kind is ObjectKind.REFERENCE:
+        if object_key.kind is ObjectKind.REFERENCE or name == "instrument":
             _check_single_value(labels, name, object_key)
         return _choose_common_value(list(labels.values()), f"{name} of {object_key}")
 
@@ -142,13 +142,13 @@ def _find_frame_type(header: Header) -> HeaderLabel:
 
 
 def _check_single_value(labels: Mapping[Path, HeaderLabel], name: str, key: ObjectKey) -> None:
-    """Raise InvalidInputError if the headers of a reference state several values of the label `name`."""
+    """Raise InvalidInputError if the headers of `key` state several values of the label `name`."""
     paths = {label.value: path for path, label in reversed(list(labels.items())) if label.value}
     if len(paths) > 1:
         examples = ", ".join(f"{value!r} in {path}" for value, path in sorted(paths.items())[:3])
         raise InvalidInputError(
-            f"the files of {key} state {len(paths)} {name}s, such as {examples}: add one reference for "
-            f"each {name}, or pass --{name} if they are one reference"
+            f"the files of {key} state {len(paths)} {name}s, such as {examples}: add one "
+            f"{key.kind.value} for each {name}, or pass --{name} if they are one {key.kind.value}"
         )
 
 

@@ -161,6 +161,7 @@ class DeclarationResolver:
         exposure, earlier = submission.exposure, submission.assignments
         ignored = self._context.config.get_instrument(exposure.instrument).ignored_detectors
         if submission.is_keyed:
+            submission.counts_only_paired_files &= reference is not None and not declaration.file_count
             file_count = declaration.file_count or submission.file_count or None
             declaration = replace(declaration, file_count=file_count)
             declaration = withhold_earlier_files(declaration, self._context, self._contents)

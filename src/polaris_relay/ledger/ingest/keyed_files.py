@@ -9,7 +9,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from msgspec.structs import replace
 
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN
-from polaris_relay.ledger.ingest.pairing import Assignment, assign_files
+from polaris_relay.ledger.ingest.pairing import Assignment, assign_files, select_keyed_reference
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.file_origin import FileOrigin, WithheldReason, is_other_exposure
 from polaris_relay.model.identifiers import FileKey
@@ -65,14 +65,17 @@ def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
 
 
 def list_counted_labels(entries: Iterable[FileEntry]) -> set[str]:
-    """Return the label of one file of each detector that has arrived. `entries` are classified.
+    return set(map(_format_label, map_counted_files(entries).values()))
+
+
+def map_counted_files(entries: Iterable[FileEntry]) -> dict[str | None, FileKey]:
+    """Return one file of each detector that has arrived. `entries` are classified.
 
     Files that reuse the key count only if the image has no others, as under the ID that replaces a taken one.
     """
     science = [entry for entry in entries if entry.detector or entry.archived_detector]
     own = [entry for entry in science if _get_withheld_reason(entry.origin) is not WithheldReason.KEY_REUSED]
-    files = {entry.detector or entry.archived_detector: entry.file for entry in own or science}
-    return set(map(_format_label, files.values()))
+    return {entry.detector or entry.archived_detector: entry.file for entry in own or science}
 
 
 def _is_same_detector(label: str, assignment: Assignment, other_label: str, other: Assignment) -> bool:
@@ -102,9 +105,10 @@ def assign_keyed_files(
     for file in declaration.files:
         if (label := _format_label(file)) in assignments:
             continue
-        assignment = assign_files(replace(declaration, files=[file]), reference, None, ignored_detectors)[
-            file.name
-        ]
+        selected = select_keyed_reference(file, reference, assignments.values())
+        (assignment,) = assign_files(
+            replace(declaration, files=[file]), selected, None, ignored_detectors
+        ).values()
         assignment = replace(assignment, origin=file.origin)
         if assignment.reference is None:
             assignment = replace(assignment, placement_index=assignment.placement_index + len(assignments))

@@ -179,6 +179,28 @@ def _pair_files(files: Sequence[_File], others: Sequence[_File], index: _Referen
     return pairs
 
 
+def _has_differing_card(cards: Mapping[str, str], other_cards: Mapping[str, str]) -> bool:
+    """A range of CCDs names no detector, because a mosaic may lack some of its extensions."""
+    values = ((value, other_cards.get(keyword, value)) for keyword, value in cards.items())
+    return any(one != other and DETECTOR_RANGE_SEPARATOR not in one + other for one, other in values)
+
+
+def select_keyed_reference(
+    file: DeclaredFile | FileEntry, reference: ReferenceManifest | None, earlier: Iterable[Assignment] = ()
+) -> ReferenceManifest | None:
+    """Return `reference`, or None if its only file is of another detector than `file` of a keyed image.
+
+    Neither has siblings that show which cards distinguish detectors, so each card that both have must agree.
+    That also applies to the `earlier` files of the image that pair with it.
+    """
+    entries = [entry for entry in reference.entries if entry.detector] if reference else []
+    if len(entries) != 1:
+        return reference
+    others: list[FileEntry | Assignment] = [*entries, *(item for item in earlier if item.reference)]
+    cards = _list_cards(file)
+    return None if any(_has_differing_card(cards, _list_cards(other)) for other in others) else reference
+
+
 def is_ignored(file_name: str, detector: str | None, ignored_detectors: Container[str]) -> bool:
     """A file that is named by its file name is also ignored under its stem."""
     return detector in ignored_detectors or (

@@ -41,6 +41,8 @@ class Submission(msgspec.Struct):
     """The expected number of files or, in a keyed image, of detectors. 0 if it is unknown."""
     is_single_host: bool = False
     """Whether each client that got tickets of this submission has every file."""
+    counts_only_paired_files: bool = True
+    """Whether a keyed image expects the detectors of its reference, because the camera states no count."""
 
     @property
     def storage_key(self) -> ObjectKey:
@@ -88,11 +90,24 @@ class Submission(msgspec.Struct):
         if not self.is_keyed:
             declared_names = contents.absent_names.union(self.assignments)
             return fit_placeholders(declared_names, self.file_count).difference(self.files)
-        counted = keyed_files.list_counted_labels(
-            [*contents.entries.values(), *self.create_entries(contents)]
-        )
+        entries = [*contents.entries.values(), *self.create_entries(contents)]
+        counted, file_count = keyed_files.list_counted_labels(entries), self.file_count
         names = contents.absent_names - {file.name for file in self.files.values()}
-        return fit_placeholders(names | counted, self.file_count) - counted
+        if unpaired_count := self._count_new_unpaired_detectors(contents, entries):
+            sealed = keyed_files.list_counted_labels(contents.entries.values())
+            file_count = len(fit_placeholders(names | sealed, file_count)) + unpaired_count
+        return fit_placeholders(names | counted, file_count) - counted
+
+    def _count_new_unpaired_detectors(self, contents: ObjectContents, entries: list[FileEntry]) -> int:
+        """Each raises the image's count, so that it fills no placeholder of a detector of the reference.
+
+        An abandoned placeholder is filled, because one with a higher number would be missing again.
+        """
+        if not self.counts_only_paired_files or contents.abandoned_names:
+            return 0
+        paired = {item.detector for item in self.assignments.values() if item.reference}
+        sealed = keyed_files.map_counted_files(contents.entries.values())
+        return len(keyed_files.map_counted_files(entries).keys() - sealed.keys() - paired)
 
     def list_awaited_names(self, contents: ObjectContents) -> set[str]:
         """Return the files that the next manifest waits for."""

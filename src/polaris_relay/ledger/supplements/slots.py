@@ -15,7 +15,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from msgspec.structs import replace
 
 from polaris_relay.fits.exposure_key import get_stem
-from polaris_relay.ledger.ingest.pairing import pair_entries
+from polaris_relay.ledger.ingest.pairing import pair_entries, select_keyed_reference
 from polaris_relay.ledger.supplements.comparisons import FilePair, VersionComparer
 from polaris_relay.ledger.supplements.coverage import (
     PUBLISHED_STATUSES,
@@ -47,7 +47,7 @@ def _pair_alone(
 ) -> FileEntry:
     """Return `entry` as a file to process. No other file affects its pairing."""
     entry = replace(entry, detector=entry.detector or entry.archived_detector, archived_detector=None)
-    (paired,) = pair_entries([entry], reference, is_lone_image=is_lone_image)
+    (paired,) = pair_entries([entry], select_keyed_reference(entry, reference), is_lone_image=is_lone_image)
     return paired if paired.reference else replace(entry, reference=None)
 
 
