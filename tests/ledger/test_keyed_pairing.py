@@ -56,6 +56,14 @@ def test_only_reference_file_pairs_unless_a_detector_card_differs(reference_card
     assert [bool(item.reference) for item in results] == [is_paired] * 3
 
 
+def test_paired_file_keeps_its_detector_name_after_a_withheld_file_with_its_cards():
+    cards = {"DETECTOR": "D0"}
+    reference = create_reference(cards)
+    earlier = {"00/reused.fits": replace(assign_in_order(reference, cards)[0], reference=None)}
+    assignments = assign_keyed_files(declare_file("late.fits", cards), EXPOSURE, reference, earlier, ())
+    assert [item.detector for item in assignments.values()] == ["D0", "D0"]
+
+
 @pytest.mark.parametrize(
     ("reference_cards", "expected"), [({"DETECTOR": "D0"}, [False, True]), ({}, [True, False])]
 )

@@ -149,6 +149,19 @@ def test_release_keeps_exposures_apart_and_leaves_the_images_own_slots_open():
     assert image.publish_plan() == ["1B"]
 
 
+@pytest.mark.parametrize("header_time_s", [None, 0.0], ids=["undated", "stopped clock"])
+def test_released_files_share_no_batch_without_a_header_time_of_their_own(header_time_s):
+    image = KeyedImage()
+    for name in ("1A", "1B"):
+        image.add_file(name, name[1], header_time_s=header_time_s)
+    assert image.publish_plan() == ["1A", "1B"]
+    for name in ("2A", "3B"):
+        image.add_file(name, name[1], comparison=OTHER, header_time_s=header_time_s)
+    assert image.publish_plan() == []
+    image.release_files()
+    assert [image.publish_plan() for _ in range(3)] == [["2A"], ["3B"], []]
+
+
 def test_version_of_a_withheld_file_gets_no_alerts():
     image = KeyedImage()
     image.add_file("A.fits", "A", withheld=WithheldReason.REPEATED_PIXELS)

@@ -101,7 +101,16 @@ async def test_instruments_share_a_cluster(start_survey, tmp_path):
             await poll_until(lambda subscriber=subscriber: subscriber.fetch_batch("spectrum"))
             assert not (await subscriber.fetch_batch("north-1")).late
     options = "--start", "earliest", "--no-follow", "--json"
-    result = await survey.run_command("subscribe", *options, "--instrument", "south camera,spectrograph")
+    result = await survey.run_command(
+        "subscribe",
+        *options,
+        "--instrument",
+        "south camera",
+        "--instrument",
+        "spectrograph",
+        "--instrument",
+        "north,east",
+    )
     assert sorted(json.loads(line)["image_id"] for line in result.stdout.splitlines()) == [
         "south-1",
         "spectrum",
@@ -116,7 +125,7 @@ async def test_instruments_share_a_cluster(start_survey, tmp_path):
     assert sorted(alert_ids) == sorted(alert.alert_id for alert in north.alerts)
 
     async def read_report():
-        options = "--since", "2000-01-01", "--instrument", "north,south camera"
+        options = "--since", "2000-01-01", "--instrument", "north", "--instrument", "south camera"
         report = await survey.read_json("report", *options)
         is_complete = not (report["undelivered_image_ids"] or report["unknown_image_ids"])
         return is_complete and not report["pending_image_ids"] and report

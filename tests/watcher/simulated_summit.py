@@ -151,12 +151,13 @@ class WatchedCluster:
             reply = ComparisonReply(request.original, request.version, comparison)
             self._send_message(outgoing.destination, Outgoing(source, reply, Priority.CONTROL))
 
-    async def submit_object(self, key, paths):
+    async def submit_object(self, key, paths, camera_id=None):
         """Submit `paths` without a key, and wait until they are saved."""
         client = SimulatedClient(self, self.root / "other-journal.sqlite")
         with contextlib.closing(client.journal):
             handle = await client.deliver_files(
-                create_declaration(key, paths), {path.name: path for path in paths}
+                replace(create_declaration(key, paths), camera_id=camera_id),
+                {path.name: path for path in paths},
             )
             milestone = Milestone.SAVED if key.kind is ObjectKind.IMAGE else Milestone.DISTRIBUTED
             wait = asyncio.create_task(client.wait_for_milestone(handle, milestone, timeout_s=None))

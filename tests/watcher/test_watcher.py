@@ -149,6 +149,16 @@ async def test_fits_sidecar_joins_no_image_of_another_instrument(observatory):
     )
 
 
+async def test_sidecar_joins_no_image_by_a_number_if_its_path_has_a_larger_one(observatory):
+    await observatory.start_watcher(exposure_cards=("SEQNUM",))
+    content = encode_fits(draw_pixels(1), {"SEQNUM": 1})
+    await wait_for_notices(observatory, write_file(observatory.directory / "exp_1_ccd_1.fits", content))
+    paths = [write_file(observatory.directory / f"exp_{n}_ccd_1.json", str(n).encode()) for n in (1, 2)]
+    await wait_for_notices(observatory, *paths)
+    image_ids = {path: image_id.partition("-")[0] for image_id, path, _ in observatory.notices}
+    assert [image_ids[path] for path in paths] == ["1", "attachments"]
+
+
 async def test_each_version_of_a_waiting_sidecar_is_archived(observatory):
     await observatory.start_watcher()
     for text in (b"first", b"second"):
@@ -260,3 +270,28 @@ async def test_journal_without_keys_needs_a_choice_and_nothing_in_it_is_publishe
     contents = spooled, unknown_path.read_bytes(), version_path.read_bytes()
     assert observatory.list_withheld_files() == {blake3(item).digest(): "predates_keys" for item in contents}
     await observatory.start_watcher()
+
+
+async def test_undated_file_of_a_journal_without_keys_is_withheld_in_a_new_directory(observatory):
+    content = encode_exposure(1, is_dated=False)
+    write_unkeyed_journal(observatory, "0.6", write_file(observatory.directory / "E1/ccd.fits", content))
+    await observatory.start_watcher(image_id_pattern=re.compile(r"E\d"))
+    version = encode_exposure(1, is_dated=False, is_tiled=True)
+    contents = {"E2/ccd.fits": encode_exposure(2, is_dated=False), "done/E1/ccd.fits.fz": version}
+    for name, content in contents.items():
+        await wait_for_notices(observatory, write_file(observatory.directory / name, content))
+    assert list_published_ids(observatory) == ["E2"]
+    assert observatory.list_withheld_files() == {blake3(version).digest(): "predates_keys"}
+
+
+async def test_old_file_that_appears_later_is_withheld_by_its_modification_time(observatory):
+    path = write_file(observatory.root / "moved.fits", encode_exposure(1))
+    key, old_time = ObjectKey(ObjectKind.IMAGE, "old"), 1_700_000_000.0
+    observatory.readout_times[key] = old_time
+    await observatory.submit_object(key, [path], camera_id="host;lookup=1")
+    os.utime(path, (old_time, old_time))
+    await observatory.start_watcher()
+    await observatory.advance_clock(3)
+    await wait_for_notices(observatory, path.rename(observatory.directory / path.name))
+    assert list_published_ids(observatory) == ["old"]
+    assert list(observatory.list_withheld_files().values()) == ["predates_keys"]

@@ -10,18 +10,8 @@ from polaris_relay.client.sky_selections import read_region, read_watchlist
 from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.model.errors import InvalidInputError
 
-
-def _split_instruments(values: list[str] | None) -> list[str] | None:
-    """A value with commas selects each of its parts, and also the instrument with that whole name."""
-    names = (name for value in values or () for name in (value, *filter(str.strip, value.split(","))))
-    return list(dict.fromkeys(names)) or None
-
-
 InstrumentsOption = Annotated[
-    list[str] | None,
-    typer.Option(
-        "--instrument", metavar="NAME", callback=_split_instruments, help="Only this one. Repeatable."
-    ),
+    list[str] | None, typer.Option("--instrument", metavar="NAME", help="Only this one. Repeatable.")
 ]
 FootprintsOption = Annotated[
     bool, typer.Option("--footprints", help="Add each detector's corners, zero point and 5-sigma limit.")

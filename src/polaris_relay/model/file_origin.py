@@ -39,6 +39,8 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     readout_time: UnixTime | None = None
     path: Annotated[str, msgspec.Meta(max_length=4096)] = ""
     """Relative to the watched directory."""
+    modification_time: float | None = None
+    """In Unix seconds. It precedes `readout_time` if the file was moved into that directory."""
 
 
 def is_other_exposure(origin: FileOrigin | None, first: FileOrigin | None) -> bool:

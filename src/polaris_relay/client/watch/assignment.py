@@ -22,6 +22,7 @@ from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.manifest import Exposure, HeaderNames
 
 _WORD_PATTERN = re.compile(r"[A-Za-z0-9]+")
+_NUMBER_PATTERN = re.compile(r"[0-9]+")
 _MAX_KEY_WORDS = 16
 _MAX_REMEMBERED_NAMES = 16_384
 
@@ -83,6 +84,12 @@ def _list_word_runs(path: PurePath) -> set[str]:
                 first.string[first.start() : last.end()] for last in words[index : index + _MAX_KEY_WORDS]
             }
     return runs
+
+
+def _has_larger_number(path: PurePath, key: str) -> bool:
+    """Return whether `key` is a number, and `path` has a larger one, which may be a later exposure's key."""
+    numbers = _NUMBER_PATTERN.findall(str(path)) if _NUMBER_PATTERN.fullmatch(key) else []
+    return any(int(number) > int(key) for number in numbers)
 
 
 class FileAssigner:
@@ -158,6 +165,8 @@ class FileAssigner:
             image for image, key in zip(images, keys, strict=True) if all(other in key for other in keys)
         ]
         if len(images) != 1:
+            return None
+        if (key := images[0][1].key or "") != stated_key and _has_larger_number(file.relative_path, key):
             return None
         return _assign_file(inspection, *images[0], self._options.file_count)
 

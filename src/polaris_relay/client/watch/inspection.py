@@ -126,6 +126,7 @@ def inspect_file(file: WatchedFile, options: WatchOptions, config: ClusterConfig
         data_digest=data_digest or b"",
         field=exposure.field,
         band=exposure.band,
+        modification_time=file.modification_time_ns / 1e9,
     )
     declared = replace(declared, is_image=bool(data_digest), digest=digest)
     cards = options.exposure_cards or config.get_instrument(instrument).exposure_cards

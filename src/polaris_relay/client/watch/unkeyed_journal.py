@@ -72,6 +72,13 @@ def _format_path_alias(path: bytes | Path, times: _StoredTimes) -> bytes:
     return os.fsencode(f"path/{times.time_cards}/{FITS_SUFFIX_PATTERN.sub('', os.fsdecode(path))}")
 
 
+def _list_earlier_paths(file: WatchedFile) -> list[Path]:
+    """Return the path of `file`, and each that it had if it was moved into a subdirectory such as done/."""
+    parts = file.relative_path.parts
+    directory = file.path.parents[len(parts) - 1]
+    return [directory.joinpath(*parts[index:]) for index in range(len(parts))]
+
+
 def iterate_aliases(journal: WatchJournal, directory: Path, keywords: KeywordMap) -> Iterator[bytes]:
     """Yield the aliases of the journal's records, and of the saved files that release 0.3 kept none of."""
     recorded = set()
@@ -132,5 +139,8 @@ class UnkeyedHistory:
         return (
             file.predates(self._import_time)
             or self._journal.has_alias([*_list_time_aliases(times), inspection.origin.data_digest])
-            or self._journal.claim_alias(_format_path_alias(file.path, times), image_id or "")
+            or any(
+                self._journal.claim_alias(_format_path_alias(path, times), image_id or "")
+                for path in _list_earlier_paths(file)
+            )
         )

@@ -86,7 +86,9 @@ def _is_same_detector(label: str, assignment: Assignment, other_label: str, othe
         return False
     stem, other_stem = (FITS_SUFFIX_PATTERN.sub("", get_file_name(item)) for item in (label, other_label))
     digest, other_digest = (item.origin and item.origin.data_digest for item in (assignment, other))
-    has_equal_label = assignment.detector == other.detector and not any(assignment.header_names)
+    # A withheld file's entry has no reference file, even if its cards pair with one.
+    is_label_unique = assignment.reference is not None or not any(assignment.header_names)
+    has_equal_label = is_label_unique and assignment.detector == other.detector
     return stem == other_stem or has_equal_label or (bool(digest) and digest == other_digest)
 
 

@@ -30,10 +30,17 @@ def withhold_earlier_files(
     exposure = declaration.exposure
     if declaration.token is not None or not exposure.is_science:
         return declaration
-    since, until = (exposure.readout_time + sign * _MAX_READOUT_DIFFERENCE_S for sign in (-1, 1))
+    times = (file.origin.modification_time for file in declaration.files if file.origin)
+    oldest_time = min(filter(None, times), default=exposure.readout_time)
     keys = (
         row.object_key
-        for row in context.catalog.list_objects(ObjectKind.IMAGE, since, until, _MAX_EXAMINED_IMAGES)
+        for time in {exposure.readout_time, oldest_time}
+        for row in context.catalog.list_objects(
+            ObjectKind.IMAGE,
+            time - _MAX_READOUT_DIFFERENCE_S,
+            time + _MAX_READOUT_DIFFERENCE_S,
+            _MAX_EXAMINED_IMAGES,
+        )
         if row.exposure.key is None and not row.exposure.has_other_labels(exposure)
     )
     if not any(_predates_keys(item) for key in keys for item in contents.get_contents(key).manifests):

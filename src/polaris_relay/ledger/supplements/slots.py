@@ -266,11 +266,12 @@ class SlotCoverage:
     def plan_supplement(self, recovered_files: Collection[FileKey], *, is_retry: bool) -> SupplementPlan:
         """Without `is_retry`, plan no file that has had an attempt, unless its lost input is recovered."""
         plan, planned_slots = SupplementPlan([], {}), list[_Slot]()
+        own_times = {_get_origin(slot.holder).header_time_s for slot in self._slots if not slot.is_reused}
         for slot in sorted(self._slots, key=lambda slot: slot.is_reused):
             if (choice := self._choose_file(slot, recovered_files, is_retry)) is None:
                 continue
             entry, extensions = choice
-            if planned_slots and not _is_one_exposure(planned_slots[0], slot):
+            if planned_slots and not _is_one_exposure(planned_slots[0], slot, own_times):
                 continue
             detector = slot.holder.detector if slot.is_published else entry.detector
             if any(item.detector == detector for item in plan.entries):
@@ -289,11 +290,16 @@ class SlotCoverage:
         return plan
 
 
-def _is_one_exposure(slot: _Slot, other: _Slot) -> bool:
-    """Files that reuse a key share a batch only if they agree in every label and time."""
+def _is_one_exposure(slot: _Slot, other: _Slot, own_times: Collection[float | None]) -> bool:
+    """Files that reuse a key share a batch only if they agree in every label and time.
+
+    That needs a header time which is not among the image's `own_times`, because arrival times show nothing.
+    """
     if not (slot.is_reused and other.is_reused):
         return slot.is_reused == other.is_reused
     first, second = _get_origin(slot.holder), _get_origin(other.holder)
+    if first.header_time_s is None or first.header_time_s in own_times:
+        return False
     return (first.field, first.band, first.header_time_s) == (
         second.field,
         second.band,
