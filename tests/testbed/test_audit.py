@@ -85,7 +85,18 @@ def add_outage(start_s, stop_s):
 def add_summit_loss(restart_s, recovery_s, sites):
     """The same delay, with a path to `sites` throughout."""
     run = replace(create_record([LATE_DELIVERY]), path_changes=[PathChange(0, sites)])
-    return {"run": run, "summit_losses": [SummitLoss(restart_s, recovery_s)]}
+    return {"run": run, "summit_losses": [SummitLoss("summit-ledger", restart_s, recovery_s)]}
+
+
+def add_loss_among_three(*sibling_faults, paths=((0, ["main"]),)):
+    """One of three summit ledgers restarts on an empty disk at 20 s, and never reports its recovery."""
+    run = replace(create_record([LATE_DELIVERY]), path_changes=[PathChange(*path) for path in paths])
+    faults = [
+        InjectedFault(Fault(kind, 0, 0, 0, ("summit-ledger-1",)), time_s, time_s + 1)
+        for kind, time_s in sibling_faults
+    ]
+    nodes = {f"summit-ledger{suffix}": NodeRecord(0, []) for suffix in ("", "-1", "-2")}
+    return {"run": run, "summit_losses": [SummitLoss("summit-ledger", 20)], "faults": faults, "nodes": nodes}
 
 
 def add_supplement(
@@ -169,6 +180,19 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (add_summit_loss(20, 40, ["main"]), ["P4 on time"]),
         (add_summit_loss(5, 60, ["main"]), ["P4 on time"]),
         (add_summit_loss(20, 60, ["main", "base"]), ["P4 on time"]),
+        (add_loss_among_three(), ["P4 on time"]),
+        (add_loss_among_three((FaultKind.KILL, 25)), []),
+        (add_loss_among_three((FaultKind.KILL, 75)), ["P4 on time"]),
+        (add_loss_among_three((FaultKind.KILL, 5), paths=[(0, ["main", "base"]), (30, ["main"])]), []),
+        (
+            add_loss_among_three((FaultKind.KILL, 5), paths=[(0, ["main", "base"]), (40, ["main"])]),
+            ["P4 on time"],
+        ),
+        (add_loss_among_three((FaultKind.HOST_DEATH, 5), paths=[(0, ["main", "base"]), (40, ["main"])]), []),
+        (
+            add_loss_among_three((FaultKind.HOST_DEATH, 5), paths=[(0, ["main", "base"]), (55, ["main"])]),
+            ["P4 on time"],
+        ),
         (add_supplement(received_s=100, is_late=True) | change_submission(ready_s=50), []),
         (add_supplement(received_s=120, is_late=True) | change_submission(ready_s=50), ["P4 on time"]),
         (change_run(deliveries=[replace(DELIVERY, is_late=True)]), ["P4 correct late"]),

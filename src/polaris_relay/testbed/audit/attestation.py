@@ -35,7 +35,7 @@ class Attestor:
             yield
             for ledger in ledgers:
                 self._end_loss(ledger)
-                self._losses[ledger] = SummitLoss(self._clock.elapsed_s)
+                self._losses[ledger] = SummitLoss(ledger, self._clock.elapsed_s)
                 self._record.summit_losses.append(self._losses[ledger])
 
     async def attest_periodically(self) -> None:

@@ -7,12 +7,13 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.testbed.audit.commit_waits import list_usable_paths
 from polaris_relay.testbed.audit.paths import compute_uptime_s
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, SubmissionRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
 from polaris_relay.testbed.audit.workload import Disturbance, IngestMethod
 from polaris_relay.testbed.scenario import checker
-from polaris_relay.testbed.scenario.record import ImageRecord, PathChange, RunRecord
+from polaris_relay.testbed.scenario.record import ImageRecord, RunRecord
 
 DEADLINE_S = 60.0
 """The limit of P4. No setting or default of the product changes it."""
@@ -133,20 +134,6 @@ def check_deliveries(record: AuditRecord) -> Iterator[str]:
                 yield f"{subscriber.name} received a batch of {delivery.image_id} that is not the stored one"
 
 
-def _list_usable_paths(record: AuditRecord, readout_s: float) -> list[PathChange]:
-    """An image from before a disk loss of the summit needs both processing sites until the loss has ended."""
-    losses = [loss for loss in record.summit_losses if readout_s < loss.restart_s]
-    times = {time_s for loss in losses for time_s in (loss.restart_s, loss.recovery_s) if time_s is not None}
-    sites_by_time = {change.time_s: change.sites for change in record.run.path_changes}
-    changes: list[PathChange] = []
-    sites: list[str] = []
-    for time_s in sorted(times | sites_by_time.keys()):
-        sites = sites_by_time.get(time_s, sites)
-        has_loss = any(loss.restart_s <= time_s < (loss.recovery_s or math.inf) for loss in losses)
-        changes.append(PathChange(time_s, [] if has_loss and len(sites) == 1 else sites))
-    return changes
-
-
 def compute_delays_s(record: AuditRecord) -> dict[str, float]:
     """Return, by image, the longest time for which a subscriber had a path and lacked one of its batches.
 
@@ -159,7 +146,7 @@ def compute_delays_s(record: AuditRecord) -> dict[str, float]:
         received_times = {delivery.image_id: delivery.received_s for delivery in subscriber.deliveries}
         for image_id, image in record.run.images.items():
             submission = record.submissions[image_id]
-            path_changes = _list_usable_paths(record, image.readout_s)
+            path_changes = list_usable_paths(record, image.readout_s)
             start_times = dict.fromkeys(groups[image_id], submission.reprocess_s or submission.ready_s)
             is_punctual = submission.plan.disturbance in _MINORITY_DISTURBANCES
             start_times[image_id] = image.readout_s if is_punctual else submission.ready_s

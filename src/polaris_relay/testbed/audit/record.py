@@ -19,6 +19,7 @@ class InjectedFault(msgspec.Struct, frozen=True):
 class SummitLoss(msgspec.Struct):
     """While a summit ledger has not recovered from an old or empty disk, no operator may attest it."""
 
+    ledger: str
     restart_s: float
     recovery_s: float | None = None
 
