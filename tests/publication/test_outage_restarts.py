@@ -68,17 +68,20 @@ def test_backlog_commits_after_a_restart_of_the_summit_ledger_and_an_attestation
 
 
 @pytest.mark.parametrize(
-    "late_ledgers",
+    ("late_ledgers", "has_dead_hosts", "must_commit_early_image"),
     [
-        ("summit-ledger-1", "summit-ledger-2"),
-        ("base-ledger-1", "base-ledger-2"),
-        ("summit-ledger", "summit-ledger-1", BASE, "base-ledger-2"),
+        (("summit-ledger-1", "summit-ledger-2"), False, False),
+        (("summit-ledger-1", "summit-ledger-2"), True, False),
+        (("base-ledger-1", "base-ledger-2"), False, True),
+        (("base-ledger-1", "base-ledger-2"), True, True),
+        (("summit-ledger", "summit-ledger-1", BASE, "base-ledger-2"), False, False),
+        (("summit-ledger", "summit-ledger-1", BASE, "base-ledger-2"), True, True),
     ],
 )
-@pytest.mark.parametrize("has_dead_hosts", [False, True])
 def test_new_images_commit_after_a_power_cut_in_an_ocean_outage_and_old_ones_after_an_attestation(
-    late_ledgers, has_dead_hosts
+    late_ledgers, has_dead_hosts, must_commit_early_image
 ):
+    """The early image waits only if its token was issued before most summit ledgers had started."""
     cluster = RecordingCluster(Scope.SYSTEM, ledger_count=3, relay_count=3)
     accepts = cluster.network.add_filter(AcceptRequest)
     submit_images(cluster)
@@ -92,10 +95,17 @@ def test_new_images_commit_after_a_power_cut_in_an_ocean_outage_and_old_ones_aft
     cluster.network.filters.remove(accepts)
     for process in processes:
         cluster.scheduler.call_later(8.0 if process.name in late_ledgers else 0.0, process.start_process)
-    cluster.scheduler.advance_clock(8.1)
-    image_id = cluster.submit_object().key.object_id
-    cluster.wait_until(lambda: cluster.gateways[BASE_GATEWAY].batches.find_header(image_id), "the batch", 7.0)
-    assert cluster.checker.published.keys() == {image_id}
+    cluster.scheduler.advance_clock(0.01)
+    early = cluster.submit_object()
+    cluster.scheduler.advance_clock(8.09)
+    image_ids = {item.key.object_id for item in [cluster.submit_object(), *[early] * must_commit_early_image]}
+    batches = cluster.gateways[BASE_GATEWAY].batches
+    cluster.wait_until(lambda: all(map(batches.find_header, image_ids)), "the batches", 6.9)
+    assert cluster.checker.published.keys() == image_ids
+    if not must_commit_early_image:
+        cluster.scheduler.advance_clock(10.0)
+        ledgers = [ledger.name for ledger in cluster.camera.ledgers if ledger.is_responsive]
+        assert any("polaris attest" in (get_waiting_reason(cluster, name, early) or "") for name in ledgers)
     cluster.wait_for_attestation()
     wait_for_batches(cluster, timeout_s=15.0)
 
