@@ -140,9 +140,8 @@ def test_transient_on_a_galaxy_among_faint_stars_is_reported(tmp_path, seed):
     assert_detections_match(detect_on_galaxy_among_faint_stars(tmp_path, seed), [TRANSIENT], 2)
 
 
-def test_transient_on_a_galaxy_among_faint_stars_is_found_at_the_published_rate(tmp_path):
+def test_transient_on_a_galaxy_among_faint_stars_is_rarely_missed_and_has_no_false_alert(tmp_path):
     results = [detect_on_galaxy_among_faint_stars(tmp_path, seed) for seed in range(60)]
-    assert (
-        sum((np.hypot(item["x"] - TRANSIENT[0], item["y"] - TRANSIENT[1]) < 2).any() for item in results)
-        >= 57
-    )
+    assert sum(len(detections) == 0 for detections in results) <= 1
+    for detections in filter(len, results):
+        assert_detections_match(detections, [TRANSIENT], 2)

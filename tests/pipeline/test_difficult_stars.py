@@ -75,7 +75,7 @@ def test_shifted_undersampled_stars_give_no_alert(tmp_path, seed):
 
 def test_shifted_stars_as_narrow_as_hot_pixels_are_refused_or_give_no_alert(tmp_path):
     replies = [process_undersampled_stars(tmp_path, seed, 0.3) for seed in range(20)]
-    assert replies[16].result
+    assert replies[16].result and sum(bool(reply.result) for reply in replies) >= 6
     for reply in replies:
         if reply.result:
             assert_detections_match(get_detections(reply), [TRANSIENT])
@@ -222,14 +222,14 @@ def test_knots_of_a_nebula_do_not_bias_fluxes(tmp_path):
     assert detect_in_arrays(tmp_path, *frames)["psfFlux"] == pytest.approx([2e4] * 4, rel=0.15)
 
 
-@pytest.mark.parametrize(("flux", "min_count"), [(130_000, 20), (134_400, 37), (144_000, 40)])
-def test_small_change_of_the_only_bright_star_is_reported_or_named_at_the_published_rate(
-    tmp_path, flux, min_count
-):
+@pytest.mark.parametrize(("flux", "min_count"), [(130_000, 26), (134_400, 40), (144_000, 40)])
+def test_small_change_of_the_only_bright_star_is_reported_or_named_in_most_fields(tmp_path, flux, min_count):
     count = 0
     for seed in range(40):
         stars = [*create_faint_stars(seed, 12, 800) * (1, 1, 0) + (0, 0, 1800)]
         frames = [render_gaussians(SIDE, [*stars, (*TRANSIENT[:2], value)]) for value in (flux, 120_000)]
-        result = process_files(*write_pair(tmp_path, *add_noise(frames, seed))).result
+        result = (reply := process_files(*write_pair(tmp_path, *add_noise(frames, seed)))).result
+        if result.alert_count:
+            assert_detections_match(get_detections(reply), [TRANSIENT], 2)
         count += result.alert_count == 1 or any("changes of" in item.reason for item in result.problems)
     assert count >= min_count

@@ -94,7 +94,10 @@ def test_flux_among_galaxies_is_right_and_flagged(tmp_path, source_count, source
     """Faint alerts among slightly wider sources (None) may confirm their profile."""
     reply = process_field(tmp_path, source_count, source_sigma, render_gaussians(SIDE, [(150.3, 200, flux)]))
     (detection,), (flags,) = get_detections(reply), get_flags(reply)
-    tolerance = 2 * float(detection["psfFluxErr"]) if is_flagged is None else 0.1 * abs(flux)
+    tolerance = 0.1 * abs(flux)
+    if is_flagged is None and flags != AlertFlag.PSF_UNCERTAIN:
+        assert flags == 0 and detection["psfFluxErr"] < 110
+        tolerance = 2 * float(detection["psfFluxErr"])
     assert detection["psfFlux"] == pytest.approx(flux, abs=tolerance) and not reply.result.problems
     assert is_flagged is None or flags == AlertFlag.PSF_UNCERTAIN * is_flagged
 
