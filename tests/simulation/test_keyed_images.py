@@ -11,6 +11,8 @@ from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.submissions import Wait, WaitState
+from polaris_relay.model.supplements import Comparison, ReprocessRequest, WithheldAction
+from polaris_relay.protocol.custody_messages import ComparisonReply
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 from tests.simulation.test_rival_sidecar import NAMES, empty_isolated_summit, wait_for_batch
@@ -49,11 +51,12 @@ class KeyedImage:
         return file
 
     def get_state(self, file):
+        return self.get_update(file).state
+
+    def get_update(self, file):
         wait = Wait(self.key, self.submission_id, files=((file.name, file.digest),), is_per_file=True)
-        return (
-            self.cluster.ledgers[SUMMIT]
-            .machine.ingest.waits.examine_wait(wait, self.cluster.scheduler.now)
-            .state
+        return self.cluster.ledgers[SUMMIT].machine.ingest.waits.examine_wait(
+            wait, self.cluster.scheduler.now
         )
 
     def wait_until_saved(self, *files):
@@ -206,6 +209,75 @@ def test_partial_keyed_image_that_loses_its_id_keeps_its_saved_files():
     cluster.wait_until(lambda: "keyed+rival1" in cluster.checker.published, "the rival image")
     cluster.scheduler.advance_clock(3.0)
     loser.wait_until_saved(file, loser.deliver_file(NAMES[1]))
+
+
+def create_rival():
+    """Return the cluster, an image that is about to lose its ID, and its file."""
+    cluster, winner = create_image()
+    winner.deliver_file(NAMES[0], file_count=1)
+    wait_for_batch(cluster, winner)
+    empty_isolated_summit(cluster)
+    loser = KeyedImage(cluster, "other key")
+    file = loser.deliver_file(NAMES[0], file_count=1, header_time_s=100.0)
+    wait_for_manifest(cluster, loser)
+    cluster.cut_links()
+    return cluster, loser, file
+
+
+def test_saved_file_of_a_rival_names_the_rival_image():
+    _, loser, file = create_rival()
+    loser.wait_until_saved(file)
+    assert loser.get_update(file).rival_id == "keyed+rival1"
+
+
+@pytest.mark.parametrize("image_id", ["keyed", "keyed+rival1"])
+def test_release_publishes_a_file_that_reuses_the_key_of_a_rival(image_id):
+    cluster, loser, file = create_rival()
+    loser.wait_until_saved(file)
+    cluster.scheduler.advance_clock(3.0)
+    reused = loser.deliver_file(NAMES[1], header_time_s=200.0)
+    loser.wait_until_saved(reused)
+    cluster.scheduler.advance_clock(3.0)
+    main = cluster.ledgers[MAIN].machine
+    assert list(main.withheld.list_files(loser.key)) == [reused]
+    assert "keyed+rival1+supp1" not in cluster.checker.published
+    main.supplements.reprocess_image(image_id, ReprocessRequest(withheld_action=WithheldAction.RELEASE))
+    cluster.wait_until(lambda: "keyed+rival1+supp1" in cluster.checker.published, "the released file")
+    cluster.scheduler.advance_clock(3.0)
+    assert not main.withheld.list_files(loser.key)
+    assert sorted(name for name in cluster.checker.published if "supp" in name) == ["keyed+rival1+supp1"]
+
+
+def test_later_file_of_a_rivals_detector_is_compared_with_the_first():
+    cluster, loser, file = create_rival()
+    loser.wait_until_saved(file)
+    cluster.scheduler.advance_clock(3.0)
+    main, later = cluster.ledgers[MAIN].machine, loser.deliver_file(f"{NAMES[0]}.fz")
+    requested_pairs = []
+    main.supplements.comparer.request_comparisons = requested_pairs.extend
+    cluster.wait_until(lambda: (file, later) in requested_pairs, "the comparison")
+    main.supplements.comparer.handle_reply(ComparisonReply(file, later, Comparison(has_other_pixels=True)))
+    cluster.wait_until(lambda: later in main.withheld.list_files(loser.key), "the ruling")
+
+
+def test_file_that_an_emptied_summit_did_not_withhold_is_named_despite_a_withheld_copy():
+    cluster, image = create_image()
+    image.deliver_file(NAMES[0], file_count=1, header_time_s=100.0)
+    wait_for_batch(cluster, image)
+    origin = {"header_time_s": 200.0, "data_digest": b"pixels"}
+    preview = image.deliver_file("latest.fits", **origin)
+    image.wait_until_saved(preview)
+    cluster.wait_for_convergence()
+    empty_isolated_summit(cluster)
+    other_host = KeyedImage(cluster)
+    other_host.token = None
+    file = other_host.deliver_file(NAMES[1], file=replace(preview, name=NAMES[1]), file_count=1, **origin)
+    wait_for_manifest(cluster, image)
+    cluster.cut_links()
+    image.wait_until_saved(file)
+    cluster.wait_until(
+        lambda: file in cluster.ledgers[MAIN].machine.withheld.list_files(image.key), "the ruling"
+    )
 
 
 def test_id_of_another_key_and_a_file_without_a_digest_are_refused():

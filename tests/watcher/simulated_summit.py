@@ -77,7 +77,8 @@ class SimulatedClient:
         plan = self._call_summit(lambda core, now: core.ingest.declare_object(declaration, now))
         for upload in (upload for upload in plan.uploads if upload.is_needed and upload.name in files):
             file, relay = files[upload.name], self._cluster.relays[upload.relays[0]]
-            observatory.get_stored_path(file).write_bytes(paths_by_name[upload.name].read_bytes())
+            if not (stored_path := observatory.get_stored_path(file)).exists():  # A thread may be reading it.
+                stored_path.write_bytes(paths_by_name[upload.name].read_bytes())
             relay.run_event(relay.store_upload, file, decode_ticket(upload.ticket))
         return SubmissionHandle(key, plan.submission_id, declaration, tuple(files.values()))
 
@@ -90,7 +91,7 @@ class SimulatedClient:
             with contextlib.suppress(RetryableError):
                 state = self._call_summit(lambda core, now: core.ingest.waits.examine_wait(wait, now)).state
                 if state is WaitState.REACHED:
-                    return
+                    return handle.object_key.object_id
                 if state is WaitState.DECLARE_AGAIN and self._cluster.scheduler.now > end_time:
                     break
             await self._observatory.step_event.wait()

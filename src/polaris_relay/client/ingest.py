@@ -329,14 +329,20 @@ class AsyncIngestClient(AsyncClient):
         milestone: Milestone = Milestone.SAVED,
         *,
         timeout_s: float | None = None,
-    ) -> None:
-        """Like `wait_for_milestone`, but for only the files of `handle`, even in a partial keyed image."""
+    ) -> str:
+        """Like `wait_for_milestone`, but for only the files of `handle`, even in a partial keyed image.
+
+        Returns the ID of the image that has them, which is a rival image if another exposure has won the ID.
+        """
         if handle.declaration is None or handle.declaration.exposure.key is None:
             raise InvalidInputError(
                 f"{handle.object_key} has no exposure key, so it is saved only as a whole"
             )
         async with Retries(handle.object_key, timeout_s).limit_time() as retries:
-            await self._deliveries.wait_for_handle(handle, Milestone(milestone), retries, is_per_file=True)
+            _, update = await self._deliveries.wait_for_handle(
+                handle, Milestone(milestone), retries, is_per_file=True
+            )
+        return update.rival_id or handle.object_key.object_id
 
     async def abandon_files(
         self,

@@ -107,6 +107,8 @@ class WaitUpdate(msgspec.Struct, omit_defaults=True):
     """Those that have reached the milestone. With `is_per_file`, only the caller's."""
     abandoned_files: list[str] = []
     status: ObjectStatus | None = None
+    rival_id: str | None = None
+    """With `is_per_file`, the rival image that has the files, if another exposure has the wait's ID."""
 
 
 class WaitRequest(msgspec.Struct, omit_defaults=True):

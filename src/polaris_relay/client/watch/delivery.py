@@ -201,7 +201,9 @@ class DeliveryQueue:
             await self._wait_for_files(handle, files, Milestone.HELD)
             if files:
                 await self._report_image(handle.object_key)
-            await self._wait_for_files(handle, files, Milestone.SAVED)
+            saved_id = await self._wait_for_files(handle, files, Milestone.SAVED)
+            for item in files.values():
+                item.assignment = replace(item.assignment, image_id=saved_id)
             self.saved_files += files.values()
 
     async def _upload_files(self, image_id: str, files: dict[str, PendingFile]) -> SubmissionHandle | None:
@@ -244,15 +246,16 @@ class DeliveryQueue:
 
     async def _wait_for_files(
         self, handle: SubmissionHandle, files: dict[str, PendingFile], milestone: Milestone
-    ) -> None:
-        """Return when `files` have reached `milestone`, after moving the others from there to the queue."""
+    ) -> str:
+        """Return the image of `files` when they have reached `milestone`. The others move to the queue."""
         is_keyed = handle.declaration and handle.declaration.exposure.key
-        wait = self._client.wait_for_files if is_keyed else self._client.wait_for_milestone
         while files:
             handle = replace(handle, files=tuple(file for file in handle.files if file.name in files))
             try:
-                await wait(handle, milestone, timeout_s=math.inf)
-                return
+                if is_keyed:
+                    return await self._client.wait_for_files(handle, milestone, timeout_s=math.inf)
+                await self._client.wait_for_milestone(handle, milestone, timeout_s=math.inf)
+                break
             except PolarisError as error:
                 is_lost = isinstance(error, UploadRequiredError)
                 names = files.keys() & error.file_names if isinstance(error, UploadRequiredError) else ()
@@ -260,6 +263,7 @@ class DeliveryQueue:
                 self._lost_handles |= dict.fromkeys(lacking if is_lost else (), handle)
                 self._retry_times[handle.object_key.object_id] = self._now + (0 if is_lost else RETRY_DELAY_S)
                 self.add_files(lacking)
+        return handle.object_key.object_id
 
     async def _report_image(self, key: ObjectKey) -> None:
         """Call `on_held` once for each manifest, however many declarations it has the files of."""

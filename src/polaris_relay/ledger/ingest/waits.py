@@ -67,11 +67,12 @@ class _Progress:
     abandoned_names: frozenset[str] = frozenset()
     is_settled: bool = False
     """Whether only a receipt or a manifest can change it."""
+    rival_id: str | None = None
 
     def create_update(self, wait: Wait) -> WaitUpdate:
         if wait.is_per_file:
             if self.files and all(wait.milestone in self.files.get(file, ()) for file in wait.files):
-                return WaitUpdate(WaitState.REACHED, list(wait.files))
+                return WaitUpdate(WaitState.REACHED, list(wait.files), rival_id=self.rival_id)
         elif wait.milestone in self.milestones and all(file in self.files for file in wait.files):
             return WaitUpdate(WaitState.REACHED, sorted(self.files), sorted(self.abandoned_names))
         is_pending = self.held_files is not None and self.held_files.issuperset(wait.files)
@@ -241,9 +242,12 @@ class WaitRegistry:
     def _compute_rival_progress(self, key: ObjectKey, rival: ObjectContents) -> _Progress:
         """The whole of a rival reaches no milestone. Its next declaration names the saved rival image."""
         if (rival_id := self._contents.find_rival_id(rival)) is None:
-            return self._compute_file_progress(key, rival, None)
+            progress = self._compute_file_progress(key, rival, None)
+            progress.files = {}  # The client could not tell which image has them.
+            return progress
         key = ObjectKey(key.kind, rival_id)
         progress = self._compute_file_progress(key, rival, self._open_objects.find_leading_submission(key))
+        progress.rival_id = rival_id
         if not rival.is_keyed and Milestone.SAVED in self._milestones.list_copy_milestones(rival.sequences):
             progress.held_files = None
         return progress

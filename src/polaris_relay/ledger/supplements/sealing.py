@@ -53,7 +53,7 @@ from polaris_relay.model.manifest import (
     SupplementaryManifest,
     get_parent_id,
 )
-from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id
+from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id, is_rival_id
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.supplements import (
     ReprocessReply,
@@ -305,29 +305,31 @@ class SupplementSealer:
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return
         self._check_preconditions()
+        rival_pairs: set[FilePair] = set()
         if chain.parent.exposure.key:
-            if not self._seal_rival_images(chain):
-                self._publish_owed_slots(sequence, chain)
+            if not self._seal_rival_images(chain, rival_pairs):
+                self._publish_owed_slots(sequence, chain, rival_pairs)
             return
         coverage = Coverage(chain.batches)
-        if self._seal_owed_files(chain, coverage) or self._seal_rival_images(chain):
+        if self._seal_owed_files(chain, coverage) or self._seal_rival_images(chain, rival_pairs):
             return
         if coverage.lost_files:
             self._lost_files[sequence] = list(coverage.lost_files.values())
         else:
             self._mark_examined(sequence)
 
-    def _publish_owed_slots(self, sequence: SequenceNumber, chain: SupplementChain) -> None:
+    def _publish_owed_slots(
+        self, sequence: SequenceNumber, chain: SupplementChain, rival_pairs: set[FilePair]
+    ) -> None:
         if not chain.parent.exposure.is_science:
             self._mark_examined(sequence)
             return
-        coverage = self._cover_slots(chain, self._select_default_inputs(chain.parent)[0], ReprocessRequest())
-        plan = coverage.plan_supplement(self._find_stored_files(coverage.lost_files.values()), is_retry=False)
+        if (coverage := self._seal_owed_slots(chain)) is None:
+            return
+        coverage.awaited_pairs |= rival_pairs
         primary = self._context.config.get_site(SiteRole.PRIMARY)
-        if plan.entries:
-            self._seal_plan(chain, plan, *self._select_default_inputs(_describe_exposure(chain, plan)))
         # The standby site evicts files, so it compares only those that the primary site cannot be sent.
-        elif coverage.awaited_pairs and (
+        if coverage.awaited_pairs and (
             self._context.site == primary or primary not in self._inventories.reachable_sites
         ):
             self.comparer.request_comparisons(sorted(coverage.awaited_pairs))
@@ -358,12 +360,13 @@ class SupplementSealer:
         """Also withhold the files that turn out to be of another exposure."""
         parent = chain.parent
         contents = self._contents.merge_manifests(parent.object_key, parent.sequence)
-        rulings = MergedRulings(self._manifests.list_manifests(parent.object_key))
+        stored_manifests = self._list_storing_manifests(parent.object_id)
+        rulings = MergedRulings(stored_manifests)
         entries = contents.entries.values()
         # A summit that had lost its disks could not see that a file contradicts the image's first one.
         sealed = (entry for manifest in contents.manifests for entry in manifest.entries)
-        digests = {entry.file.digest for entry in entries if find_reason(entry, rulings)}
-        digests -= {entry.file.digest for entry in sealed if find_reason(entry, rulings)}
+        unmarked_files = {entry.file for entry in sealed if not find_reason(entry, rulings)}
+        digests = {e.file.digest for e in entries if e.file in unmarked_files and find_reason(e, rulings)}
         coverage = SlotCoverage(
             chain.batches,
             entries,
@@ -374,13 +377,22 @@ class SupplementSealer:
             lambda entry: _name_unpaired_entry(entry, request),
         )
         if digests := digests | coverage.reused_digests:
-            self._seal_rulings(parent, Rulings(reused=tuple(sorted(digests))))
+            self._seal_rulings(stored_manifests[0], Rulings(reused=tuple(sorted(digests))))
         return coverage
 
-    def _rule_on_withheld_files(self, image_id: str, request: ReprocessRequest) -> None:
+    def _list_storing_manifests(self, image_id: str) -> list[Manifest]:
+        """Return the manifests of the ID that has the image's files and rulings: a rival's original ID."""
         manifests = self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))
+        if original_id := next(filter(None, map(get_parent_id, manifests)), None):
+            return self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, original_id)) or manifests
+        return manifests
+
+    def _rule_on_withheld_files(self, image_id: str, request: ReprocessRequest) -> None:
+        manifests = self._list_storing_manifests(image_id)
         is_release = request.withheld_action is WithheldAction.RELEASE
-        files = list_withheld_files(manifests, includes_dismissed=is_release)
+        files = set(list_withheld_files(manifests, includes_dismissed=is_release))
+        if is_rival_id(image_id):
+            files &= self._contents.get_contents(ObjectKey(ObjectKind.IMAGE, image_id)).files
         if digests := tuple(sorted({file.digest for file in files})):
             self._find_requested_reference(request.reference_id)  # A mistyped ID must release nothing.
             self._seal_rulings(
@@ -414,8 +426,11 @@ class SupplementSealer:
             chain, parent, paired, plan.extensions, reference, pipeline_id, requested_id
         )
 
-    def _seal_rival_images(self, chain: SupplementChain) -> bool:
-        """Seal the next image that a rival of the chain's parent is owed. Return whether any is owed."""
+    def _seal_rival_images(self, chain: SupplementChain, awaited_pairs: set[FilePair]) -> bool:
+        """Seal the next image that a rival of the chain's parent is owed. Return whether any is owed.
+
+        Adds the comparisons that keyed rivals need to `awaited_pairs`.
+        """
         parent = chain.parent
         winner = self._contents.merge_manifests(parent.object_key, parent.sequence)
         published = self._images.known_batches  # Release 0.5.0 could commit both exposures.
@@ -428,7 +443,7 @@ class SupplementSealer:
         batches, numbers = list(chain.batches), itertools.count(1)
         while self._batches.find_sequence(rival_id := format_rival_id(parent.object_id, next(numbers))):
             other = self._load_chain(rival_id)
-            if other.is_pending or self._seal_owed_files(other, Coverage(other.batches)):
+            if other.is_pending or self._seal_rival_supplement(other, awaited_pairs):
                 return True
             batches += other.batches
             if isinstance(image := other.batches[0].manifest, SupplementaryManifest):
@@ -441,6 +456,23 @@ class SupplementSealer:
             self._manifests.add_manifest(create_rival_manifest(sequence, key, rivals[0], winner, digests))
             logger.warning("sealed %s", key, extra={"image_id": parent.object_id})
         return bool(rivals)
+
+    def _seal_rival_supplement(self, chain: SupplementChain, awaited_pairs: set[FilePair]) -> bool:
+        """Seal a supplementary image of the rival image of `chain`. Return whether it is owed one."""
+        if not (chain.parent.exposure.key and chain.parent.exposure.is_science):
+            return self._seal_owed_files(chain, Coverage(chain.batches))
+        if coverage := self._seal_owed_slots(chain):
+            awaited_pairs |= coverage.awaited_pairs
+        return coverage is None
+
+    def _seal_owed_slots(self, chain: SupplementChain) -> SlotCoverage | None:
+        """Seal the supplementary image that a keyed image is owed, or else return its coverage."""
+        coverage = self._cover_slots(chain, self._select_default_inputs(chain.parent)[0], ReprocessRequest())
+        plan = coverage.plan_supplement(self._find_stored_files(coverage.lost_files.values()), is_retry=False)
+        if not plan.entries:
+            return coverage
+        self._seal_plan(chain, plan, *self._select_default_inputs(_describe_exposure(chain, plan)))
+        return None
 
     def _seal_owed_files(self, chain: SupplementChain, coverage: Coverage) -> bool:
         """Seal a supplementary image for the late and the recovered files. Return whether there are any."""
