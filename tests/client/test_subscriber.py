@@ -292,7 +292,7 @@ async def test_cursor_file_of_release_0_6_opens_and_then_remembers_the_gateways(
         assert await collect_image_ids(access, cursor_file=path) == ["image-3"]
 
 
-@pytest.mark.parametrize("http_status", [302, 404])
+@pytest.mark.parametrize("http_status", [200, 302, 400, 403, 404])
 async def test_reply_of_a_reverse_proxy_is_no_answer_of_the_gateway(access, gateways, http_status):
     gateways[0].http_status = http_status
     task = asyncio.create_task(collect_image_ids(access))
@@ -398,7 +398,7 @@ async def test_complete_listing_is_preferred_to_that_of_the_first_gateway(config
         return create_json_response([], headers={"Polaris-Complete": "false", "Polaris-Warning": "cut off"})
 
     async def list_all_images(request):
-        return create_json_response(images)
+        return create_json_response(images, headers={"Polaris-Complete": "true"})
 
     handlers = {"main-gateway-0": list_no_image, "base-gateway-0": list_all_images}
     for name, handler in handlers.items():
@@ -419,7 +419,8 @@ async def test_fetch_of_a_selection_reads_every_page_and_names_images_without_a_
 
     async def list_images(request):
         page = [image for image in images if image.readout_time < request.query["until"]]
-        return create_json_response(page[::-1][: int(request.query["limit"])])
+        headers = {"Polaris-Complete": "true"}
+        return create_json_response(page[::-1][: int(request.query["limit"])], headers=headers)
 
     monkeypatch.setattr(stream, "MAX_LISTED_IMAGES", 2)
     await serve_node("main-gateway-0", [web.get(stream.IMAGES_PATH, list_images)])

@@ -1,10 +1,14 @@
 import contextlib
+import time
+from unittest.mock import Mock
 
 from msgspec.structs import replace
 
+from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.model.batch import Batch
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.gateway_batches import create_committed_batch
@@ -44,3 +48,20 @@ async def test_gateway_that_restarts_in_a_partition_still_knows_the_old_epochs(t
         results.append((await replica.process_events())[0].knows_old_epochs)
         await replica.close()
     assert results == [False, True, True]
+
+
+async def test_gateway_with_an_expired_certificate_records_no_delivery(tmp_path, monkeypatch):
+    config, name = plan_cluster(ClusterOptions()).config, "main-gateway-0"
+    config = replace(config, settings=replace(config.settings, credentials_directory=str(tmp_path / "keys")))
+    config.nodes[name] = replace(config.nodes[name], data_directory=str(tmp_path))
+    create_credentials(config)
+    expiry_time = read_expiry_time(get_certificate_path(config, name))
+    await (replica := BatchReplica(config, name)).open()
+    replica.is_ready, replicator, results = True, replica._replicator, []
+    for offset_s in (-1, 1):
+        replicator.set_serving, replicator.record_served_batches = Mock(), Mock()
+        monkeypatch.setattr(time, "time", Mock(return_value=expiry_time + offset_s))
+        await replica.process_events()
+        results.append((*replicator.set_serving.call_args.args, replicator.record_served_batches.called))
+    await replica.close()
+    assert results == [(True, True), (False, False)]

@@ -21,6 +21,7 @@ import msgspec
 from yarl import URL
 
 from polaris_relay.client.gateway_ranking import GatewayRanking
+from polaris_relay.client.gateway_replies import is_gateway_error, is_gateway_result
 from polaris_relay.client.racing import race_requests
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
@@ -62,7 +63,8 @@ _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.001)
 """A WebSocket is usually closed because its gateway is silent, so no reply is awaited."""
 _KEEPALIVE_TIMEOUT_S = 55.0
 """Gateways close a connection that has been idle for 60 s."""
-_ROUTING_STATUSES = (404, 405, 410, 421)
+_VALIDITY_PERIOD_CODES = (9, 10)
+"""OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED, which a renewal or time ends."""
 _UPLOAD_CHUNK_BYTES = 256 * 1024
 _UPLOAD_STALL_TIMEOUT_S = 30.0
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
@@ -109,6 +111,10 @@ def convert_early_expiry(error: PolarisError) -> PolarisError:
         if (match := EXPIRY_PATTERN.search(str(error))) and time.time() < decode_time(match[1]):
             return RetryableError(f"{error}, which is in the future by this host's clock")
     return error
+
+
+class _UntrustedCertificateError(AuthenticationError):
+    """Shows that the client has a wrong CA only if every gateway causes it."""
 
 
 class StreamRequest(NamedTuple):
@@ -291,10 +297,12 @@ class GatewayPool:
         try:
             yield
         except (aiohttp.ClientError, OSError) as error:
-            if isinstance(error, aiohttp.ClientConnectorCertificateError) and not self._connected_urls:
-                raise AuthenticationError(
-                    f"cannot verify the certificate of {url}; supply the cluster's CA certificate: "
-                    f"{error.certificate_error}"
+            if isinstance(error, aiohttp.ClientConnectorCertificateError):
+                cause = error.certificate_error
+                if self._connected_urls or getattr(cause, "verify_code", None) in _VALIDITY_PERIOD_CODES:
+                    raise RetryableError(f"{url}: {cause}") from error
+                raise _UntrustedCertificateError(
+                    f"cannot verify the certificate of {url}; supply the cluster's CA certificate: {cause}"
                 ) from error
             if isinstance(error, aiohttp.ClientHttpProxyError):  # Its text can hold the proxy's password.
                 raise RetryableError(f"{url}: HTTPS_PROXY answered {error.status} {error.message}") from None
@@ -380,15 +388,16 @@ class GatewayPool:
             timeout=timeout,
         )
         response = await self._send_request(url, path, query, headers, send)
-        if response.status == 200:
+        if is_gateway_result(path, response):
             return response
         async with response:
-            error = create_http_error(url, response.status, await response.content.read(MAX_ERROR_BODY_BYTES))
-        # A gateway redirects nothing, always has its streams, and sends each of these errors as JSON.
-        is_foreign = response.content_type != "application/json" or path in STANDBY_PATHS
-        if response.status < 400 or (response.status in _ROUTING_STATUSES and is_foreign):
-            raise RetryableError(f"{error}, probably from a reverse proxy or for a wrong URL")
-        raise convert_early_expiry(error)
+            error_body = await response.content.read(MAX_ERROR_BODY_BYTES)
+        error = create_http_error(url, response.status, error_body)
+        if isinstance(error, RetryableError) or is_gateway_error(path, response, error_body):
+            raise convert_early_expiry(error)
+        raise RetryableError(
+            f"{error} ({response.content_type}), probably from a reverse proxy or for a wrong URL"
+        )
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
@@ -449,7 +458,11 @@ async def _race_urls(
 
     if winner := await race_requests(urls, send_request, stagger_s, record_error, discard_result):
         return winner
-    permanent_errors = (error for error in errors if not isinstance(error, RetryableError))
+    if errors and all(isinstance(error, _UntrustedCertificateError) for error in errors):
+        raise errors[0]
+    permanent_errors = (
+        error for error in errors if not isinstance(error, RetryableError | _UntrustedCertificateError)
+    )
     is_limited = any(isinstance(error, LimitExceededError) for error in errors)
     error_type = LimitExceededError if is_limited else RetryableError
     raise next(permanent_errors, error_type(f"no gateway is available: {'; '.join(map(str, errors))}"))

@@ -17,6 +17,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.database import open_when_writable
 
@@ -44,6 +45,9 @@ class BatchReplica:
         """Of the fresh batches, on the monotonic clock."""
 
     async def open(self) -> None:
+        certificate_path = get_certificate_path(self._config, self._node_name)
+        self._certificate_expiry_time = await asyncio.to_thread(read_expiry_time, certificate_path)
+        """Of the certificate at start, which the workers keep. No subscriber can connect after it."""
         directory = Path(self._config.nodes[self._node_name].data_directory)
         self._store = await open_when_writable(partial(FileBatchStore, directory))
         self._marker_path = directory / "batches" / "complete"
@@ -109,13 +113,14 @@ class BatchReplica:
 
     def _apply_events(self, events: list[Envelope | NetworkView]) -> tuple[GatewayState, list[ServedBatch]]:
         now, replicator = time.monotonic(), self._replicator
-        replicator.set_serving(self.is_serving)
+        is_serving = self.is_serving and time.time() < (self._certificate_expiry_time or math.inf)
+        replicator.set_serving(is_serving)
         for event in events:
             if isinstance(event, Envelope):
                 replicator.handle_message(event, now)
             else:
                 replicator.handle_view(event, now)
-        if self.is_serving and self.is_ready:
+        if is_serving and self.is_ready:
             replicator.record_served_batches(time.time(), now)
         if not events or now >= self._next_tick_time:
             replicator.handle_tick(now)
