@@ -272,9 +272,20 @@ async def test_journal_without_keys_needs_a_choice_and_nothing_in_it_is_publishe
     await observatory.start_watcher()
 
 
-async def test_undated_file_of_a_journal_without_keys_is_withheld_in_a_new_directory(observatory):
+@pytest.mark.parametrize(
+    "old_name",
+    [
+        pytest.param("E1/ccd.fits", id="subdirectory"),
+        pytest.param(
+            "in/E1/ccd.fits",
+            id="sibling",
+            marks=pytest.mark.xfail(strict=True, reason="K417: no alias survives both changes"),
+        ),
+    ],
+)
+async def test_undated_file_of_a_journal_without_keys_is_withheld_in_a_new_directory(observatory, old_name):
     content = encode_exposure(1, is_dated=False)
-    write_unkeyed_journal(observatory, "0.6", write_file(observatory.directory / "E1/ccd.fits", content))
+    write_unkeyed_journal(observatory, "0.6", write_file(observatory.directory / old_name, content))
     await observatory.start_watcher(image_id_pattern=re.compile(r"E\d"))
     version = encode_exposure(1, is_dated=False, is_tiled=True)
     contents = {"E2/ccd.fits": encode_exposure(2, is_dated=False), "done/E1/ccd.fits.fz": version}
