@@ -26,7 +26,12 @@ from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.samples import StarGrid
 from polaris_subtraction.saturation import Column
-from polaris_subtraction.sensitivity import SensitivityProbes, describe_omissions, estimate_limiting_score
+from polaris_subtraction.sensitivity import (
+    SensitivityProbes,
+    describe_omissions,
+    estimate_limiting_score,
+    find_unsearched_boxes,
+)
 from polaris_subtraction.stars import get_points, get_positions
 from polaris_subtraction.surfaces import Shape
 from polaris_subtraction.thresholds import Peaks, Settings, assess_peaks
@@ -130,7 +135,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     warning = probes.describe_insensitivity(at_probes.limits, sky_limit)
     warning = warning or describe_omissions(difference, match, stars, peaks, settings)
     detections = _measure_changes(difference, match, model, science_shapes, changes, at_probes)
-    detections = replace(detections, warning=warning)
+    boxes = find_unsearched_boxes(difference, science.pixels.shape)
+    detections = replace(detections, warning=warning, unsearched_boxes=boxes)
     if not match.is_measured:
         return detections
     # Zero points refer to total fluxes, whose ratio differs from that of the cores if the wings differ.

@@ -1,6 +1,8 @@
 """Measures where, and down to which flux, the subtraction could report a new source."""
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Image
 from polaris_subtraction.background import compute_median
@@ -16,6 +18,8 @@ _PROBE_X, _PROBE_Y = _PROBE_INDEXES / len(_PROBE_INDEXES), _PROBE_INDEXES * (5**
 _MAX_LIMIT_RATIO = 20
 """A probe is insensitive if its detection limit is this multiple of that from the science image's noise."""
 _MIN_SENSITIVE_SHARE = 0.25
+_SAMPLES_PER_AXIS = 64
+_MAX_BOX_COUNT = 16
 _MIN_FIELD_SOURCES = 12
 _LIMIT_SIGMA = 5.0
 _COMPLETE_QUANTILE = 0.975
@@ -57,6 +61,39 @@ class SensitivityProbes:
         }
         cause = max(counts, key=counts.__getitem__)
         return f"no sensitivity in about {1 - sensitive_count / len(self._values):.0%} of the image: {cause}"
+
+
+def _cover_cells(is_flagged: NDArray[np.bool_]) -> NDArray[np.int64]:
+    """Return rows (x_start, y_start, x_stop, y_stop) that cover the flagged cells of a square grid."""
+    boxes: list[list[int]] = []
+    open_boxes: dict[tuple[int, int], list[int]] = {}
+    for y, steps in enumerate(np.diff(is_flagged, prepend=False, append=False)):
+        for start, stop in np.flatnonzero(steps).reshape(-1, 2).tolist():
+            if (start, stop) not in open_boxes or open_boxes[start, stop][3] != y:
+                open_boxes[start, stop] = [start, y, stop, y]
+                boxes.append(open_boxes[start, stop])
+            open_boxes[start, stop][3] = y + 1
+    if len(boxes) <= _MAX_BOX_COUNT:
+        return np.array(boxes, np.int64)
+    side = len(is_flagged) // 2
+    return 2 * _cover_cells(np.asarray(is_flagged.reshape(side, 2, side, 2).any(axis=(1, 3))))
+
+
+def find_unsearched_boxes(difference: Difference, shape: tuple[int, ...]) -> Column | None:
+    """Return boxes around the areas that are undefined or outside the reference, in science pixels.
+
+    An area counts if it has 2 by 2 adjacent samples, which excludes bad columns and small offsets.
+    """
+    cell_size = np.array(shape[::-1]) / _SAMPLES_PER_AXIS
+    centers = ((np.arange(_SAMPLES_PER_AXIS)[:, None] + 0.5) * cell_size).astype(int) - difference.origin
+    x, y = np.meshgrid(centers[:, 0], centers[:, 1])
+    is_unsearched = ~difference.flag_searched(x, y, 0)
+    if not is_unsearched.any():
+        return None
+    cores = sliding_window_view(is_unsearched, (2, 2)).all(axis=(2, 3))
+    # The border of an area lies anywhere between two samples, so each core grows by one sample.
+    boxes = _cover_cells(np.asarray(sliding_window_view(np.pad(cores, 2), (4, 4)).any(axis=(2, 3))))
+    return np.asarray(boxes.reshape(-1, 4) * np.tile(cell_size, 2) - 0.5)
 
 
 def describe_omissions(

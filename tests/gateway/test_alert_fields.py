@@ -81,7 +81,11 @@ def create_mosaic_batch(image_id):
             pack_column("referenceMagnitude", [19.5, np.nan, np.nan]),
             Column("flags", "<u2", np.array([0, 8, 25], "<u2").tobytes()),
         ),
-        footprints=(Footprint("A", CORNERS, 30.0, 100.0), Footprint("B", CORNERS), Footprint("C")),
+        footprints=(
+            Footprint("A", CORNERS, 30.0, 100.0, (CORNERS,)),
+            Footprint("B", CORNERS),
+            Footprint("C"),
+        ),
         problems=(
             Problem(DetectorStatus.FAILED, "no pixels", "B"),
             Problem(DetectorStatus.OK, "no DATE-OBS"),
@@ -205,10 +209,10 @@ async def test_footprints_are_sent_only_on_request(gateway):
         footprints = (await reader.read_until("batch"))["footprints"]
     corners = list(map(list, CORNERS))
     assert [tuple(footprint.values()) for footprint in footprints] == [
-        ("mosaic", "A", "ok", corners, 30, 100, 25),
-        ("mosaic", "B", "failed", corners, None, None, None),
-        ("mosaic", "C", "ok", None, None, None, None),
-        ("plain", None, "ok", None, None, None, None),
+        ("mosaic", "A", "ok", corners, 30, 100, 25, [corners]),
+        ("mosaic", "B", "failed", corners, None, None, None, []),
+        ("mosaic", "C", "ok", None, None, None, None, []),
+        ("plain", None, "ok", None, None, None, None, []),
     ]
     async with gateway.send_request("/v1/images/covered/batch", format="avro", footprints="true") as response:
         assert (
@@ -219,6 +223,7 @@ async def test_footprints_are_sent_only_on_request(gateway):
         assert len(await subscriber.search_alerts(alert_id="covered:plain:0")) == 1
     assert msgspec.json.decode(msgspec.json.encode(batch.to_dict()))["footprints"] == footprints
     assert "25.00  30.0000-40.0000" in format_batch_table(batch, 10)
+    assert format_batch_table(batch, 10).count("ok (partly searched)") == 1
 
 
 async def test_envelope_names_the_reference_pipeline_and_field_in_every_form(gateway):

@@ -11,7 +11,6 @@ SOURCE = (230.3, 100.6, 1e5)
 ZERO_POINT = 27.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K451")
 @pytest.mark.parametrize(
     ("left", "right", "is_nominal"), [(1.0, 0.5, False), (1.0, 0.82, False), (0.92, 0.92, True)]
 )

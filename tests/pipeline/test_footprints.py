@@ -102,6 +102,10 @@ def test_detector_without_alerts_is_located_and_calibrated_by_its_reference(tmp_
         ("limiting_flux", [1, 2]),
         ("typical_flux_scale", np.inf),
         ("reference_corners", [1, 2]),
+        *(
+            ("unsearched_boxes", rows)
+            for rows in ([1, 2], [[5, 0, 5, 9]], [[0, 0, 9, np.nan]], [[0, 0, 9, 9]] * 17)
+        ),
     ],
 )
 def test_invalid_value_is_refused_by_name(tmp_path, name, value):

@@ -42,7 +42,6 @@ def list_search_warnings(directory, result, wcs, positions):
         return warnings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K450")
 @pytest.mark.parametrize(
     ("options", "unsearched_positions"),
     [
@@ -50,9 +49,10 @@ def list_search_warnings(directory, result, wcs, positions):
         ({"dead_region": np.s_[:, :128]}, [(60, 200), (127, 5)]),
         ({"dead_region": np.s_[:, :205]}, [(200, 100)]),
         ({"dead_region": np.s_[40:70, 100:130]}, [(100, 40), (129, 69)]),
+        ({"dead_region": np.indices((256, 256)).sum(axis=0) < 220}, [(5, 213), (109, 109), (213, 5)]),
         ({"offset": 70}, [(60, 200), (200, 60)]),
     ],
-    ids=["zero-amplifier", "nan-amplifier", "mostly-nan", "small-region", "pointing-offset"],
+    ids=["zero-amplifier", "nan-amplifier", "mostly-nan", "small-region", "triangle", "pointing-offset"],
 )
 def test_search_warns_only_in_an_unsearched_area(tmp_path, options, unsearched_positions):
     result, wcs = process_frame(tmp_path, **options)
@@ -65,4 +65,4 @@ def test_search_warns_only_in_an_unsearched_area(tmp_path, options, unsearched_p
 def test_small_offset_and_bad_column_cause_no_warning(tmp_path):
     result, wcs = process_frame(tmp_path, offset=2, dead_region=np.s_[:, 101:103])
     assert list_search_warnings(tmp_path, result, wcs, [(4, 4), (106, 100)]) == [[], []]
-    assert not [problem for problem in result.problems if "no sensitivity" in problem.reason]
+    assert result.footprints[0].unsearched_areas == ()

@@ -138,7 +138,7 @@ def _format_footprints(footprints: tuple[DetectorFootprint, ...]) -> list[str]:
         (
             item.detector,
             item.extension,
-            item.status.value,
+            item.status.value + " (partly searched)" * bool(item.unsearched_areas),
             *(
                 None if value is None else f"{value:.2f}"
                 for value in (item.zero_point, item.limiting_magnitude)

@@ -90,6 +90,8 @@ class DetectorFootprint(msgspec.Struct, frozen=True):
     limiting_flux: float | None
     """The `psfFlux` of a point source at 5 sigma."""
     limiting_magnitude: float | None
+    unsearched_areas: tuple[Corners, ...] = ()
+    """Quadrilaterals in which the absence of an alert means nothing, even with the status OK."""
 
 
 def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprint, ...]:
@@ -100,11 +102,13 @@ def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprin
             item.extension: item.status for item in result.problems if item.status is not DetectorStatus.OK
         }
         footprints = result.footprints or (Footprint(), *map(Footprint, filter(None, losses)))
-        for extension, corners, zero_point, flux in map(msgspec.structs.astuple, footprints):
+        for extension, corners, zero_point, flux, areas in map(msgspec.structs.astuple, footprints):
             magnitude = None if zero_point is None or flux is None else zero_point - 2.5 * math.log10(flux)
             status = losses.get(extension, result.status)
             entries.append(
-                DetectorFootprint(result.detector, extension, status, corners, zero_point, flux, magnitude)
+                DetectorFootprint(
+                    result.detector, extension, status, corners, zero_point, flux, magnitude, areas
+                )
             )
     return tuple(entries)
 

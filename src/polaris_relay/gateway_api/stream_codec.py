@@ -60,12 +60,14 @@ _MATCH_SCHEMA = {
     "name": f"{SCHEMA_NAMESPACE}.WatchlistMatch",
     "fields": [{"name": name, "type": field_type} for name, field_type in _MATCH_FIELDS.items()],
 }
+_CORNERS_SCHEMA = {"type": "array", "items": {"type": "array", "items": "double"}}
 _FOOTPRINT_FIELDS = {
     "detector": "string",
     "extension": ["null", "string"],
     "status": "string",
-    "corners": ["null", {"type": "array", "items": {"type": "array", "items": "double"}}],
+    "corners": ["null", _CORNERS_SCHEMA],
     **{name: ["null", "double"] for name in ("zero_point", "limiting_flux", "limiting_magnitude")},
+    "unsearched_areas": {"type": "array", "items": _CORNERS_SCHEMA},
 }
 _FOOTPRINT_SCHEMA = {
     "type": "record",

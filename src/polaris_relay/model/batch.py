@@ -95,6 +95,8 @@ class Footprint(msgspec.Struct, frozen=True, array_like=True):
     """The magnitude of a `psfFlux` of 1."""
     limiting_flux: float | None = None
     """The `psfFlux` of a point source at 5 sigma."""
+    unsearched_areas: tuple[Corners, ...] = ()
+    """Quadrilaterals that contain the large parts in which the pipeline cannot detect a change."""
 
 
 class DetectorResult(msgspec.Struct, frozen=True, array_like=True):

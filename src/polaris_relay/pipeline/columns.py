@@ -14,6 +14,7 @@ Columns = dict[str, NDArray[np.float64]]
 
 _IMAGE_SHAPES = {"limiting_flux": (), "typical_flux_scale": (), "reference_corners": (4, 2)}
 """The fields that describe the image, and are no columns."""
+_MAX_UNSEARCHED_BOXES = 16
 _NULLABLE_NAMES = ("reference_distance", "reference_flux", "limiting_flux")
 _POSITIVE_NAMES = ("flux_scale", "typical_flux_scale", "limiting_flux")
 _NON_NEGATIVE_NAMES = ("flux_scale_error", "reference_distance")
@@ -51,12 +52,28 @@ def _check_ranges(values: Columns) -> None:
         raise InvalidInputError("the pipeline returned only one of reference_x and reference_y")
 
 
+def _convert_boxes(values: Any) -> NDArray[np.float64]:
+    boxes = _convert_values("unsearched_boxes", [] if values is None else values)
+    if boxes.size == 0:
+        return boxes.reshape(0, 4)
+    if (
+        boxes.shape[1:] != (4,)
+        or len(boxes) > _MAX_UNSEARCHED_BOXES
+        or not (boxes[:, :2] < boxes[:, 2:]).all()
+    ):
+        raise InvalidInputError(
+            f"the pipeline returned invalid unsearched_boxes of shape {boxes.shape}: expected up to "
+            f"{_MAX_UNSEARCHED_BOXES} finite rows (x_min, y_min, x_max, y_max), each with a positive area"
+        )
+    return boxes
+
+
 def validate_detections(detections: Detections, declaration: Declaration) -> ValidDetections:
     """Raises InvalidInputError, which names the field."""
     values = {
         name: _convert_values(name, field)
         for name, field in vars(detections).items()
-        if field is not None and name not in ("warning", "extras")
+        if field is not None and name not in ("warning", "extras", "unsearched_boxes")
     }
     columns = {name: column for name, column in values.items() if name not in _IMAGE_SHAPES}
     if any(column.shape != (columns["x"].size,) for column in columns.values()):
@@ -76,6 +93,7 @@ def validate_detections(detections: Detections, declaration: Declaration) -> Val
                 f"the pipeline returned a value that is masked or not finite, or flux_error <= 0: {name=}"
             )
     _check_ranges(values)
+    image_values["unsearched_boxes"] = _convert_boxes(detections.unsearched_boxes)
     columns |= convert_extras(declaration, detections.extras, len(x))
     order = np.lexsort((flux_error, flux, x, y, -snr))
     return ValidDetections({name: column[order] for name, column in columns.items()}, image_values)

@@ -103,6 +103,7 @@ def _calibrate_detections(
         else None,
         flux_scales=columns.get("flux_scale"),
         flux_scale_errors=columns.get("flux_scale_error"),
+        typical_flux_scale=image_values.get("typical_flux_scale"),
     )
     rows["ra"], rows["dec"] = calibration.ra, calibration.dec
     rows["magnitude"], rows["magnitudeErr"] = calibration.magnitude, calibration.magnitude_error
@@ -123,8 +124,10 @@ def _calibrate_detections(
         zero_point = find_typical_zero_point(*images, image_values.get("typical_flux_scale"))
     depth = (zero_point, float(image_values.get("limiting_flux", np.nan)))
     name = files.extension_names[index] if files.is_mosaic else None
+    areas = tuple(filter(None, map(mapping.find_corners, image_values["unsearched_boxes"])))
+    known_zero_point, limiting_flux = (None if np.isnan(value) else value for value in depth)
     return calibration.problems, Footprint(
-        name, mapping.find_corners(), *(None if np.isnan(value) else value for value in depth)
+        name, mapping.find_corners(), known_zero_point, limiting_flux, areas
     )
 
 

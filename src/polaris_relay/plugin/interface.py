@@ -88,6 +88,8 @@ class Detections:
 
     Their order in the science image is (-0.5, -0.5), (width - 0.5, -0.5), and on around the image.
     """
+    unsearched_boxes: ArrayLike | None = None
+    """Up to 16 rows (x_min, y_min, x_max, y_max) around the science pixels that were not searched."""
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]

@@ -67,12 +67,12 @@ def _cover_cone_closely(center: NDArray[np.float64], squared_chord: float) -> In
 
 def _describe_images(losses_by_image: dict[str, list[Loss]]) -> str:
     names = []
-    for image_id, (loss, *others) in list(losses_by_image.items())[:_MAX_NAMED_IMAGES]:
+    for image_id, losses in list(losses_by_image.items())[:_MAX_NAMED_IMAGES]:
+        loss, *others = dict.fromkeys(losses)
         extension = "" if loss.extension is None else f" extension {loss.extension}"
         more = f", and {len(others)} more" if others else ""
-        names.append(
-            f"{image_id} (detector {loss.detector}{extension} {get_status_label(loss.status)}{more})"
-        )
+        status = "" if loss.status is DetectorStatus.OK else f" {get_status_label(loss.status)}"
+        names.append(f"{image_id} (detector {loss.detector}{extension}{status}{more})")
     return ", ".join(names) + ", ..." * (len(losses_by_image) > _MAX_NAMED_IMAGES)
 
 
@@ -130,17 +130,21 @@ class GapCollector:
         table = table.take(np.lexsort((-times, radii == WHOLE_SKY_DEGREES)))
         located: dict[str, list[Loss]] = {}
         unlocated: dict[str, list[Loss]] = {}
+        unsearched: dict[str, list[Loss]] = {}
         for row in table.slice(0, MAX_EXAMINED_GAPS).select([IMAGE_ID, GAP]).to_pylist():
             yield
             gap = msgspec.msgpack.decode(row[GAP], type=Gap)
             losses = _remove_repaired(row[IMAGE_ID], gap.losses, get_outcome)
             if losses and (yield from self._overlaps_search(gap)):
-                (located if gap.corners else unlocated).setdefault(row[IMAGE_ID], []).extend(losses)
+                is_partial = losses[0].status is DetectorStatus.OK
+                group = unsearched if is_partial else located if gap.corners else unlocated
+                group.setdefault(row[IMAGE_ID], []).extend(losses)
         warnings = [
             f"alerts {text} in {len(images):,} image{'s' * (len(images) > 1)}: {_describe_images(images)}"
             for images, text in (
                 (located, "are absent where a detector covers the searched sky"),
                 (unlocated, "may be absent, because a detector without a result has unknown corners,"),
+                (unsearched, "may be absent, because a part of a detector was not searched,"),
             )
             if images
         ]
@@ -158,8 +162,8 @@ def _remove_repaired(image_id: str, losses: Sequence[Loss], get_outcome: Outcome
     statuses = find_repaired_statuses(image_id, get_outcome(image_id), get_outcome)
 
     def is_repaired(loss: Loss) -> bool:
-        # No supplementary image supplies an absent extension, or the alerts of a truncated detector.
-        is_final = loss.status is DetectorStatus.TRUNCATED or (
+        # No supplementary image supplies an absent extension, or further alerts of a detector with a result.
+        is_final = loss.status in (DetectorStatus.TRUNCATED, DetectorStatus.OK) or (
             loss.status is DetectorStatus.MISSING and loss.extension
         )
         return loss.status in statuses or (loss.file_name in completed and not is_final)

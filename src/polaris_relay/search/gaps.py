@@ -1,4 +1,5 @@
-"""The parts of an image that lack alerts, because a detector is failed, missing, skipped or truncated.
+"""The parts of an image that lack alerts, because a detector is failed, missing, skipped or truncated,
+or because the pipeline did not search an area of it.
 
 The index stores each gap as a row beside the alerts, so that a search reads only those of its time range.
 """
@@ -23,6 +24,7 @@ class Loss(msgspec.Struct, frozen=True, array_like=True):
     detector: str
     extension: str | None
     status: DetectorStatus
+    """OK for an unsearched area of a detector that has a result."""
     file_name: str
 
 
@@ -59,6 +61,11 @@ def list_gaps(manifest: BatchManifest, batch: Batch) -> Iterator[Gap]:
     results = [*batch.results]
     if manifest.exposure.is_science:
         results += (DetectorResult(detector, DetectorStatus.NO_REFERENCE) for detector in sorted(skipped))
+    for result in batch.results:
+        for footprint in result.footprints:
+            for area in footprint.unsearched_areas:
+                file_name = file_names.get(result.detector, result.detector)
+                yield Gap((Loss(result.detector, footprint.extension, DetectorStatus.OK, file_name),), area)
     footprints, unlocated = list_footprints(results), []
     for item in footprints:
         if item.status is not DetectorStatus.OK:

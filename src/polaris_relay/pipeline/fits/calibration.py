@@ -88,26 +88,35 @@ def _locate_sources(
 
 
 def _combine_zero_points(
-    declared: float, reference_value: float, measured: Column, is_declared_assumed: bool
+    declared: float,
+    reference_value: float,
+    measured: Column,
+    typical: Column | None,
+    is_declared_assumed: bool,
 ) -> tuple[Column | float, str | None]:
-    """Choose between the science header's value and the one from the reference's header and the stars."""
-    # Under uneven cloud, the science image's card is an average of the measured values.
-    if (
-        measured.min() - _MAX_ZERO_POINT_DISAGREEMENT
-        < declared
-        < measured.max() + _MAX_ZERO_POINT_DISAGREEMENT
-    ):
-        return measured if np.ptp(measured) > _MAX_ZERO_POINT_DISAGREEMENT else declared, None
+    """Choose between the science header's value and the one from the reference's header and the stars.
+
+    `measured` is the latter at each detection, and `typical` for the image as a whole.
+    """
+    values = measured if typical is None else np.append(measured, typical)
     # A value that both headers share is nominal. It describes the image with less extinction.
-    is_measured_better = is_declared_assumed or (declared == reference_value and measured.max() < declared)
-    return measured if is_measured_better else declared, (
+    is_nominal = declared == reference_value and (values.max() if typical is None else typical) < declared
+    # Under uneven cloud, the science image's card is an average, from which each position deviates.
+    local = declared if typical is None or np.ptp(values) == 0 else declared + (measured - typical)
+    if values.min() - _MAX_ZERO_POINT_DISAGREEMENT < declared < values.max() + _MAX_ZERO_POINT_DISAGREEMENT:
+        return measured if is_nominal or np.ptp(values) > _MAX_ZERO_POINT_DISAGREEMENT else local, None
+    is_measured_better = is_declared_assumed or is_nominal
+    return measured if is_measured_better else local, (
         f"the zero point is {declared:.2f} by the science header, and {np.median(measured):.2f} by the "
         f"reference's header and the stars; magnitudes use the {'second' if is_measured_better else 'first'}"
     )
 
 
 def _find_zero_points(
-    science: FileImage, reference: FileImage, flux_scales: Column | None
+    science: FileImage,
+    reference: FileImage,
+    flux_scales: Column | None,
+    typical_flux_scale: Column | None = None,
 ) -> tuple[Column | float, list[str | None]]:
     """Return the zero point of the science image at each detection, and the problems.
 
@@ -133,8 +142,11 @@ def _find_zero_points(
     measured = zero_points["reference"] + 2.5 * np.log10(flux_scales)
     if "science" not in zero_points:
         return measured, []
+    typical = (
+        None if typical_flux_scale is None else zero_points["reference"] + 2.5 * np.log10(typical_flux_scale)
+    )
     values, disagreement = _combine_zero_points(
-        zero_points["science"], zero_points["reference"], measured, list(assumptions) == ["science"]
+        zero_points["science"], zero_points["reference"], measured, typical, list(assumptions) == ["science"]
     )
     return values, [disagreement]
 
@@ -154,17 +166,18 @@ def calibrate_sources(
     reference_positions: Coordinates | None = None,
     flux_scales: Column | None = None,
     flux_scale_errors: Column | None = None,
+    typical_flux_scale: Column | None = None,
 ) -> Calibration:
     """Calibrate the detections at the science pixels `positions`.
 
     `reference_positions` are the same points in the reference's pixels, if sources confirm the registration.
     `flux_scales` are the science counts for one reference count at each point, if stars measured them.
-    `flux_scale_errors` are relative.
+    `flux_scale_errors` are relative. `typical_flux_scale` is that of the image as a whole.
     """
     if len(positions) == 0:
         return Calibration(flux, flux, flux, flux, flux, flux, flux, ())
     world, position_problem = _locate_sources(science, reference, positions, reference_positions)
-    zero_points, magnitude_problems = _find_zero_points(science, reference, flux_scales)
+    zero_points, magnitude_problems = _find_zero_points(science, reference, flux_scales, typical_flux_scale)
     if flux_scale_errors is not None and isinstance(zero_points, np.ndarray):
         flux_error = np.hypot(flux_error, flux * flux_scale_errors)
     zero_points = np.broadcast_to(zero_points, len(positions))

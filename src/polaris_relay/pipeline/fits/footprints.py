@@ -32,8 +32,10 @@ class SkyMapping:
                 return world
         return compute_sky_positions(*self._image, pixels)
 
-    def find_corners(self) -> Corners | None:
-        world = self._locate_pixels(_UNIT_CORNERS * self._size - 0.5)
+    def find_corners(self, box: Column | None = None) -> Corners | None:
+        """Locate `box`, which is (x_min, y_min, x_max, y_max) in pixels, or else the whole image."""
+        start, size = (-0.5, self._size) if box is None else (box[:2], box[2:] - box[:2])
+        world = self._locate_pixels(_UNIT_CORNERS * size + start)
         return tuple(map(tuple, world.tolist())) if np.isfinite(world).all() else None
 
     def convert_to_arcseconds(self, pixels: Coordinates, distances: Column) -> Column:
