@@ -6,6 +6,7 @@ import heapq
 import io
 import itertools
 import json
+import math
 import os
 import random
 import re
@@ -19,6 +20,7 @@ from astropy.io import fits
 from blake3 import blake3
 
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.testbed.simulation.cluster import MAIN
 
 DETECTORS = ("S00", "S01", "S02")
 CADENCE_S = 12.0
@@ -104,9 +106,9 @@ class Habits:
 
 
 class GeneratedCamera:
-    def __init__(self, observatory, seed, exposure_count=4):
+    def __init__(self, observatory, seed, exposure_count=4, **fixed_habits):
         self.rng = rng = random.Random(seed)
-        self.habits = habits = Habits.draw(rng)
+        self.habits = habits = dataclasses.replace(Habits.draw(rng), **fixed_habits)
         self._observatory, self._seed, self._detectors = observatory, seed, DETECTORS[: habits.detector_count]
         self._events, self._event_numbers = [], itertools.count()
         self._files = {}
@@ -114,6 +116,10 @@ class GeneratedCamera:
         self.sources = {}
         """By digest of every complete version, the exposure's index and the detector or None."""
         self.written_slots = set()
+        self.joined_sidecar_count = 0
+        """How many notices of sidecars `check_outcome` has required to name their image."""
+        self._write_times = {}
+        """By index and detector, when the first complete file appeared."""
         self._notice_count = 0
         for index in range(exposure_count):
             self._plan_exposure(index, 6 + CADENCE_S * index)
@@ -177,6 +183,7 @@ class GeneratedCamera:
     def _record_file(self, path, content, index, detector, *, is_converted=False):
         self._files[write_file(path, content)] = index, detector, is_converted
         self.sources[blake3(content).digest()] = index, detector
+        self._write_times.setdefault((index, detector), self._observatory.now)
 
     def _defer_write(self, path, function, *arguments):
         """The camera writes a path again only after it has deleted the file."""
@@ -288,9 +295,7 @@ class GeneratedCamera:
             for image_id, digests in observatory.list_batches().items()
         }
         for image_id, slots in batches.items():
-            # With a stopped clock, nothing shows that a file is not the late detector of an earlier exposure.
-            if habits.identity != "stopped_clock":
-                assert len({index for index, _ in slots}) <= 1, f"batch {image_id} mixes exposures: {slots}"
+            assert not self._is_mixed(slots), f"batch {image_id} mixes exposures: {slots}"
         alert_counts = Counter(itertools.chain(*batches.values()))
         assert max(alert_counts.values(), default=1) == 1, f"alerts are repeated: {batches}"
         withheld = {
@@ -300,10 +305,38 @@ class GeneratedCamera:
             f"alerts are dropped: {batches} {withheld}"
         )
         if habits.identity in SOUND_IDENTITIES:
-            assert not withheld
+            assert not withheld, f"files are withheld: {withheld}"
         if habits.identity in (*SOUND_IDENTITIES, "pattern"):
             assert self.written_slots == alert_counts.keys()
             self._check_images()
+        self._check_deleted_files()
+
+    def _is_mixed(self, slots):
+        """With a stopped clock, a file may pass for a detector that the earlier exposure lacks at that time.
+
+        A restarted watcher submits its backlog newest first, and a summit loss erases the earlier files.
+        """
+        habits, times = self.habits, self._write_times
+        first_index = min((index for index, _ in slots), default=None)
+        later_slots = [slot for slot in slots if slot[0] != first_index]
+        if habits.identity != "stopped_clock":
+            return bool(later_slots)
+        return not (habits.kill_count or habits.has_summit_loss) and any(
+            times.get((first_index, detector), math.inf) < times[index, detector] - 1
+            for index, detector in later_slots
+        )
+
+    def _check_deleted_files(self):
+        """At the end, a manifest at `main` lists each file of a notice, and two sites hold it."""
+        cluster = self._observatory.cluster
+        stored_digests = {
+            entry.file.digest
+            for manifest in cluster.ledgers[MAIN].disk.manifests.values()
+            for entry in manifest.entries
+            if len(cluster.checker.find_file_sites(entry.file)) >= 2
+        }
+        lost_paths = [path for _, path, digest in self._observatory.notices if digest not in stored_digests]
+        assert not lost_paths, f"deleted files cannot be fetched: {lost_paths}"
 
     def _check_images(self):
         """Each exposure is one image, which has no other's sidecar, and its own if the path has the key."""
@@ -325,3 +358,4 @@ class GeneratedCamera:
                     index == self.sources[digest][0] for index, _ in self.written_slots
                 ):
                     assert image_id in indexes_by_image, f"{path} has not joined its image"
+                    self.joined_sidecar_count += 1
