@@ -12,7 +12,7 @@ nothing, because the camera keeps its files.
 **Failed attempt.** Letting the summit evict a partial image that two other sites have verified makes this bug's test pass, and
 `test_summit_keeps_a_partial_image_until_it_is_saved` fail. The summit must not discard an image before it is saved, so no rule satisfies both.
 
-**Fix.** The owner changed the contract: a partial image is never saved, but the summit may evict it under the usual rule, because all its bytes
+**Fix.** The contract changed: a partial image is never saved, but the summit may evict it under the usual rule, because all its bytes
 are then durable at two sites. Keyed images, which are often partial, made that necessary. Late files get their own manifests, and "saved" needs two sites
 that hold every manifest, so nothing else had to change. Partial images go oldest first with the others. Putting them last would have turned the summit into a
 store of partial images.
