@@ -49,7 +49,10 @@ class Survey:
 
     async def wait_for_partner(self, partner):
         async with asyncio.timeout(TIMEOUT_S):
-            while decode_partner((await self.ingest._compare_clocks()).summit.incarnation) is not partner:
+            while (
+                decode_partner((await self.ingest._summit._compare_clocks()).summit.incarnation)
+                is not partner
+            ):
                 await asyncio.sleep(0.1)
 
     async def receive_batch(self, status):

@@ -157,7 +157,9 @@ def _pair_files(files: Sequence[_File], others: Sequence[_File], index: _Referen
         for file, cards in zip(files, own_cards, strict=True)
     ]
     # A card that distinguishes a reference's files names a detector, even if an earlier file has it too.
-    matched_cards = _select_distinguishing_cards(files) if index.file_count > 1 else own_cards
+    # An earlier file that is named by its file name shows the opposite.
+    unnamed = [file for file in others if file.detector == file.name]
+    matched_cards = _select_distinguishing_cards(files, unnamed) if index.file_count > 1 else own_cards
     used_names = {file.detector for file in others}
     label_counts = Counter([*labels, *used_names])
     stem_counts = Counter(_get_stem(file.name) for file in files)
