@@ -134,6 +134,23 @@ def test_checker_detects_the_expiry_of_a_listed_file(monkeypatch):
         cluster.scheduler.advance_clock(30.0)
 
 
+def test_checker_detects_the_expiry_of_a_file_that_was_saved_after_the_query():
+    cluster = create_cluster()
+    file = (submission := upload_first_file(cluster)).files[NAMES[0]]
+    for relay in cluster.relays.values():
+        relay.disk.corrupt_files.add(file)
+    cluster.checker.check_expiry("base-relay-0", file)
+    for relay in cluster.relays.values():
+        relay.disk.corrupt_files.remove(file)
+    submission.stalled_names.clear()
+    cluster.camera.submit_until_finished(submission)
+    cluster.wait_until(lambda: submission.is_finished, "the saved image")
+    for relay in cluster.relays.values():
+        relay.disk.corrupt_files.add(file)
+    with pytest.raises(PromiseViolationError, match="deleted as an orphan"):
+        cluster.checker.check_expiry("base-relay-0", file)
+
+
 @pytest.mark.parametrize("event", ["none", "timeout", "new upload"])
 def test_delayed_reply_deletes_nothing_after_its_timeout_or_a_new_upload(event):
     cluster = create_cluster()

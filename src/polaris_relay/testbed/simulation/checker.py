@@ -169,6 +169,15 @@ class SafetyChecker:
         if self._sites[relay] not in self._find_counted_sites(file):
             raise PromiseViolationError(f"P1: {relay} has released the last copy of {file} at its site")
 
+    def check_expiry(self, relay: str, file: FileKey) -> None:
+        """Check the state after `relay` has deleted `file` as an orphan, which may have been sealed since."""
+        if any(
+            sequence in self.saved_sequences and any(entry.file == file for entry in manifest.entries)
+            for disk in self.ledger_disks.values()
+            for sequence, manifest in disk.manifests.items()
+        ):
+            self._check_copies(file, f"saved, and deleted as an orphan by {relay},")
+
     def find_unlisted_files(self, files: Iterable[FileKey]) -> set[FileKey]:
         """Return those of `files` that no manifest on any disk lists."""
         stores = [disk.manifests for disk in self.relay_disks.values()]

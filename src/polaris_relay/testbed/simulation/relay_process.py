@@ -218,7 +218,9 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         self._store.delete_file(file)
         if was_held:
             self._scheduler.trace_event(self.name, "deletes", file)
-            if not self._is_orphan(file):
+            if self._is_orphan(file):
+                self._checker.check_expiry(self.name, file)
+            else:
                 self._checker.check_deletion(self.name, file)
 
     def _is_orphan(self, file: FileKey) -> bool:
