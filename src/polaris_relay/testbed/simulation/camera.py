@@ -31,6 +31,8 @@ class Submission:
     """The declared files, by name."""
     token: bytes | None = None
     sent_tokens: set[bytes | None] = dataclasses.field(default_factory=set)
+    expected_incarnations: dict[bytes | None, set[bytes]] = dataclasses.field(default_factory=dict)
+    """By token that a ledger has issued, the siblings that it must name because they were in contact."""
     is_first: bool = True
     is_finished: bool = False
     is_single_host: bool = True
@@ -139,6 +141,7 @@ class SimulatedCamera:
         core = ledger.machine
         if submission.is_first:
             submission.token, submission.is_first = core.publisher.issue_token(self._scheduler.now), False
+            submission.expected_incarnations[submission.token] = set(ledger.contacted_incarnations)
         submission.sent_tokens.add(submission.token)
         self._scheduler.trace_event("camera submits", submission.key, "to", ledger.name)
         if not isinstance(core, LedgerCore):

@@ -4,6 +4,7 @@ It reads only what the fault injector controls: processes, disks, routes and mes
 that fails to synchronize therefore cannot excuse its own wait.
 """
 
+import itertools
 from collections import Counter
 
 from polaris_relay.testbed.simulation.cluster import SimulatedCluster
@@ -42,6 +43,15 @@ class ContactMonitor:
                 has_siblings = peer_counts[ledger.site] == 2 or not self._may_be_joining(ledger, site)
                 if has_siblings and 2 * peer_counts[site] > len(ledger.installed_config.list_ledgers(site)):
                     self._record_contact(ledger, site)
+        for ledger in cluster.camera.ledgers:
+            ledger.contacted_incarnations.clear()
+        siblings = [item for item in voters if is_reliable and item.site == "summit"]
+        for ledger, peer in itertools.permutations(siblings, 2):
+            if self._can_read(ledger, peer):
+                key = ledger, ledger.start_count, peer, peer.start_count
+                durations_s[key] = self._durations_s.get(key, -_POLL_INTERVAL_S) + _POLL_INTERVAL_S
+                if durations_s[key] >= CONTACT_TIME_S:
+                    ledger.contacted_incarnations.add(peer.machine.publisher.replicas.incarnation)
         self._durations_s = durations_s
         cluster.scheduler.call_later(_POLL_INTERVAL_S, self.poll_periodically)
 

@@ -93,6 +93,8 @@ class LedgerProcess(BatchHolderProcess):
         """The sites with which the ledger has been synchronized since it got its present vote log."""
         self.contacted_sites: set[str] = set()
         """The sites with which ContactMonitor has found it in contact since its start."""
+        self.contacted_incarnations: set[bytes] = set()
+        """The summit processes that ContactMonitor has found in contact with this one at its last poll."""
         self.stale_log_sites: set[str] = set()
         """The sites with which it has not been synchronized since its host returned to a snapshot."""
         self.is_attested = False
@@ -150,6 +152,7 @@ class LedgerProcess(BatchHolderProcess):
     def _create_machine(self, rng: random.Random) -> None:
         config = self.running_config = self.installed_config
         self.contacted_sites.clear()
+        self.contacted_incarnations.clear()
         self.is_attested = False
         self._open_batches()
         catalog, registers = MemoryCatalog(self.disk), MemoryRegisterStore(self.disk)

@@ -57,14 +57,30 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
             process.crash_process()
             cluster.scheduler.call_later(rng.uniform(0, 3), process.start_process)
     cluster.scheduler.advance_clock(SETTLING_TIME_S)
-    if rng.random() < 0.5:
+    if is_attested := rng.random() < 0.5:
         injector.attest_intact_disks()
     sites = _REACHABLE_SITES[outage]
-    first_batches = [item for item in cluster.camera.submissions if _must_commit(cluster, item, site, sites)]
+    _check_images(cluster, injector, site, sites)
+    if not is_attested:
+        image_count = len(_list_required_images(cluster, site, sites))
+        injector.attest_intact_disks()
+        if len(_list_required_images(cluster, site, sites)) > image_count:
+            injector.counts["attestation_after_wait"] += 1
+            _check_images(cluster, injector, site, sites)
+    injector.end_faults()
+
+
+def _list_required_images(cluster: SimulatedCluster, site: str, sites: set[str]) -> list[Submission]:
+    return [item for item in cluster.camera.submissions if _must_commit(cluster, item, site, sites)]
+
+
+def _check_images(cluster: SimulatedCluster, injector: FaultInjector, site: str, sites: set[str]) -> None:
+    """Submit an image, and require at `site` its batch and each earlier one that has no excuse."""
+    first_batches = _list_required_images(cluster, site, sites)
     earlier = [item for item in first_batches if _must_supplement(cluster, item, site, sites)]
     references = [item for item in cluster.camera.submissions if item.key.kind is ObjectKind.REFERENCE]
     submission = cluster.submit_object()
-    if not _has_quorum(cluster, site, tokens=set()):
+    if not _has_quorum(cluster, site, submission=None):
         injector.counts["outage_without_vote_logs"] += 1
     elif references and not _has_files(cluster, references[-1], sites):
         injector.counts["outage_without_reference"] += 1  # Some alerts follow in a supplementary image.
@@ -74,7 +90,6 @@ def check_lasting_outage(cluster: SimulatedCluster, injector: FaultInjector) -> 
         deadline = cluster.scheduler.now + DEADLINE_S
         check_deadline(cluster, [submission, *earlier], [site])
         _wait_for_batches(cluster, first_batches, site, deadline - cluster.scheduler.now)
-    injector.end_faults()
 
 
 def _wait_for_batches(
@@ -95,11 +110,11 @@ def _has_files(cluster: SimulatedCluster, submission: Submission, sites: set[str
     return all(cluster.checker.find_file_sites(file) & sites for file in files)
 
 
-def _has_quorum(cluster: SimulatedCluster, site: str, tokens: set[bytes | None]) -> bool:
-    """Whether most summit ledgers can tell if the absent site has committed an image that has had `tokens`.
+def _has_quorum(cluster: SimulatedCluster, site: str, submission: Submission | None) -> bool:
+    """Whether most summit ledgers can tell if the absent site has committed the image of `submission`.
 
     A ledger can if it has had contact with that site since its start. If its log is complete for that site,
-    it also can after an attestation, or if every token names it. A new image has had no token yet.
+    it also can after an attestation, or if every token names it or should. None is a new image.
     """
     absent_site = "main" if site == "base" else "base"
 
@@ -107,7 +122,11 @@ def _has_quorum(cluster: SimulatedCluster, site: str, tokens: set[bytes | None])
         publisher = ledger.machine.publisher
         if absent_site in ledger.contacted_sites or absent_site not in publisher.unsynchronized_sites:
             return True
-        is_named = all(publisher.replicas.incarnation in (token or b"") for token in tokens)
+        incarnation = publisher.replicas.incarnation
+        is_named = submission is None or all(
+            incarnation in (token or b"") or incarnation in submission.expected_incarnations.get(token, ())
+            for token in submission.sent_tokens
+        )
         return absent_site in ledger.logged_sites and (is_named or ledger.is_attested)
 
     ledgers = [ledger for ledger in cluster.camera.ledgers if ledger.name not in cluster.added_ledgers]
@@ -150,4 +169,4 @@ def _must_obtain_batch(
             return False
         if any(disk.knows_decision(header) for disk in disks):
             return True
-    return bool(submission.sent_tokens) and _has_quorum(cluster, site, submission.sent_tokens)
+    return bool(submission.sent_tokens) and _has_quorum(cluster, site, submission)
