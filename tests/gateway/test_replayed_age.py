@@ -33,7 +33,8 @@ def store_batch(directory, monkeypatch, age_s, has_rebooted):
 
 @pytest.mark.parametrize("clock_step_s", [0, -120, 120, None])
 @pytest.mark.parametrize(
-    ("age_s", "has_rebooted", "expected_age_s"), [(25, False, 25), (80, False, 80), (75, True, 60)]
+    ("age_s", "has_rebooted", "expected_age_s"),
+    [(25, False, 25), (80, False, 80), (25, True, 60), (75, True, 60)],
 )
 async def test_replayed_batch_keeps_its_age_or_is_late(
     tmp_path, monkeypatch, age_s, has_rebooted, expected_age_s, clock_step_s

@@ -18,3 +18,21 @@ The effect is wasted capacity on a link of 30 kB/s. No data is lost.
 
 **A comparison of displays.** At a load average of 150, a refill's count fell between the samples of all ten comparisons. A mismatch of messages now counts
 toward that limit only if `status` has the same messages afterwards. One comparison must still match exactly, within the same timeout.
+
+## A second review, after release 0.6.0
+
+The redesigns after 0.6.0 weakened tests again. A review found these by seeding bugs and by running old assertions on the new code.
+
+| Weakness | Evidence | Repair |
+| --- | --- | --- |
+| Five watcher rules that guard deletion had no test. | All 46 watcher tests passed with the five bugs seeded at once. | `watcher/test_completion.py`: 11 of its 13 tests fail with them. |
+| The audit excused P4 after the loss of any summit ledger, until the product reported its recovery. | One loss of three removed the path for good. | `audit/commit_waits.py` counts the ledgers that the faults leave synchronized. |
+| The liveness check read its excuse from the product's token. | A token without siblings excused its own image. | The camera records the siblings that were in contact. An attestation follows each wait, which added a check to 6 of 198 commit schedules. |
+| The power-cut test submitted its image only after every ledger had started. | Three of six cases passed with the old timing. | It submits at both times. The other three must name `polaris attest`. |
+| The generated camera never checked that a sidecar joins its image. | Both default seeds with keyed paths had kills. | Four fixed nights, and three seeded bugs that the oracle must detect. |
+| Subtraction tests had floors far below their results. | 20, 37 and 40 of 40 fields against 27, 40 and 40. | Floors of 26, 40 and 40, and a check of the position. |
+
+None of the stricter tests exposed a product fault. Small changes of a bright star were up to at least 1.15 pixels off, so the new position check allows 2.
+
+Not repaired: the audit attests whenever `status` suggests it, so it misses a needless wait that an attestation ends. One restarted ledger may
+give that hint while its siblings commit, so a check of the hints needs runs of the real audit first.
