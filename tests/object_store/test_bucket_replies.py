@@ -41,8 +41,8 @@ class ObjectHandler(http.server.BaseHTTPRequestHandler):
             return
         if "list-type" in self.path:
             items = (
-                f"<Contents><Key>{key}</Key><ETag>{headers['ETag']}</ETag></Contents>"
-                for path, (headers, _) in self.server.objects.items()
+                f"<Contents><Key>{key}</Key><ETag>{headers['ETag']}</ETag><Size>{len(content)}</Size></Contents>"
+                for path, (headers, content) in self.server.objects.items()
                 for key in [unquote(path).split("/", 2)[2]]
             )
             self.send_reply(200, {}, format_listing("false", "".join(items)))
@@ -150,6 +150,34 @@ def test_proxy_that_cuts_long_replies_is_an_outage(server, bucket, tmp_path):
         bucket.verify_file(file)
 
 
+def test_proxy_that_cuts_a_reply_without_a_content_length_is_an_outage(server, bucket, tmp_path):
+    def send_half(handler):
+        headers, content = server.objects[handler.path]
+        handler.send_response(200)
+        for name, value in {**headers, "Connection": "close"}.items():
+            handler.send_header(name, value)
+        handler.end_headers()
+        return handler.wfile.write(content[: len(content) // 2])
+
+    (file, path), manifest = create_file(tmp_path, 10_000), create_manifest()
+    bucket.upload_file(file, path)
+    bucket.write_record(RecordKind.MANIFEST, manifest.sequence, manifest)
+    server.override_reply = lambda handler: handler.path in server.objects and send_half(handler)
+    with pytest.raises(RetryableError):
+        bucket.verify_file(file)
+    with pytest.raises(RetryableError):
+        bucket.read_record(RecordKind.MANIFEST, manifest.sequence)
+
+
+@pytest.mark.parametrize("size", [0, 5000, 20_000])
+def test_stored_object_of_another_size_is_corrupt(server, bucket, tmp_path, size):
+    file, path = create_file(tmp_path, 10_000)
+    bucket.upload_file(file, path)
+    server.objects = {key: (headers, bytes(size)) for key, (headers, _) in server.objects.items()}
+    with pytest.raises(CorruptDataError):
+        bucket.verify_file(file)
+
+
 def test_write_that_a_proxy_answers_is_not_stored(bucket, tmp_path, monkeypatch):
     def send_page(handler):
         handler.rfile.read(int(handler.headers["Content-Length"]))
@@ -169,6 +197,8 @@ def test_write_that_a_proxy_answers_is_not_stored(bucket, tmp_path, monkeypatch)
         format_listing("true", "<NextContinuationToken>same</NextContinuationToken>"),
         format_listing("false", "<Contents><Size>1</Size></Contents>"),
         format_listing("false", "<Contents><Key>key</Key><Size>large</Size></Contents>"),
+        format_listing("false", "<Prefix>manifests/</Prefix>"),
+        format_listing("false", "<Contents><Key>manifests/0000000000000001-1</Key></Contents>"),
     ],
 )
 def test_malformed_listing_is_an_outage(server, bucket, listing):

@@ -149,7 +149,7 @@ class Bucket:
         etag = digests[0].hex()
         if len(digests) > 1:
             etag = f"{hashlib.md5(b''.join(digests), usedforsecurity=False).hexdigest()}-{len(digests)}"
-        return self._s3.get_listed_etag(key) not in (None, etag)
+        return (listed := self._s3.get_listed_object(key)) is not None and listed.etag != etag
 
     def write_record(
         self,
@@ -230,17 +230,21 @@ class Bucket:
 
     @contextlib.contextmanager
     def _open_object(self, key: str, reply: Reply) -> Iterator[Any]:
-        """Yield the body of `reply`. Wrong content is corrupt only if the bucket lists the reply's ETag."""
-        try:
-            with self._s3.open_body(key, reply) as body:
+        """Yield the body of `reply`. Wrong content is corrupt only if it is the whole listed object."""
+        with self._s3.open_body(key, reply) as body:
+            try:
                 yield body
-        except CorruptDataError as error:
-            # A compressing proxy marks the ETag as weak.
-            if self._s3.get_listed_etag(key) != reply.get("ETag", "").removeprefix("W/").strip('"'):
-                raise RetryableError(
-                    f"{self._config.url}: the reply is not the listed object: {key=}"
-                ) from error
-            raise
+            except CorruptDataError as error:
+                # A compressing proxy marks the ETag as weak.
+                etag = reply.get("ETag", "").removeprefix("W/").strip('"')
+                # Without Content-Length, a body that a proxy has cut ends with no error.
+                has_ended = not body.read(1)
+                listed = self._s3.get_listed_object(key)
+                if listed is None or listed.etag != etag or (has_ended and body.tell() < listed.size):
+                    raise RetryableError(
+                        f"{self._config.url}: the reply is not the listed object: {key=}"
+                    ) from error
+                raise
 
     def _read_headers(self, key: str) -> Reply | None:
         if reply := self._find_object(key):

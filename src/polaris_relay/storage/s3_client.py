@@ -7,7 +7,7 @@ such as a proxy's page, throttling, refused credentials or a malformed reply, is
 import contextlib
 import threading
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import botocore.config
 import botocore.session
@@ -31,6 +31,11 @@ _REQUIRED_FIELDS = {
 """By operation. botocore accepts any empty or well-formed page with the status 200 as a reply."""
 
 Reply = dict[str, Any]
+
+
+class ListedObject(NamedTuple):
+    etag: str
+    size: int
 
 
 class ServiceError(RetryableError):
@@ -79,6 +84,10 @@ class S3Client:
             raise RetryableError(f"{url}: {error}") from error
         if (field := _REQUIRED_FIELDS.get(operation)) and field not in reply:
             raise RetryableError(f"{url}: the reply is not from S3: {operation} has no {field}")
+        if operation == "list_objects_v2" and reply.get("Prefix") not in (None, "", parameters.get("Prefix")):
+            raise RetryableError(
+                f"{url}: expected a listing of {parameters.get('Prefix')}, not {reply['Prefix']}"
+            )
         # These are names of HTTP headers. A server or a proxy may change their case, and botocore keeps it.
         reply["Metadata"] = {name.lower(): value for name, value in reply.get("Metadata", {}).items()}
         return reply
@@ -98,21 +107,23 @@ class S3Client:
                 probe = self.send_request("get_object", Key=key, Range=f"bytes={offset}-{offset}")
                 raise (ServiceError if _ends_early(probe["Body"]) else RetryableError)(message) from error
 
-    def get_listed_etag(self, key: str) -> str | None:
+    def get_listed_object(self, key: str) -> ListedObject | None:
         """Return None if the bucket does not list `key`."""
         listing = self.send_request("list_objects_v2", Prefix=key, MaxKeys=1).get("Contents", ())
-        return next((item.get("ETag", "").strip('"') for item in listing if item.get("Key") == key), None)
+        item = next((item for item in listing if item.get("Key") == key), None)
+        return ListedObject(item.get("ETag", "").strip('"'), item.get("Size", 0)) if item else None
 
     def list_names(self, prefix: str, section: str, field: str, **parameters: str) -> Iterator[str]:
         """Yield `field` of each item in `section` of the listing, over all its pages."""
         while True:
             reply = self.send_request("list_objects_v2", Prefix=prefix, **parameters)
-            names = [item.get(field) for item in reply.get(section, ())]
+            names = [item.get(field, "") for item in reply.get(section, ())]
             token = reply.get("NextContinuationToken")
             has_next_page = token and token != parameters.get("ContinuationToken")
-            if not all(names) or (reply["IsTruncated"] and not has_next_page):
+            has_valid_names = all(name.startswith(prefix) for name in names)
+            if not has_valid_names or (reply["IsTruncated"] and not has_next_page):
                 raise RetryableError(
-                    f"{self._config.url}: the listing of {prefix} lacks a {field} or a new continuation token"
+                    f"{self._config.url}: the listing of {prefix} has an invalid {field} or page token"
                 )
             yield from names
             if not (token and reply["IsTruncated"]):
