@@ -40,6 +40,8 @@ def detect_changes(science, reference, parameters):
                 pass
         case "raise":
             raise ZeroDivisionError("bad flat field")
+        case "import":
+            raise ModuleNotFoundError("No module named 'optional_deblender'")
         case "retry":
             raise RetryableError("the catalog server is down")
         case "overwrite":

@@ -128,7 +128,7 @@ async def test_plugin_that_writes_to_its_paths_changes_no_stored_file(tmp_path, 
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has child subreapers")
-@pytest.mark.parametrize("fault", ["hang", "kill"])
+@pytest.mark.parametrize("fault", ["hang", "kill", "raise"])
 async def test_timeout_or_crash_leaves_no_descendant_and_no_private_copy(tmp_path, pairs, fault):
     log_path, child_log_path = tmp_path / "calls", tmp_path / "children"
     parameters = {"log_path": str(log_path), "child_log_path": str(child_log_path), "timeout_s": 1}
@@ -150,6 +150,14 @@ async def test_plugin_that_never_succeeds_ends_in_a_named_failure(tmp_path, pair
     ) as pool:
         result = await asyncio.wait_for(run_pair(pool, pairs[0], "logging"), 120)
     assert result.status is DetectorStatus.FAILED and expected_reason in result.reason
+
+
+@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K437: an ImportError has no attempt limit")
+async def test_import_error_on_one_detector_ends_in_a_named_failure(tmp_path, pairs):
+    parameters = {"log_path": str(tmp_path / "calls"), "fault": "import", "fault_count": 999}
+    async with start_pool(1, {"logging": parameters}) as pool:
+        result = await run_pair(pool, pairs[0], "logging")
+    assert result.status is DetectorStatus.FAILED and "optional_deblender" in result.reason
 
 
 async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path, pairs):

@@ -53,8 +53,19 @@ def _is_delayed(process_id: int) -> bool:
         return False
 
 
+def _has_children(process_id: int) -> bool:
+    """A worker is a subreaper, so it has a child as long as it has any descendant."""
+    try:
+        return any(path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/children"))
+    except OSError:
+        return False
+
+
 class WorkerProcess:
-    """One worker, replaced when it dies or times out. One coroutine at a time may use it."""
+    """One worker, replaced when it dies, times out, or leaves processes after an exception.
+
+    One coroutine at a time may use it.
+    """
 
     def __init__(self, fork_server: ForkServer, index: int) -> None:
         self._fork_server, self._index = fork_server, index
@@ -124,7 +135,10 @@ class WorkerProcess:
                     extension_index = message
                     start_cpu_s = _read_cpu_s(self._process_id)
                     timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
-                return msgspec.structs.replace(message, extension_index=extension_index)
+                # A replacement repeats the pipeline's import, so an exception alone does not cause one.
+                if message.failure is not FailureKind.CRASH or not _has_children(self._process_id):
+                    return msgspec.structs.replace(message, extension_index=extension_index)
+                reason = message.reason
         except TimeoutError:
             reason = f"no result within timeout_s={timeout_s:g}"
             if _is_delayed(self._process_id) and _read_cpu_s(self._process_id) - start_cpu_s < min_cpu_s:
