@@ -1,0 +1,218 @@
+"""Open bugs K460 to K468. Each test is a strict expected failure with its trigger, and passes without it.
+
+See journal/bugs/subtraction/k460-finds-after-the-variance-model.md.
+"""
+
+import math
+
+import numpy as np
+import pytest
+from astropy.coordinates import SkyCoord
+from astropy.io import fits
+from astropy.wcs import WCS
+from msgspec.structs import replace
+from scipy import ndimage
+
+from polaris_relay.gateway_api.stream import list_footprints
+from polaris_relay.model.alert_values import list_alerts
+from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
+from polaris_relay.search.gaps import list_gaps
+from tests.pipeline.frames import process_files, write_pair
+from tests.pipeline.moffat_frames import GAIN, SIDE, SKY_ELECTRONS, add_noise, draw_stars, render_sources
+from tests.publication.samples import create_manifest
+
+ZERO_POINT = 27.0
+ARCSECONDS_PER_PIXEL = 0.5
+HEADER = {
+    "CTYPE1": "RA---TAN",
+    "CTYPE2": "DEC--TAN",
+    "CRVAL1": 150.0,
+    "CRVAL2": 20.0,
+    "CRPIX1": 193.0,
+    "CRPIX2": 193.0,
+    "CDELT1": -ARCSECONDS_PER_PIXEL / 3600,
+    "CDELT2": ARCSECONDS_PER_PIXEL / 3600,
+    "MAGZP": ZERO_POINT,
+}
+
+
+def parametrize_trigger(name, control, trigger, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.mark.parametrize(
+        name, [pytest.param(control, id="control"), pytest.param(trigger, id="trigger", marks=mark)]
+    )
+
+
+def compute_magnitude(electrons):
+    return ZERO_POINT - 2.5 * math.log10(electrons / GAIN)
+
+
+def draw_field(rng):
+    """Return stars that are over 45 pixels from (200, 200)."""
+    return [star for star in draw_stars(rng, 60, 5000) if math.dist(star[:2], (200, 200)) > 45]
+
+
+def observe_sources(rng, sources, depth=1):
+    return add_noise(rng, render_sources(sources), depth)
+
+
+def process_pair(directory, science, reference, science_cards=None, shared_cards=None):
+    paths = write_pair(directory, science, reference, HEADER | (shared_cards or {}))
+    for name, value in (science_cards or {}).items():
+        fits.setval(paths[0], name, value=value)
+    reply = process_files(*paths)
+    if reply.result is None:
+        pytest.fail(f"the pipeline returned no result: {reply.reason}")
+    return Batch(image_id="image", results=(reply.result,))
+
+
+def find_alert(batch, source):
+    return next((a for a in list_alerts(batch) if math.dist((a.x, a.y), source[:2]) < 3), None)
+
+
+def count_false_alerts(batch, changes):
+    return sum(
+        all(math.dist((alert.x, alert.y), change[:2]) > 3 for change in changes)
+        for alert in list_alerts(batch)
+        if not alert.flags and alert.reliability > 0.5
+    )
+
+
+def list_unflagged_pulls(batch, changes):
+    return [
+        (alert.psf_flux - change[2] / GAIN) / alert.psf_flux_err
+        for change in changes
+        if (alert := find_alert(batch, change)) and not alert.flags
+    ]
+
+
+@parametrize_trigger("cloud_rms", 0.0, 0.12, "K460: patchy cloud gives unflagged alerts on constant stars")
+def test_constant_stars_under_cloud_give_no_unflagged_alert(tmp_path, cloud_rms):
+    false_count = 0
+    for seed in range(6):
+        rng = np.random.default_rng([0, seed])
+        field = ndimage.gaussian_filter(rng.normal(size=(SIDE, SIDE)), 50, mode="wrap")
+        transparency = np.exp(cloud_rms * field / field.std())
+        stars, changes = draw_stars(rng, 100, 1000), [(50 + 70 * index, 190, 3e4) for index in range(5)]
+        science = add_noise(rng, transparency * render_sources(stars + changes))
+        batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
+        false_count += count_false_alerts(batch, changes)
+    assert false_count == 0
+
+
+@pytest.mark.parametrize("is_dithered", [False, True])
+@parametrize_trigger("is_coarse", False, True, "K461: padding is not masked after quantization and funpack")
+def test_stars_behind_funpacked_padding_give_no_unflagged_alert(tmp_path, is_coarse, is_dithered):
+    def quantize_pixels(pixels):
+        fits.CompImageHDU(
+            pixels,
+            quantize_level=(0.25 if is_dithered else 0.5) if is_coarse else 4,
+            quantize_method=1 if is_dithered else -1,
+            dither_seed=1,
+        ).writeto(tmp_path / "packed.fits", overwrite=True)
+        return fits.getdata(tmp_path / "packed.fits")
+
+    rows, columns = np.indices((SIDE, SIDE))
+    subtracted_sky = 0 if is_dithered else SKY_ELECTRONS / GAIN
+    changes = [(180 + 45 * index, 60 + 80 * index, flux) for index, flux in enumerate((2500, 5000, 2e4, 1e5))]
+    false_count = 0
+    for seed in range(3):
+        rng = np.random.default_rng(seed)
+        stars = draw_stars(rng, 150, 2000)
+        science = observe_sources(rng, stars + changes) - subtracted_sky
+        science[columns + 0.2 * rows < 120] = 0
+        reference = observe_sources(rng, stars, 4) - subtracted_sky
+        batch = process_pair(tmp_path, quantize_pixels(science), quantize_pixels(reference))
+        false_count += count_false_alerts(batch, changes)
+    assert false_count == 0
+
+
+@parametrize_trigger("saturation", 1e9, 3e4, "K462: referenceMagnitude of a saturated star is too faint")
+def test_magnitude_of_a_bright_neighbor_is_correct_null_or_flagged(tmp_path, saturation):
+    rng, neighbor, change = np.random.default_rng(0), (225, 200, 1e7), (200, 200, 3e5)
+    stars = [*draw_field(rng), neighbor]
+    images = np.minimum([observe_sources(rng, [*stars, change]), observe_sources(rng, stars, 4)], saturation)
+    alert = find_alert(process_pair(tmp_path, *images, shared_cards={"SATURATE": saturation}), change)
+    expected = pytest.approx(compute_magnitude(neighbor[2]), abs=0.3)
+    assert alert.flags or alert.reference_magnitude in (None, expected)
+
+
+@parametrize_trigger("transparency", 1.0, 0.1, "K463: a faint host is skipped under thick cloud")
+def test_reference_distance_is_that_of_the_host(tmp_path, transparency):
+    rng, change = np.random.default_rng(0), (200, 200, 2e5)
+    stars = [*draw_field(rng), (203, 200, 500), (200, 220, 2e4)]
+    science = add_noise(rng, transparency * render_sources([*stars, change]))
+    cards = {"MAGZP": ZERO_POINT + 2.5 * math.log10(transparency)}
+    alert = find_alert(process_pair(tmp_path, science, observe_sources(rng, stars, 25), cards), change)
+    assert alert.reference_distance == pytest.approx(3 * ARCSECONDS_PER_PIXEL, abs=0.5)
+
+
+@parametrize_trigger("offset_widths", 1, 4, "K464: a search at a distant skipped detector has no warning")
+def test_gap_of_a_skipped_detector_contains_its_position(tmp_path, offset_widths):
+    """No manifest or result carries the WCS of a skipped file. A fix that adds it must supply it here."""
+    rng = np.random.default_rng(0)
+    stars = draw_field(rng)
+    (result,) = process_pair(tmp_path, observe_sources(rng, stars), observe_sources(rng, stars, 4)).results
+    results = replace(result, detector="D0"), DetectorResult("D1", DetectorStatus.NO_REFERENCE)
+    (gap,) = list_gaps(create_manifest(detector_count=2), Batch(image_id="image", results=results))
+    ra, dec, radius = gap.compute_circle()
+    position = WCS(fits.Header(HEADER)).pixel_to_world((0.5 + offset_widths) * SIDE, SIDE / 2)
+    assert position.separation(SkyCoord(ra, dec, unit="deg")).deg < radius
+
+
+@parametrize_trigger("separation", 30, 7, "K465: a change 2.2 FWHM from another is too bright, unflagged")
+def test_flux_beside_another_change_is_correct_or_flagged(tmp_path, separation):
+    pulls = []
+    for seed in range(3):
+        rng, change = np.random.default_rng(seed), (200, 200, 3e4)
+        stars = draw_field(rng)
+        science = observe_sources(rng, [*stars, change, (200 + separation, 200, 9e4)])
+        batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
+        alert = find_alert(batch, change)
+        pulls.append(0 if alert.flags else (alert.psf_flux - change[2] / GAIN) / alert.psf_flux_err)
+    assert abs(np.mean(pulls)) < 3
+
+
+@parametrize_trigger("is_variable", False, True, "K466: errors of variable stars are understated")
+def test_flux_errors_in_varying_seeing_cover_the_residuals(tmp_path, is_variable):
+    pulls = []
+    for seed in range(40):
+        rng = np.random.default_rng([seed, 60])
+        fwhm, stars = rng.uniform(2.8, 4), draw_stars(rng, 60, 8000, 5e5, slope=0.3)
+        inner_stars = [star for star in stars if min(star[:2]) > 15 and max(star[:2]) < SIDE - 15]
+        x, y, flux = sorted(inner_stars, key=lambda star: -star[2])[rng.integers(3)]
+        flux *= rng.uniform(0.15, 0.6) * rng.choice([-1, 1])
+        change = (x, y, flux) if is_variable else (*rng.uniform(30, SIDE - 30, 2), abs(flux))
+        science = add_noise(rng, render_sources([*stars, change], fwhm, fwhm_gradient=0.15))
+        batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
+        pulls += list_unflagged_pulls(batch, [change])
+    assert np.sqrt(np.mean(np.square(pulls))) <= 1.25
+
+
+@parametrize_trigger("jump_fraction", 0.0, 0.4, "K467: fluxes are 8% low after a tracking jump, unflagged")
+def test_fluxes_of_doubled_stars_are_unbiased_or_flagged(tmp_path, jump_fraction):
+    pulls, changes = [], [(100.3, 120.6, 3e4), (280.7, 250.2, 3e4)]
+    for seed in range(8):
+        rng = np.random.default_rng([seed, 60])
+        fwhm, stars = rng.uniform(2.8, 4), draw_stars(rng, 60, 8000, 5e5, slope=0.3)
+        electrons = render_sources(stars + changes, fwhm)
+        electrons = (1 - jump_fraction) * electrons + jump_fraction * np.roll(electrons, (3, 4), (0, 1))
+        batch = process_pair(
+            tmp_path, add_noise(rng, electrons), observe_sources(rng, stars, 4), {"GAIN": GAIN}
+        )
+        alerts = [(find_alert(batch, change), change[2] / GAIN) for change in changes]
+        pulls += [0 if a.flags else (a.psf_flux - flux) / a.psf_flux_err for a, flux in alerts if a]
+    assert abs(np.mean(pulls)) < 1.25
+
+
+@parametrize_trigger("member_count", 0, 400, "K468: a star cluster makes the whole detector's limit shallow")
+def test_limiting_magnitude_is_that_of_a_typical_position(tmp_path, member_count):
+    rng, flux = np.random.default_rng(0), 1800
+    stars = draw_stars(rng, 60, 1000)
+    stars += [(*rng.normal(190, 25, 2), star[2]) for star in draw_stars(rng, member_count, 5000)]
+    changes = [(40 + 75 * column, 45 + 75 * row, flux) for row in range(5) for column in range(5)]
+    batch = process_pair(tmp_path, observe_sources(rng, stars + changes), observe_sources(rng, stars, 4))
+    if sum(find_alert(batch, change) is not None for change in changes) < 20:
+        pytest.fail("fewer than 20 of the 25 changes were detected")
+    (footprint,) = list_footprints(batch.results)
+    assert footprint.limiting_magnitude > compute_magnitude(flux)
