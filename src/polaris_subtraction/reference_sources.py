@@ -16,13 +16,15 @@ from polaris_subtraction.variance import VarianceModel
 
 _SEARCH_RADIUS_PIXELS = 30
 _MIN_SNR = 5.0
+_MIN_NOISE_SHARE = 1e-4
+"""Applies to a reference without noise. That of a deep reference is nearly as low under thick cloud."""
 
 
 @compile_loop
 def _search_windows(
     template: Pixels, x: Column, y: Column, reach: int, noise: float, variance_per_level: float
 ) -> NDArray[np.float64]:
-    results, radius = np.full((2, x.size), math.nan), _SEARCH_RADIUS_PIXELS + 1
+    results, radius = np.full((4, x.size), math.nan), _SEARCH_RADIUS_PIXELS + 1
     for index in range(x.size):
         window, nearest = get_window(template, x[index], y[index], radius), float(_SEARCH_RADIUS_PIXELS)
         left, top = max(round(x[index]) - radius, 0), max(round(y[index]) - radius, 0)
@@ -43,11 +45,20 @@ def _search_windows(
                 variance = noise**2 + variance_per_level * max(level - floor, 0)
                 if distance < nearest and core[1, 1] > _MIN_SNR * math.sqrt(variance):
                     nearest, results[0, index], results[1, index] = distance, distance, height
+                    results[2, index], results[3, index] = left + column, top + row
     return results
 
 
 def find_reference_sources(difference: Difference, model: VarianceModel, x: Column, y: Column) -> Column:
-    """Return two rows: the distance to the nearest peak of the template, and its height. NaN without one."""
-    noise = model.sky_noise.min() * math.sqrt(max(difference.noise_shares[1], 0.01))
+    """Return two rows: the distance to the nearest peak of the template, and its height. NaN without one.
+
+    The height of a saturated source is NaN too.
+    """
+    noise = model.sky_noise.min() * math.sqrt(max(difference.noise_shares[1], _MIN_NOISE_SHARE))
     noise, reach = math.hypot(noise, difference.step_score), round(3.5 * difference.point_sigma)
-    return _search_windows(difference.template, x, y, reach, noise, model.variance_per_score[1])
+    results = _search_windows(difference.template, x, y, reach, noise, model.variance_per_score[1])
+    found = np.flatnonzero(np.isfinite(results[0]))
+    peak_x, peak_y = (results[2 + axis, found] + difference.reference_origin[axis] for axis in (0, 1))
+    is_saturated = difference.saturated[1].flag_nearby(peak_x, peak_y, math.ceil(difference.point_sigma))
+    results[1, found[is_saturated]] = math.nan
+    return results[:2]

@@ -127,7 +127,7 @@ def test_stars_behind_funpacked_padding_give_no_unflagged_alert(tmp_path, is_coa
     assert false_count == 0
 
 
-@parametrize_trigger("saturation", 1e9, 3e4, "K462: referenceMagnitude of a saturated star is too faint")
+@pytest.mark.parametrize("saturation", [1e9, 3e4])
 def test_magnitude_of_a_bright_neighbor_is_correct_null_or_flagged(tmp_path, saturation):
     rng, neighbor, change = np.random.default_rng(0), (225, 200, 1e7), (200, 200, 3e5)
     stars = [*draw_field(rng), neighbor]
@@ -137,7 +137,7 @@ def test_magnitude_of_a_bright_neighbor_is_correct_null_or_flagged(tmp_path, sat
     assert alert.flags or alert.reference_magnitude in (None, expected)
 
 
-@parametrize_trigger("transparency", 1.0, 0.1, "K463: a faint host is skipped under thick cloud")
+@pytest.mark.parametrize("transparency", [1.0, 0.1])
 def test_reference_distance_is_that_of_the_host(tmp_path, transparency):
     rng, change = np.random.default_rng(0), (200, 200, 2e5)
     stars = [*draw_field(rng), (203, 200, 500), (200, 220, 2e4)]

@@ -2,9 +2,9 @@
 
 **Found by.** An independent tester, at commit 7b200091, with a separate generator: 384 by 384 pixels of 0.5 arcseconds, Moffat stars
 (beta 3.5, FWHM 3.2), a sky of 400 electrons, gain 2, and a reference of 4 times the depth. Every case had a passing control without the trigger.
-The same review found K450 and K451, which are fixed. The numbers are the tester's. The causes come from reading the code; no fix has confirmed one.
+The same review found K450 and K451, which are fixed. The numbers are the tester's. The causes come from reading the code; fixes have confirmed only those of K462 and K463.
 
-**State.** All are open. `tests/pipeline/test_open_finds.py` has the strict expected failures, each with its control.
+**State.** K462 and K463 are fixed, and the others are open. `tests/pipeline/test_open_finds.py` has the strict expected failures, each with its control.
 K460 to K467 are wrong results without a flag or warning. K468 and the last section are weaknesses.
 
 ## K460: Patchy cloud gives unflagged alerts on constant stars
@@ -29,6 +29,7 @@ K460 to K467 are wrong results without a flag or warning. K468 and the last sect
 - **Effect.** `referenceMagnitude` is 1.8 (10 million electrons) to 3.6 (50 million) magnitudes too faint, without a flag, so a bright-star veto passes the alert.
 - **0.6.0.** It has no such field.
 - **Likely cause.** `reference_sources._search_windows` takes the height of the clipped peak.
+- **Fix.** The magnitude of a source with a saturated core is null. Its distance is kept.
 
 ## K463: A faint host is skipped under thick cloud
 
@@ -36,6 +37,7 @@ K460 to K467 are wrong results without a flag or warning. K468 and the last sect
 - **Effect.** `referenceDistance` is 10 arcseconds, that of another star, instead of 1.5. The same transient looks hostless on some nights.
 - **0.6.0.** It has no such field.
 - **Likely cause.** `find_reference_sources` floors `noise_shares[1]` at 0.01.
+- **Fix.** The floor is 0.0001. The true share was about 0.0004.
 
 ## K464: A search at a distant skipped detector has no warning
 

@@ -78,7 +78,7 @@ class Detections:
     reference_flux: ArrayLike | None = None
     """The flux of that source, in the units of the science image. NaN where the reference has none."""
     limiting_flux: float | None = None
-    """The flux of a point source that the image's typical pixel detects at 5 sigma. None if unknown."""
+    """The flux of a 5-sigma point source, or more if parts of the image are shallower. None if unknown."""
     flux_scale_error: ArrayLike | None = None
     """The standard deviation of `flux_scale` over its value. It adds to the errors of calibrated values."""
     typical_flux_scale: float | None = None
