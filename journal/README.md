@@ -36,6 +36,7 @@
 - [Fan-out to 5,000 subscribers](decisions/fan-out.md)
 - [A costly subscriber delays only itself](decisions/filter-cost.md)
 - [The first start on a small machine](decisions/first-start.md)
+- [Flow control](decisions/flow-control.md)
 - [Flags, calibrated fluxes and footprints (K399, K400)](decisions/footprints.md)
 - [Fields whose sources are galaxies](decisions/galaxy-profiles.md)
 - [Process metrics of a gateway with several workers](decisions/gateway-process-metrics.md)
@@ -189,6 +190,12 @@
 - [K356: A gateway kept a wrong `late` flag after it had received the camera's clock](bugs/delivery/k356-cached-age-without-clock-sample.md)
 - [K392, K393: an incomplete answer looked like a success](bugs/delivery/k392-incomplete-answers.md)
 - [K394, K395, K396: cursor files, Kafka envelopes and proxies](bugs/delivery/k394-subscriber-state-and-proxies.md)
+- [K430, K431: A reverse proxy's reply was taken for a gateway's](bugs/delivery/k430-proxy-replies.md)
+- [K432, K433: A gateway's certificate expired](bugs/delivery/k432-expired-gateway-certificate.md)
+- [K434: A proxy's cut body or cached listing condemned intact objects](bugs/delivery/k434-bucket-proxy-replies.md)
+- [K435: Processes of an attempt that raised an exception survived](bugs/delivery/k435-processes-of-a-failed-attempt.md)
+- [K436 (open): A listing lacks the images that a cut-off summit holds](bugs/delivery/k436-listing-in-a-summit-outage.md)
+- [K437 (open): An `ImportError` on one detector withholds the whole batch](bugs/delivery/k437-import-error-on-one-detector.md)
 
 ## bugs/ingest
 
@@ -247,6 +254,17 @@
 - [K377: A fresh image's ingest is slow again behind 1,000 waiting images](bugs/ingest/k377-fresh-ingest-behind-waiting-images.md)
 - [K378, K379: the client trusted an ID once it had forgotten its own files](bugs/ingest/k378-client-forgot-its-files.md)
 - [K385: an overdue image became "on time" when `polaris ingest` delivered it](bugs/ingest/k385-overdue-image-became-on-time.md)
+- [K401: A slow summit published complete images as partial (fixed)](bugs/ingest/k401-slow-summit-sealed-complete-images.md)
+- [K410: Another detector took a keyed image's only reference file (fixed)](bugs/ingest/k410-lone-reference-of-another-detector.md)
+- [K411: A guider file was counted for a dead detector (fixed)](bugs/ingest/k411-guider-completes-the-count.md)
+- [K412: A file was published under the instrument of the majority (fixed)](bugs/ingest/k412-majority-instrument.md)
+- [K413: `--instrument 'Acme, Inc'` also selected `Acme` (fixed)](bugs/ingest/k413-comma-in-an-instrument-name.md)
+- [K414: A release joined detectors of different exposures (fixed)](bugs/ingest/k414-release-mixes-undated-exposures.md)
+- [K415: After a reuse of the key, a late detector was named by its file (fixed)](bugs/ingest/k415-detector-named-by-its-file.md)
+- [K416: A sidecar joined an exposure by its detector number (fixed)](bugs/ingest/k416-sidecar-joins-by-a-detector-number.md)
+- [K417: Moved files of release 0.6.0 were published again (fixed in part)](bugs/ingest/k417-moved-files-after-an-upgrade.md)
+- [K418: A withheld detector was named nowhere after a loss of the summit (fixed)](bugs/ingest/k418-withheld-file-named-nowhere.md)
+- [K419: A keyed rival image was treated as one without a key (fixed in part)](bugs/ingest/k419-keyed-rival-images.md)
 
 ## bugs/operations
 
@@ -350,7 +368,7 @@
 - [K166: one future readout time made `base` evict new images and keep an older epoch](bugs/storage/k166-future-readout-hides-an-epoch.md)
 - [K167: images that were evicted during an outage of the bucket never reached it](bugs/storage/k167-evicted-images-miss-the-bucket.md)
 - [K173: an image that did not fit took the space that completes a partial image](bugs/storage/k173-whole-image-blocks-partial-image.md)
-- [K174: partial images that nobody completes fill the summit (open)](bugs/storage/k174-partial-images-fill-the-summit.md)
+- [K174: partial images that nobody completes filled the summit](bugs/storage/k174-partial-images-fill-the-summit.md)
 - [K176: a delayed inventory showed a dead site as holding an image](bugs/storage/k176-delayed-inventory.md)
 - [K199: other sites reported an image as held after its eviction](bugs/storage/k199-held-after-eviction.md)
 - [K200: the summit made no space for a large image while small ones arrived](bugs/storage/k200-eviction-for-the-wrong-size.md)
@@ -379,6 +397,7 @@
 - [K372: A site with a bucket released nothing for an arriving file that did not fit](bugs/storage/k372-no-release-for-an-arriving-file.md)
 - [K388, K389: a proxy's reply or a throttle condemned intact objects](bugs/storage/k388-proxies-condemn-objects.md)
 - [K391: a summit without free inodes evicted nothing](bugs/storage/k391-no-free-inodes.md)
+- [L14 and L15: copies that seemed to be missing](bugs/storage/l14-l15-copies-that-seemed-missing.md)
 
 ## bugs/subtraction
 
@@ -430,6 +449,9 @@
 - [K374: Scattered undefined pixels gave too high fluxes among galaxies](bugs/subtraction/k374-undefined-pixels-exclude-stars.md)
 - [K375: The darker part of a floating-point HCOMPRESS tile is masked](bugs/subtraction/k375-darker-part-of-a-tile-masked.md)
 - [K386, K387: A plug-in changed a stored file, and its children outlived its timeout](bugs/subtraction/k386-plug-in-isolation.md)
+- [K450: An unsearched part of a detector looked like a non-detection](bugs/subtraction/k450-unsearched-area.md)
+- [K451: The zero point of an alert depended on the other alerts](bugs/subtraction/k451-zero-point-under-cloud.md)
+- [K460 to K468: Open finds after the variance model](bugs/subtraction/k460-finds-after-the-variance-model.md)
 
 ## bugs/tests
 

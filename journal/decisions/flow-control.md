@@ -101,3 +101,9 @@ were read out, and waited for the others, so there is no tail. The machines were
 
 The audit's phases `burst` and `burst-with-faults` passed every check once on five cores, with 76 images and one ledger a site. The scenario `burst` on five cores delivered
 and archived all 240 images correctly, and **failed P4**: 28 were late, by up to 9 s. It has not run on more cores, and neither has the audit on eight.
+
+## The time to drain
+
+The first estimate took the slope over the last 30 s. That window includes the end of the burst, so in the simulator it said "not falling" for
+the first 27 s of a drain of 52 s, and then 45 s where 22 remained. Its test had passed only because it sampled just as the burst left the window,
+and an unrelated change to eviction moved that instant. The slope now starts at the window's peak.

@@ -31,6 +31,7 @@ from polaris_relay.storage.batch_store import BatchStore
 CREDIT_TIMEOUT_S = 60.0
 """An open image returns its credit this long after it, or the last image that was opened before it, moved."""
 _DRAIN_WINDOW_S = 30.0
+_MIN_DRAIN_S = 5.0
 _MAX_START_DEADLINE_SHARE = 2 / 3
 _MIN_WAIT_DEADLINE_SHARE = 1 / 6
 """A queued image that is this old, and has waited this long, lets pass those that can still be on time."""
@@ -99,9 +100,13 @@ class ImageTracker:
         return max(self._fresh_window.load, self._late_window.load)
 
     def estimate_drain_time_s(self) -> float | None:
-        """Return the time until every image has a batch, or None unless their number has recently fallen."""
-        (start_time, start_count), (time, count) = self._backlog_samples[0], self._backlog_samples[-1]
-        return count * (time - start_time) / (start_count - count) if count < start_count else None
+        """Return the time until every image has a batch, or None unless their number has recently fallen.
+
+        The rate is that since the recent peak, because the growth before it says nothing of the drain.
+        """
+        peak_time, peak_count = max(self._backlog_samples, key=lambda sample: (sample[1], sample[0]))
+        time, count = self._backlog_samples[-1]
+        return count * (time - peak_time) / (peak_count - count) if time - peak_time >= _MIN_DRAIN_S else None
 
     def get_state(self, sequence: SequenceNumber) -> ImageState:
         """Return the state of a manifest that needs a batch."""
