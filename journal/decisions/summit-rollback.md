@@ -43,7 +43,7 @@ All runs were on a shared machine.
 
 | Check | Result |
 | --- | --- |
-| `polaris simulate --host-rollback` at 34c9b8a1, seeds 0 to 39,999 | No violation. 39,825 schedules restore a summit host. Three cores run 44 schedules a second, so the rest of the 100,000 did not fit. |
+| `polaris simulate --host-rollback` at 6e4c285d, seeds 0 to 101,999 | No violation, with 133,433 rollbacks of summit hosts. It takes 4 minutes on 32 cores. |
 | `polaris simulate --scope commit`, seeds 100 to 1,099 | No violation, with 208 rollbacks of summit hosts. |
 | The same generator ported to 4434a9d, seeds 0 to 999 | 337 schedules give two batches, and nothing else fails. With one token for each ID, 291 do. |
 | Seeded bugs, seeds 0 to 299 | `no-freshness` fails 108, `freshness-only-for-main` 52, `missing-token-is-fresh` 25 and `no-vote-log` 3. `one-named-sibling-suffices` and `rebuild-only-new-log` fail none, and have only their scripts. |
