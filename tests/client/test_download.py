@@ -14,6 +14,7 @@ from aiohttp.test_utils import make_mocked_request
 from polaris_relay.client.download import _download_file, _rank_status, _Source, download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
+from polaris_relay.model.manifest import LateFilesManifest
 from polaris_relay.node.relay_api import RelayApi
 from tests.storage.samples import SampleFile
 
@@ -111,6 +112,14 @@ async def test_download_of_a_partial_image_is_retryable_unless_it_is_allowed(con
         with pytest.raises(RetryableError, match=r"late\.fits"):
             await download_object(client, sample.key.object_key, tmp_path)
         assert await download_object(client, sample.key.object_key, tmp_path, allow_partial=True)
+
+
+def test_site_that_has_an_abandoned_file_is_preferred_to_one_that_knows_only_its_abandonment():
+    first = Mock(entries=[SimpleNamespace(file=SimpleNamespace(name="a"))])
+    late = Mock(LateFilesManifest, entries=[SimpleNamespace(file=SimpleNamespace(name="late"))])
+    stale = Mock(manifests=[first], abandoned_files=["late"], unsealed_files=[])
+    current = Mock(manifests=[first, late], abandoned_files=[], unsealed_files=[])
+    assert _rank_status(current) > _rank_status(stale)
 
 
 def test_site_that_knows_of_an_abandoned_file_is_preferred_to_one_that_still_lists_it():

@@ -17,3 +17,6 @@ selection stopped at 10,000 images with a warning. The first two now give 75, an
 **Not changed.** `GET /v1/images` still answers 200 with `Polaris-Complete: false`, because clients of 0.6.0 build their exception from that body.
 
 **Test.** `tests/gateway/test_completeness.py`, `tests/client/test_download.py`, `tests/client/test_subscriber.py`.
+
+Preferring the site with more abandoned files had a mirror image, which a cluster test showed in one of four runs: once an abandoned file had
+arrived and was saved, a site that had not heard of it won, and `fetch` omitted the file. The number of amending manifests now comes first.

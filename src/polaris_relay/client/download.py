@@ -27,6 +27,7 @@ from polaris_relay.model.errors import (
     RetryableError,
 )
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
+from polaris_relay.model.manifest import LateFilesManifest
 from polaris_relay.runtime.durable import TEMPORARY_SUFFIX, write_at_offset
 from polaris_relay.runtime.local_files import READ_BYTES, compute_file_key
 
@@ -130,11 +131,14 @@ def _choose_paths(status: ObjectStatus, output_directory: Path) -> dict[FileKey,
     }
 
 
-def _rank_status(status: ObjectStatus) -> tuple[int, int, bool, int]:
+def _rank_status(status: ObjectStatus) -> tuple[int, int, int, bool, int]:
     """Prefer the site that knows most. Two sites' lists are never merged: they may name different bytes."""
     entries = [entry for manifest in status.manifests for entry in manifest.entries]
+    # A lost file can be abandoned and an abandoned one can arrive, so the amendments are compared first.
+    amendments = [item for item in status.manifests if isinstance(item, LateFilesManifest)]
     return (
         len({entry.file.name for entry in entries}.union(status.abandoned_files)),
+        sum(bool(item.entries or item.abandoned_files) for item in amendments),
         len(status.abandoned_files),
         status.summary.batch is not None,
         len(entries) + len(status.unsealed_files),  # A keyed image can have several files of one name.
