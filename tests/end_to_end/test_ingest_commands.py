@@ -123,7 +123,7 @@ def test_withheld_files_are_named_and_released_by_one_command(cluster, tmp_path)
     block_until(
         lambda: cluster.read_json("status", "stopped")["withheld_files"] == ["D001.fits.fz (key_reused)"]
     )
-    assert "stopped (1 key_reused)" in cluster.run_command("status").stdout.decode()
+    block_until(lambda: "stopped (1 key_reused)" in cluster.run_command("status").stdout.decode())
     cluster.read_output("reprocess", "--withheld", "release")
     assert {alert["detector"] for alert in cluster.wait_for_archive("stopped+supp1")["alerts"]} == {"D001"}
     assert cluster.wait_for_archive(f"{refused_id}+supp1")["alerts"]
