@@ -20,14 +20,23 @@ def read_process_cpu_time(pid: int) -> float:
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
 
-def read_cpu_time(pid: int, excluded_module: str | None = None) -> float:
-    """Return the user and system seconds of process `pid` and of its running children."""
+def list_process_tree(pid: int, excluded_module: str | None = None) -> list[int]:
+    """Return `pid` and its running descendants, without the subtrees that run `excluded_module`."""
     if excluded_module in Path(f"/proc/{pid}/cmdline").read_text().split("\0"):
-        return 0.0
-    cpu_s = read_process_cpu_time(pid)
+        return []
+    pids = [pid]
     for children_path in Path(f"/proc/{pid}/task").glob("*/children"):  # Any thread can be the parent.
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             for child_pid in children_path.read_text().split():
                 with contextlib.suppress(FileNotFoundError):
-                    cpu_s += read_cpu_time(int(child_pid), excluded_module)
+                    pids += list_process_tree(int(child_pid), excluded_module)
+    return pids
+
+
+def read_cpu_time(pid: int, excluded_module: str | None = None) -> float:
+    """Return the user and system seconds of process `pid` and of its running children."""
+    cpu_s = 0.0
+    for member_pid in list_process_tree(pid, excluded_module):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            cpu_s += read_process_cpu_time(member_pid)
     return cpu_s
