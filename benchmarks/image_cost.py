@@ -40,8 +40,6 @@ from polaris_relay.testbed.sky.generator import SkyProfile, SyntheticSky
 FRAME_COUNT = 3
 SIDE_PIXELS = 110
 PIPELINE_ID = "empty-1"
-RAMP_S = 3.0
-"""The start of a closed loop, which its rate excludes."""
 IDLE_DELAY_S = 16.0
 """Nodes probe their links, and gateways start their query processes, within this time."""
 BURST_FACTOR, DRAIN_FACTOR = 5.0, 0.2
@@ -96,7 +94,6 @@ class Benchmark:
 
     async def measure_burst(self) -> None:
         load, capacity = self._load, await self._run_closed_loop()
-        load.set_in_flight_limit(0)
         stop_time = time.monotonic() + self._arguments.burst_s
         async with self._report_usage():
             async with self._record_profiles():
@@ -130,17 +127,14 @@ class Benchmark:
             self.lines.append(f"verified_per_s={load.completed_count / elapsed_s:.0f} {elapsed_s=:.1f}")
 
     async def _run_closed_loop(self) -> float:
+        """Return the images a second from the first readout until the last image is complete."""
         load = self._load
+        start_time, start_count = time.monotonic(), load.completed_count
         load.set_in_flight_limit(self._arguments.in_flight)
-        await asyncio.sleep(RAMP_S)
-        # Images complete in groups, so the interval starts and ends with a completion.
-        samples = []
-        for delay_s in (0, self._arguments.duration_s):
-            await asyncio.sleep(delay_s)
-            await load.wait_until(lambda count=load.completed_count: load.completed_count > count)
-            samples.append((time.monotonic(), load.completed_count))
-        (start_time, start_count), (stop_time, stop_count) = samples
-        images_per_s = (stop_count - start_count) / (stop_time - start_time)
+        await asyncio.sleep(self._arguments.duration_s)
+        load.set_in_flight_limit(0)
+        await load.wait_until(lambda: not load.in_flight_count)
+        images_per_s = (load.completed_count - start_count) / (time.monotonic() - start_time)
         parts = [f"{images_per_s=:.2f} in_flight={self._arguments.in_flight}"]
         for name, latencies in (("batch", load.batch_latencies_s), ("saved", load.saved_latencies_s)):
             values = list(latencies.values())[start_count:]
