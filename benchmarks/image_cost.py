@@ -233,7 +233,7 @@ async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> bool:
     options = ClusterOptions(
         network=arguments.network,
         ledgers_per_site=arguments.ledgers_per_site,
-        relays_per_site=arguments.relays_per_site,
+        relays_per_site=arguments.relays_per_site or (4 if arguments.mode == "idle" else 2),
         edit_config=select_empty_pipeline,
         environments={"*": environment},
     )
@@ -278,7 +278,9 @@ def main() -> None:
     parser.add_argument("--image-count", type=int, default=500, help="for `verify`")
     parser.add_argument("--camera-count", type=int, default=3, help="client processes")
     parser.add_argument("--ledgers-per-site", type=int, default=3)
-    parser.add_argument("--relays-per-site", type=int, default=4)
+    parser.add_argument(
+        "--relays-per-site", type=int, help="default: 2, and 4 for `idle`, which makes 30 nodes"
+    )
     parser.add_argument("--network", choices=("netns", "proxy"))
     parser.add_argument("--timeout-s", type=float, default=180, help="for each wait")
     parser.add_argument("--count-calls", action="store_true", help="count system calls with perf, as root")
