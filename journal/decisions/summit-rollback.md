@@ -36,6 +36,10 @@ summit ledgers without a log. An image without a token now commits at once in an
 - **The batch record is restored too (K403).** The gateway of `base` was current without a batch that the summit had committed with `main`. I first
   listed that as irreducible, because the state equals that after a restart. But here the safe answer, "incomplete", breaks no promise, so a summit ledger now
   trusts its record only after an attestation. Streams continue on partial evidence.
+  At first `base` and `main` still trusted theirs, so a restored host there hid a batch during a summit outage. The rule now holds for every voter, and
+  `polaris attest --site` serves those sites. The other processing site cannot vouch instead, because it may have missed the last commit before the outage.
+  Nor can the site's gateway, which may share the host. Ocean outages are unaffected: `base` recovers from the summit. Distrust alone satisfied five older
+  tests of the record, so they now attest first.
 
 ## Evidence
 
@@ -60,8 +64,6 @@ the second partner usually knows the first manifest or the batch. The dedicated 
 ## What remains
 
 - An ID that gets a second token after a rollback, which now includes a second watcher that first declares an exposure afterwards.
-- A restored batch record at `base` or `main` while the summit is absent. The same distrust would close it, but no operator can attest those ledgers yet, so every
-  restart in a summit outage would fail all searches until its end. It was not built.
 - The log grows by 8 bytes an image in memory, which is 15 MB a day at 22 images a second, and each start scans every decided ID twice.
 
-`tests/publication/test_open_faults.py` has the first two as expected failures.
+`tests/publication/test_open_faults.py` has the first as an expected failure.

@@ -38,11 +38,13 @@ def publish_with_partner(cluster, site):
     return other_site
 
 
-def attest_summit(cluster, gateway_name):
-    """A restarted summit equals a restored one, so the gateway is not current before the attestation."""
-    assert_never_current(cluster, gateway_name)
-    for ledger in cluster.camera.ledgers:
-        ledger.attest_disks()
+def attest_sites(cluster, gateway_name, *sites):
+    """A restarted site equals a restored one, so the gateway is not current before the last attestation."""
+    for site in sites:
+        assert_never_current(cluster, gateway_name)
+        for ledger in map(cluster.ledgers.get, cluster.config.list_ledgers(site)):
+            if ledger.is_running:
+                ledger.attest_disks()
 
 
 def assert_never_current(cluster, gateway_name):
@@ -63,6 +65,8 @@ def assert_never_current(cluster, gateway_name):
         ("main", "summit", "host_rollback", 1),
         ("base", "summit", "host_rollback", 3),
         ("main", "summit", "new_hosts", 3),
+        ("main", "main", "host_rollback", 1),
+        ("base", "base", "host_rollback", 3),
     ],
 )
 def test_gateway_is_not_current_while_only_an_absent_site_knows_a_batch(
@@ -84,6 +88,8 @@ def test_gateway_is_not_current_while_only_an_absent_site_knows_a_batch(
     assert_never_current(cluster, GATEWAYS[other_site])
     for name in names:  # The loss outlasts a restart.
         cluster.restart_ledger(name)
+    if lost_site != "summit" and loss != "host_rollback":  # The record, or its absence, shows the loss.
+        attest_sites(cluster, GATEWAYS[other_site], "base", "main")
     assert_never_current(cluster, GATEWAYS[other_site])
     start_sites(cluster, "summit", partner_site)
     assert not list_false_claims(cluster, GATEWAYS[other_site], 4.0)
@@ -96,9 +102,11 @@ def test_ledger_that_missed_a_commit_does_not_hide_the_loss_of_its_siblings():
     stop_sites(cluster, "summit", "base")
     start_sites(cluster, "main")
     cluster.ledgers[BASE].start_process()
+    attest_sites(cluster, MAIN_GATEWAY, "base", "main")
     assert_never_current(cluster, MAIN_GATEWAY)
     for name in cluster.config.list_ledgers("base")[1:]:
         cluster.lose_disk(name)
+    attest_sites(cluster, MAIN_GATEWAY, "base", "main")
     assert_never_current(cluster, MAIN_GATEWAY)
 
 
@@ -113,6 +121,7 @@ def test_record_that_could_not_be_updated_is_not_trusted(monkeypatch):
     stop_sites(cluster, "summit", "base")
     cluster.lose_disk(BASE)
     start_sites(cluster, "main")
+    attest_sites(cluster, MAIN_GATEWAY, "base", "main")
     assert_never_current(cluster, MAIN_GATEWAY)
 
 
@@ -122,9 +131,9 @@ def test_gateways_are_current_after_a_power_cut_while_one_site_is_absent(absent_
     cluster.publish_image()
     stop_sites(cluster, "summit", "base", "main")
     start_sites(cluster, *sorted({"summit", "base", "main"} - {absent_site}))
-    for site in sorted(GATEWAYS.keys() - {absent_site}):
-        if absent_site != "summit":
-            attest_summit(cluster, GATEWAYS[site])
+    sites = sorted(GATEWAYS.keys() - {absent_site})
+    attest_sites(cluster, GATEWAYS[sites[0]], *(sites if absent_site == "summit" else ["summit"]))
+    for site in sites:
         assert not list_false_claims(cluster, GATEWAYS[site], 4.0)
 
 
@@ -147,7 +156,7 @@ def test_gateway_stays_current_in_an_ocean_outage_with_one_new_summit_host_of_th
     stop_sites(cluster, "summit")
     cluster.replace_dead_hosts(SUMMIT)
     start_sites(cluster, "summit")
-    attest_summit(cluster, BASE_GATEWAY)
+    attest_sites(cluster, BASE_GATEWAY, "summit")
     cluster.scheduler.advance_clock(3.0)
     for _ in range(3):
         cluster.submit_object()
@@ -207,6 +216,7 @@ def test_ledger_that_was_paused_during_a_commit_does_not_speak_for_its_siblings(
         cluster.lose_disk(name)
     cluster.ledgers[BASE].resume_process()
     start_sites(cluster, "main")
+    attest_sites(cluster, MAIN_GATEWAY, "base", "main")
     assert_never_current(cluster, MAIN_GATEWAY)
     assert not cluster.gateways[MAIN_GATEWAY].machine.committed_sequences
 
@@ -228,6 +238,7 @@ def test_ledger_with_a_read_only_record_casts_no_vote_that_a_loss_would_hide(mon
         monkeypatch.undo()
     cluster.lose_disk(BASE)
     start_sites(cluster, "main")
+    attest_sites(cluster, MAIN_GATEWAY, "base", "main")
     assert not list_false_claims(cluster, MAIN_GATEWAY, 5.0)
 
 

@@ -7,13 +7,7 @@ from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.testbed.simulation.checker import PromiseViolationError
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT
 from polaris_relay.testbed.simulation.counterexamples import commit_in_group
-from tests.publication.recording import BASE_GATEWAY, OCEAN_LINKS, RecordingCluster
-from tests.publication.test_evidence_after_loss import (
-    assert_never_current,
-    publish_with_partner,
-    start_sites,
-    stop_sites,
-)
+from tests.publication.recording import OCEAN_LINKS, RecordingCluster
 
 
 def expect_violation(reason):
@@ -29,16 +23,6 @@ def test_one_batch_for_a_reused_id_after_a_rollback_of_the_whole_summit_host():
     cluster.deliver_rival(BASE, Partner.STANDBY)
     cluster.run_group(SUMMIT, BASE)
     assert not cluster.ledgers[BASE].batches.sequences
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K403: a restored batch record is trusted")
-def test_gateway_is_not_current_while_a_restored_host_of_main_hides_a_batch_and_the_summit_is_absent():
-    cluster = RecordingCluster()
-    publish_with_partner(cluster, "main")
-    stop_sites(cluster, "summit", "main")
-    cluster.roll_back_hosts(MAIN)
-    start_sites(cluster, "base")
-    assert_never_current(cluster, BASE_GATEWAY)
 
 
 @expect_violation("K63: a new summit cannot know whether its predecessor committed the ID with main")

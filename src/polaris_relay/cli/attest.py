@@ -17,9 +17,7 @@ from polaris_relay.model.errors import ConflictError, PolarisError, RetryableErr
 
 app = create_app()
 
-_STATEMENT = (
-    "no summit host was restored from a snapshot or a backup, and no summit ledger's disk was emptied"
-)
+_STATEMENT = "no host of the site was restored from a snapshot or a backup, and no ledger's disk was emptied"
 
 
 async def _send_attestation(client: AsyncOperatorClient, ledger: str) -> AttestationReply | PolarisError:
@@ -36,7 +34,7 @@ def _describe_result(result: AttestationReply | PolarisError) -> str:
         return f"not attested: {result}"
     if result.awaited_sites:
         sites = " and ".join(result.awaited_sites)
-        return f"not attested: its vote log is new, so it must read the votes of {sites}"
+        return f"not attested: its record of votes is new, so it must read the votes of {sites}"
     return "attested until it restarts"
 
 
@@ -44,21 +42,25 @@ def _describe_result(result: AttestationReply | PolarisError) -> str:
 def attest_disks(
     config_path: ConfigOption,
     is_confirmed: Annotated[bool, typer.Option("--yes", help=f"State that {_STATEMENT}.")] = False,
+    site: Annotated[str | None, typer.Option(help="The restarted site. Default: the summit.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Release the images that wait because the summit has restarted while a processing site is absent.
+    """Release the images and searches that wait because a site has restarted while another is absent.
 
-    The statement must hold since the summit last had contact with that site. If it is false, an image can
-    get two batches.
+    The statement must hold since the site last had contact with the absent one. If it is false, a search can
+    lack a batch, and for the summit an image can get two batches.
     """
     if not is_confirmed:
         raise typer.BadParameter(
-            f"it states that {_STATEMENT} since the summit last had contact with the absent site, and a "
-            "false statement can give an image two batches",
+            f"it states that {_STATEMENT} since its last contact with the absent site, and a "
+            "false statement can give an image two batches or hide a batch from searches",
             param_hint="--yes is required",
         )
     config = load_config(config_path)
-    ledgers = config.list_ledgers(config.get_site(SiteRole.SOURCE))
+    voting_sites = [config.get_site(SiteRole.SOURCE), *config.processing_sites]
+    if (site := site or voting_sites[0]) not in voting_sites:
+        raise typer.BadParameter(f"expected one of {', '.join(voting_sites)}", param_hint="--site")
+    ledgers = config.list_ledgers(site)
 
     async def send_attestations(client: AsyncOperatorClient) -> list[AttestationReply | PolarisError]:
         return await asyncio.gather(*(_send_attestation(client, ledger) for ledger in ledgers))
@@ -75,6 +77,6 @@ def attest_disks(
     if 2 * len(attested) <= len(ledgers):
         is_refused = 2 * (len(replies) - len(attested)) > len(ledgers)
         raise (ConflictError if is_refused else RetryableError)(
-            f"images wait until most summit ledgers are attested: attested_count={len(attested)} "
+            f"most ledgers of {site} must be attested: attested_count={len(attested)} "
             f"ledger_count={len(ledgers)}"
         )

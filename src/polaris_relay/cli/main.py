@@ -27,7 +27,7 @@ COMMAND_SUMMARIES = {
     "alerts": "Search the published alerts.",
     "export": "Copy the alert stream to Kafka.",
     "status": "Show the cluster, or the chain of custody of one image.",
-    "attest": "Release the images that wait after a restart of the summit.",
+    "attest": "Release the images and searches that wait after a restart.",
     "verify": "Read every stored copy again and start repairs.",
     "report": "Summarize a night: images, latency, outages and copies.",
     "pipeline": "List and activate pipeline versions.",

@@ -101,7 +101,12 @@ def explain_incompleteness(is_current: bool, missing_count: int) -> str | None:
     """Return why an answer of the gateway may lack a committed batch, or None if it cannot."""
     if missing_count:
         return f"this gateway has yet to fetch or store {missing_count:,} batches"
-    return None if is_current else "this gateway is cut off from the others, and may lack the newest batches"
+    if is_current:
+        return None
+    return (
+        "this gateway may lack batches, because it is cut off from the others, or a site has restarted "
+        "while another is absent (see `polaris attest --help`)"
+    )
 
 
 class UpdateReceiver(Protocol):

@@ -1,4 +1,4 @@
-"""The HTTP message with which a summit ledger answers `polaris attest`."""
+"""The HTTP message with which a ledger answers `polaris attest`."""
 
 import msgspec
 

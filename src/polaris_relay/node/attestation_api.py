@@ -1,4 +1,4 @@
-"""The HTTP route of a summit ledger for `polaris attest` (docs/commit.md)."""
+"""The HTTP route of a ledger for `polaris attest` (docs/commit.md)."""
 
 import logging
 
@@ -15,8 +15,7 @@ logger = logging.getLogger(__name__)
 
 def create_attestation_route(driver: LedgerDriver) -> web.RouteDef:
     def attest_disks(core: LedgerCore, now: float) -> AttestationReply:
-        assert core.publisher.vote_log is not None
-        awaited_sites = core.publisher.vote_log.attest_disks()
+        awaited_sites = core.publisher.attest_disks()
         logger.warning("an operator has attested this ledger's disks: awaited_sites=%s", awaited_sites)
         return AttestationReply(awaited_sites)
 

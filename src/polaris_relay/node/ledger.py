@@ -153,8 +153,9 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     lister = LedgerLister(ledger.driver, node_name, directory)
     app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
+    app.add_routes([create_attestation_route(ledger.driver)])
     if ledger.is_summit:  # The summit takes pixels while it waits for its admission.
-        app.add_routes([*ledger.watchers.list_routes(), create_attestation_route(ledger.driver)])
+        app.add_routes(ledger.watchers.list_routes())
     else:
         _refuse_requests_until_admission(app, ledger)
     record_process_metrics(config, node_name)

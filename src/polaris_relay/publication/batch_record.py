@@ -61,8 +61,8 @@ class BatchRecord:
         self._batches = batches
         self.is_stale = False
         """Whether the stored record can be neither updated nor deleted, so that the ledger must abstain."""
-        self.is_trusted = node.site != summit_site
-        """At the summit, the record may be from a snapshot of the host unless an operator has attested it."""
+        self.is_trusted = False
+        """The record may be from a snapshot of the host, unless an operator has attested this process."""
         self._sequences: SequenceSet | None = None
         self._inherited_acceptances: frozenset[_Acceptance] = frozenset()
         """Those of earlier processes, which may have passed their batches on."""
@@ -76,6 +76,11 @@ class BatchRecord:
         self._has_recovered = False
         self._retry_time: float | None = None
         self._update_acceptances()
+
+    @property
+    def awaited_sites(self) -> list[str]:
+        """Those from which the ledger must recover despite an attestation, because it has no record."""
+        return [item.site for item in self._catch_ups if self._sequences is None and not item.is_recovered]
 
     def has_quorum_without(self, site: str) -> bool:
         """Return whether this ledger's site is in a quorum that does not include `site`."""

@@ -209,6 +209,10 @@ class Publisher:
             and not self._batches.find_header(manifest.object_id)
         }
 
+    def attest_disks(self) -> list[str]:
+        """See `Voter.attest_disks`. A ledger that does not vote waits for no site."""
+        return self._voter.attest_disks() if self._voter else []
+
     def issue_token(self, now: float) -> bytes:
         """Return the opaque token that an ingest client journals before it first submits an image."""
         return self._voter.issue_token(now) if self._voter else self.replicas.incarnation

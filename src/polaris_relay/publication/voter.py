@@ -141,6 +141,12 @@ class Voter:
         self.is_withdrawn: Callable[[BatchManifest], bool] = lambda manifest: False
         self._commits: dict[str, _OpenCommit] = {}
         self._resolution_time = self._sync_time = -math.inf
+        self._is_attested = False
+
+    def attest_disks(self) -> list[str]:
+        """Trust this host's records until the process exits. Returns the sites that it still waits for."""
+        self._is_attested = True
+        return self.vote_log.attest_disks() if self.vote_log else self.batch_record.awaited_sites
 
     def issue_token(self, now: float) -> bytes:
         replicas = self._replicas
@@ -319,7 +325,7 @@ class Voter:
         if self.vote_log:
             self.vote_log.advance_rebuild()
             self._replicas.awaited_sites = self.vote_log.awaited_sites
-            self.batch_record.is_trusted = self.vote_log.is_attested and not self.vote_log.may_abstain
+        self.batch_record.is_trusted = self._is_attested and not (self.vote_log and self.vote_log.may_abstain)
 
     def _handle_catch_up_request(self, request: CatchUpRequest) -> None:
         origin = request.origin

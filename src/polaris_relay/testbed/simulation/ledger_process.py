@@ -123,10 +123,9 @@ class LedgerProcess(BatchHolderProcess):
         self.stale_log_sites = set(self.running_config.processing_sites)
 
     def attest_disks(self) -> None:
-        if vote_log := self.machine.publisher.vote_log:
-            self._scheduler.trace_event(self.name, "is attested")
-            vote_log.attest_disks()
-            self.is_attested = True
+        self._scheduler.trace_event(self.name, "is attested")
+        self.machine.publisher.attest_disks()
+        self.is_attested = True
 
     def destroy_host(self) -> None:
         super().destroy_host()
