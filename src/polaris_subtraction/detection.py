@@ -62,10 +62,10 @@ def _measure_changes(
     x, y, factors = _correct_truncated_sources(difference, match, changes.x, changes.y)
     is_whole = np.abs(factors - 1) < _MAX_HIDDEN_SHARE
     reliability = rate_peaks(difference, match, changes.x, changes.y, changes.scores)
-    fluxes, errors, profile = measure_fluxes(difference, stars, changes, is_whole, reliability)
+    fluxes, errors, is_uncertain, profile = measure_fluxes(difference, stars, changes, is_whole, reliability)
     flux_per_score = 2 * math.pi * difference.point_sigma**2 * profile.wing_factor * profile.width
     distances, heights = find_reference_sources(difference, model, x, y)
-    flags = AlertFlag.NEAR_MASK.value * ~is_whole + AlertFlag.PSF_UNCERTAIN.value * (not profile.is_confirmed)
+    flags = AlertFlag.NEAR_MASK.value * ~is_whole + AlertFlag.PSF_UNCERTAIN.value * is_uncertain
     limit = estimate_limiting_score(probes, model.variance_per_score[0])
     return Detections(
         x + difference.origin[0],

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.background import compute_median
+from polaris_subtraction.blends import estimate_neighbor_light
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.refinement import Refinement
@@ -24,16 +25,22 @@ from polaris_subtraction.thresholds import Peaks
 Shapes = NDArray[np.float64]
 """The rows below, with one column for each source. A value is NaN where the measurement failed."""
 HEIGHT, WIDTH, WING_FACTOR, WING_ERROR = range(4)
+RESIDUALS = slice(4, None)
+"""Each of `_RING_OFFSETS` above the median of its ring, over the source's height times its width."""
 
 _MAX_SOURCE_COUNT = 12
 _CORE_OFFSETS = np.array([0, -1, 1, -1j, 1j])
 _RING_RADII_SIGMA = 1 + 0.75 * np.arange(8)
 """The last two rings give the background."""
 _RING_OFFSETS = np.outer(_RING_RADII_SIGMA, np.exp(2j * np.pi * (np.arange(12) + 0.5) / 12)).ravel()
+_RING_AREAS = _RING_RADII_SIGMA[:-2] * (_RING_RADII_SIGMA[1] - _RING_RADII_SIGMA[0])
+_SAMPLE_AREAS = np.append(_RING_AREAS, (0, 0)).repeat(12) / 12
 _WING_ERROR_PER_NOISE = 5.0
 """The error of a wing factor, for a noise of the rings that equals the source's height."""
 _WING_PRIOR = (1.07, 0.07)
 """Mean and standard deviation. A Gaussian has 1, and a Moffat profile with an exponent of 2.5 has 1.25."""
+_MIN_WING_FACTOR = 0.7
+"""The flat top of a defocused star gives about 0.8."""
 _OUTER_WING_SHARE = (0.12, 0.06)
 """The light beyond the rings over that of the wings within them, and its error, for Moffat profiles."""
 _WING_SCATTER = 0.006
@@ -44,6 +51,24 @@ _MIN_WIDTH_ERRORS = (0.3, 0.025)
 """Without and with confirmation."""
 _MIN_CONFIRMING_COUNT = 3
 _OUTLIER_SIGMA = 2.5
+_ASYMMETRY_SOURCE_COUNT = 5
+_ASYMMETRY_ERROR, _NEIGHBOR_LIGHT_ERROR = 0.4, 0.3
+"""Relative to each correction."""
+_MAX_PROFILE_NEIGHBOR_LIGHT = 0.003
+"""Relative to its height. A change with more does not show the profile."""
+_BLEND_SIGMA = 3.5
+_MAX_SECOND_PEAK = 0.07
+"""Coma with 20% of the light gives 0.06. The rings measure only a part of a more distinct second image."""
+
+
+class Asymmetry(NamedTuple):
+    """The light that all sources have beside the medians of their rings, as after a tracking jump."""
+
+    share: float
+    """It adds to the wing factor."""
+    error: float
+    second_peak: float
+    """The largest excess over the opposite side, relative to a source's height."""
 
 
 class Profile(NamedTuple):
@@ -89,9 +114,26 @@ def _fit_shapes(samples: NDArray[np.float64], variance: Vector) -> Shapes:
     exponents = (offsets.real**2 / variance[0] + offsets.imag**2 / variance[1]) / (-2 * widths[:, None])
     rings = rings - (heights[:, None] * np.exp(exponents)).reshape(rings.shape)
     levels, fluxes = compute_median(rings), heights * widths
-    wings = (levels - sky)[:, :-2] @ _RING_RADII_SIGMA[:-2] * (_RING_RADII_SIGMA[1] - _RING_RADII_SIGMA[0])
-    noise = 1.6 * compute_median(np.abs(rings - levels[..., None])[:, 4:].reshape(len(rings), 48))
-    return np.array([heights, widths, 1 + wings / fluxes, _WING_ERROR_PER_NOISE * noise / np.abs(fluxes)])
+    wings, rings = (levels - sky)[:, :-2] @ _RING_AREAS, rings - levels[..., None]
+    errors = _WING_ERROR_PER_NOISE * 1.6 * compute_median(np.abs(rings[:, 4:]).reshape(len(rings), 48))
+    residuals = rings.reshape(offsets.shape).T / fluxes
+    return np.vstack([heights, widths, 1 + wings / fluxes, errors / np.abs(fluxes), residuals])
+
+
+def _measure_asymmetry(shapes: Shapes) -> Asymmetry:
+    """A neighboring star has another position beside each source, so a median over the sources ignores it."""
+    columns = np.argsort(shapes[WING_ERROR])[:_ASYMMETRY_SOURCE_COUNT]  # NaN sorts last.
+    shapes = shapes[:, columns[np.isfinite(shapes[WING_ERROR, columns])]]
+    if shapes.shape[1] < _MIN_CONFIRMING_COUNT:
+        return Asymmetry(0.0, 0.0, 0.0)
+    residuals, noise = compute_median(shapes[RESIDUALS]), shapes[WING_ERROR, shapes.shape[1] // 2]
+    share = _SAMPLE_AREAS @ residuals
+    scatter = compute_median(np.abs(_SAMPLE_AREAS @ shapes[RESIDUALS] - share))
+    weight = share**2 / (share**2 + noise**2 + _WING_SCATTER**2 + scatter**2)
+    # Either image of a doubled star can be a source, so the sign of an excess does not count.
+    halves = shapes[RESIDUALS].reshape(8, 2, 6, -1)[2:]
+    second_peak = np.sort(np.abs(halves[:, 0] - halves[:, 1]))[..., 1].max() - noise
+    return Asymmetry(weight * share, _ASYMMETRY_ERROR * share, second_peak)
 
 
 def measure_constant_stars(difference: Difference, match: Match) -> list[Shapes]:
@@ -119,8 +161,11 @@ def _combine_estimates(values: Column, errors: Column, prior: tuple[float, float
 
 def measure_total_scale(science: Shapes, reference: Shapes, refinement: Refinement) -> tuple[float, float]:
     """Return the ratio of the stars' total fluxes in the two images, and its relative error."""
-    ratios = (science[:WING_ERROR] / reference[:WING_ERROR]).prod(axis=0)
-    wing_changes = science[WING_FACTOR] / reference[WING_FACTOR] - 1
+    after, before = (
+        shapes[WING_FACTOR] + _measure_asymmetry(shapes).share for shapes in (science, reference)
+    )
+    ratios = (science[:WING_FACTOR] / reference[:WING_FACTOR]).prod(axis=0) * after / before
+    wing_changes = after / before - 1
     errors = np.hypot(np.hypot(science[WING_ERROR], reference[WING_ERROR]), _WING_SCATTER)
     logarithms = np.log(ratios) + _OUTER_WING_SHARE[0] * wing_changes
     prior = math.log(refinement.scale_factor), math.sqrt(refinement.covariance[0, 0] + _WING_RATIO_ERROR**2)
@@ -153,15 +198,18 @@ def _estimate_profile(difference: Difference, stars: Shapes, changes: Peaks, snr
     width_error = max(width_error, spread, _MIN_WIDTH_ERRORS[is_confirmed])
     wing_errors = np.hypot(shapes[WING_ERROR, is_narrow], _WING_SCATTER)
     factor, error = _combine_estimates(shapes[WING_FACTOR, is_narrow], wing_errors, _WING_PRIOR)
-    outer_share, outer_error = np.multiply(_OUTER_WING_SHARE, max(factor - 1, 0))
-    factor, error = max(factor, 0.9) + outer_share, math.hypot(error, outer_error)
-    return Profile(math.exp(width), width_error, factor, error / factor, is_confirmed and factor < 1.4)
+    asymmetry = _measure_asymmetry(shapes[:, is_narrow] if is_confirmed else shapes)
+    factor = max(factor, _MIN_WING_FACTOR) + asymmetry.share
+    error = math.hypot(error, _OUTER_WING_SHARE[1] * (factor - 1), asymmetry.error)
+    factor += _OUTER_WING_SHARE[0] * max(factor - 1, 0)
+    is_confirmed = is_confirmed and factor < 1.4 and asymmetry.second_peak < _MAX_SECOND_PEAK
+    return Profile(math.exp(width), width_error, factor, error / factor, is_confirmed)
 
 
 def _estimate_widths(
     difference: Difference, profile: Profile, widths: Column, noise: Column, shape: Column
-) -> tuple[Column, Column]:
-    """Return the best width of each source, and the relative variance of its height times that width.
+) -> tuple[Column, Column, NDArray[np.bool_]]:
+    """Return each source's best width, the relative variance of its flux, and whether it is too wide.
 
     `widths` are measured, or NaN. `noise` and `shape` are those of `Peaks`, relative to each height. A
     faint source gets the profile's width, and a bright one its own, so varying seeing does not bias it.
@@ -179,18 +227,36 @@ def _estimate_widths(
     corrections = weights * np.nan_to_num(deviations)
     # The filter hides less of the wings of a wider source.
     wing_errors = corrections * (0.05 + abs(profile.wing_factor - 1))
-    return profile.width * np.exp(corrections), noise + variances - weights * covariances + wing_errors**2
+    is_blend = deviations > _BLEND_SIGMA * np.sqrt(profile.width_error**2 + shape + noise_variances)
+    variances += noise - weights * covariances + wing_errors**2
+    return profile.width * np.exp(corrections), variances, is_blend
+
+
+def _measure_neighbor_light(changes: Peaks, heights: Column, variance: Vector, wing_factor: float) -> Column:
+    """Return the light of the other changes at `_CORE_OFFSETS`, with a row for each change."""
+    points = changes.x + 1j * changes.y
+    samples = points.round()[:, None] + _CORE_OFFSETS
+    return estimate_neighbor_light(points, heights, samples, variance, wing_factor)
 
 
 def measure_fluxes(
     difference: Difference, stars: Shapes, changes: Peaks, is_whole: NDArray[np.bool_], reliability: Column
-) -> tuple[Column, Column, Profile]:
-    """Return the flux of each change, its relative error, and the profile."""
+) -> tuple[Column, Column, NDArray[np.bool_], Profile]:
+    """Return the flux of each change, its relative error, whether its profile is unknown, and the profile."""
     noise, scale, shape = np.array([changes.noise, changes.scale, changes.shape]) / changes.scores**2
-    snrs = (noise + scale + shape) ** -0.5 * (is_whole & (changes.flags == 0) & (reliability > 0.5))
-    profile = _estimate_profile(difference, stars, changes, snrs)
-    cores = _read_pixels(difference.score, changes.x, changes.y, _CORE_OFFSETS)
-    widths = np.where(is_whole, _fit_cores(cores, difference.point_variance)[2], math.nan)
-    widths, variances = _estimate_widths(difference, profile, widths, noise, shape)
-    fluxes = 2 * math.pi * difference.point_sigma**2 * profile.wing_factor * widths * changes.scores
-    return fluxes, np.sqrt(variances + scale + profile.wing_error**2), profile
+    heights, variance = changes.scores, difference.point_variance
+    light = _measure_neighbor_light(changes, heights, variance, _WING_PRIOR[0])
+    is_isolated = np.abs(light[:, 0]) < _MAX_PROFILE_NEIGHBOR_LIGHT * np.abs(heights)
+    is_usable = is_whole & is_isolated & (changes.flags == 0) & (reliability > 0.5)
+    profile = _estimate_profile(difference, stars, changes, (noise + scale + shape) ** -0.5 * is_usable)
+    for _ in range(2 if light.any() else 0):
+        light = _measure_neighbor_light(changes, heights, variance * profile.width, profile.wing_factor)
+        # The limits keep the sign of a faint change beside a much brighter one.
+        heights = changes.scores * np.clip(1 - light[:, 0] / changes.scores, 0.3, 2)
+    scale += (_NEIGHBOR_LIGHT_ERROR * np.abs(light).max(axis=1) / heights) ** 2
+    cores = _read_pixels(difference.score, changes.x, changes.y, _CORE_OFFSETS) - light
+    widths = np.where(is_whole, _fit_cores(cores, variance)[2], math.nan)
+    widths, variances, is_blend = _estimate_widths(difference, profile, widths, noise, shape)
+    fluxes = 2 * math.pi * difference.point_sigma**2 * profile.wing_factor * widths * heights
+    errors = np.sqrt(variances + scale + profile.wing_error**2)
+    return fluxes, errors, is_blend | (not profile.is_confirmed), profile

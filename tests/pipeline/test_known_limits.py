@@ -73,10 +73,30 @@ def test_flux_among_galaxies_is_right(tmp_path, galaxy_sigma, flux):
     assert get_detections(reply)["psfFlux"] == pytest.approx([flux], rel=0.1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K103: wide rings blend")
-def test_crowded_defocused_frame_is_registered(tmp_path):
-    frames = observe_defocused_cluster(26, 1, 1, (11, -5)), observe_defocused_cluster(26, 1, 2)
-    assert process_files(*write_pair(tmp_path, *frames)).result
+def process_defocused_cluster(directory, radius, offset):
+    """Return the reply for one transient among stars that are rings of `radius` pixels, and the transient."""
+    source = (520, 90, 1500 * radius**2)
+    science = observe_defocused_cluster(radius, 1, 1, offset, [source])
+    return process_files(*write_pair(directory, science, observe_defocused_cluster(radius, 1, 2))), source
+
+
+@pytest.mark.parametrize("radius", [8, 12, 18])
+def test_flux_of_a_defocused_transient_is_right(tmp_path, radius):
+    reply, source = process_defocused_cluster(tmp_path, radius, (0, 0))
+    (detection,) = get_detections(reply)
+    assert get_flags(reply) == [0]
+    assert detection["psfFlux"] == pytest.approx(source[2], abs=3 * float(detection["psfFluxErr"]))
+    assert detection["psfFluxErr"] < 0.03 * source[2]
+
+
+def test_shifted_rings_that_are_too_wide_to_measure_are_refused(tmp_path):
+    reply, _ = process_defocused_cluster(tmp_path, 26, (11, -5))
+    assert reply.result is None and "cannot register" in reply.reason
+
+
+def test_alerts_among_aligned_rings_that_are_too_wide_to_measure_are_flagged(tmp_path):
+    flags = get_flags(process_defocused_cluster(tmp_path, 30, (0, 0))[0])
+    assert flags and all(flags)
 
 
 @pytest.mark.parametrize("star_seed", [2, 22])

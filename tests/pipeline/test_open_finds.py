@@ -160,7 +160,7 @@ def test_gap_of_a_skipped_detector_contains_its_position(tmp_path, offset_widths
     assert position.separation(SkyCoord(ra, dec, unit="deg")).deg < radius
 
 
-@parametrize_trigger("separation", 30, 7, "K465: a change 2.2 FWHM from another is too bright, unflagged")
+@pytest.mark.parametrize("separation", [30, 7])
 def test_flux_beside_another_change_is_correct_or_flagged(tmp_path, separation):
     pulls = []
     for seed in range(3):
@@ -189,7 +189,7 @@ def test_flux_errors_in_varying_seeing_cover_the_residuals(tmp_path, is_variable
     assert np.sqrt(np.mean(np.square(pulls))) <= 1.25
 
 
-@parametrize_trigger("jump_fraction", 0.0, 0.4, "K467: fluxes are 8% low after a tracking jump, unflagged")
+@pytest.mark.parametrize("jump_fraction", [0.0, 0.4])
 def test_fluxes_of_doubled_stars_are_unbiased_or_flagged(tmp_path, jump_fraction):
     pulls, changes = [], [(100.3, 120.6, 3e4), (280.7, 250.2, 3e4)]
     for seed in range(8):
