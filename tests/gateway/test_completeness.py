@@ -61,12 +61,14 @@ async def test_commands_handle_the_images_of_an_incomplete_listing_and_then_fail
     await gateway.commit_image("listed", readout_time=time.time() - 10)
     async with partition_gateway(gateway), AsyncSubscriber(*gateway.harness.access) as subscriber:
         commands = asyncio.gather(
-            run_command(gateway, "images"), run_command(gateway, "fetch", "--batch", "--output", tmp_path)
+            run_command(gateway, "images"),
+            run_command(gateway, "fetch", "--batch", "--output", tmp_path),
+            run_command(gateway, "images", "--allow-partial"),
         )
         with pytest.raises(RetryableError) as raised:
             await subscriber.list_images()
         assert "listed" in [image.image_id for image in raised.value.images]
-        assert await commands == [(75, True, True)] * 2
+        assert await commands == [(75, True, True), (75, True, True), (0, True, True)]
 
 
 async def test_incomplete_search_fails_unless_a_partial_result_is_requested(gateway):
@@ -100,6 +102,9 @@ async def test_listing_without_a_ledger_is_incomplete(gateway, caplog):
         with pytest.raises(RetryableError, match="images may be missing"):
             await subscriber.list_images()
     assert "images without a batch are absent" in caplog.text
+    assert (await gateway.fetch_json("/v1/images"))[0] == 503
+    async with gateway.send_request("/v1/images", allow_partial="true") as response:
+        assert (response.status, response.headers["Polaris-Complete"]) == (200, "false")
 
 
 async def test_gateway_with_a_blocked_disk_is_not_current_and_exits(tmp_path):

@@ -65,7 +65,7 @@ async def test_start_time_skips_earlier_readouts_that_commit_later(gateway):
     await gateway.commit_image("later", readout_time=start_time + 1)
     async with gateway.open_stream(reader.cursor) as reader:
         assert await reader.read_image_ids(1) == ["later"]
-    _, listings = await gateway.fetch_json("/v1/images", since=format_time(start_time))
+    _, listings = await gateway.fetch_json("/v1/images", since=format_time(start_time), allow_partial="true")
     assert [(row["image_id"], row["state"]) for row in listings] == [
         ("later", "published"),
         ("at-start", "published"),

@@ -9,7 +9,6 @@ from polaris_relay.node.ledger_api import _check_listing_complete
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="K436: held images are silently absent")
 def test_listing_is_incomplete_while_the_summit_is_unreachable():
     config, sequences = plan_cluster(ClusterOptions()).config, SequenceSet.from_numbers([])
     core = SimpleNamespace(

@@ -61,3 +61,24 @@ async def test_listing_has_the_pending_images_of_an_ocean_outage_while_the_gatew
     await survey.ingest_image("pending", reference_id="incomplete", wait=Milestone.SAVED)
     await poll_until(is_main_cut_off)
     assert [image["image_id"] for image in await survey.read_json("images")] == ["pending"]
+
+
+async def test_commands_do_not_deny_an_image_that_a_cut_off_summit_holds(start_survey):
+    survey = await start_survey(relays_per_site=1)
+
+    async def is_summit_cut_off():
+        statuses = await asyncio.gather(*map(survey.operator.get_site_status, ("base", "main")))
+        return all("summit" in status.unreachable_sites for status in statuses)
+
+    await survey.publish_image("published")
+    await survey.set_links(["summit-base"], "down")
+    await survey.ingest_image("held")
+    await poll_until(is_summit_cut_off)
+    listing = await survey.run_command("images", expected_status=75)
+    assert "published" in listing.stdout and "the summit is unreachable" in listing.stderr
+    output = "--output", survey.directory / "fetched"
+    await survey.run_command("fetch", "--since", "2000-01-01", *output, expected_status=75)
+    await survey.run_command("fetch", "held", "--batch", expected_status=75)
+    await survey.run_command("fetch", "published", "--batch")
+    await survey.run_command("fetch", "held", *output)
+    assert "main-ledger: attested" in (await survey.run_command("attest", "--yes", "--site", "main")).stdout

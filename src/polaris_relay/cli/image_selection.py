@@ -45,10 +45,13 @@ class ImageOptions:
         return self.selection != ImageSelection() or any((self.night, self.since, self.until))
 
     @contextlib.contextmanager
-    def list_images(self, access: "GatewayAccess", limit: int | None = None) -> Iterator[list[ImageListing]]:
+    def list_images(
+        self, access: "GatewayAccess", limit: int | None = None, *, allow_partial: bool = False
+    ) -> Iterator[list[ImageListing]]:
         """Yield the selected images, oldest first.
 
-        If some may be missing, IncompleteListingError is raised after the caller has handled the others.
+        If some may be missing and `allow_partial` is false, IncompleteListingError is raised after the caller
+        has handled the others.
         """
         from polaris_relay.client.subscriber import IncompleteListingError, Subscriber
 
@@ -59,7 +62,9 @@ class ImageOptions:
         start_time, end_time = map(format_time, parse_time_range(self.night, since, until))
         try:
             with Subscriber(*access) as subscriber:
-                images = subscriber.list_images(start_time, end_time, limit, self.selection)[::-1]
+                images = subscriber.list_images(
+                    start_time, end_time, limit, self.selection, allow_partial=allow_partial
+                )[::-1]
         except IncompleteListingError as error:
             if error.images:
                 yield error.images[::-1]

@@ -6,7 +6,7 @@ import typer
 
 from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.image_selection import ImageOptions
-from polaris_relay.cli.options import JsonOption, create_app, expand_option_groups
+from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES, ImageListing
 from polaris_relay.health.notes import format_image_note
@@ -75,9 +75,10 @@ def list_images(
         int | None, typer.Option(min=1, max=MAX_LISTED_IMAGES, help="List only the newest images.")
     ] = None,
     as_json: JsonOption = False,
+    allow_partial: AllowPartialOption = False,
     gateway: GatewayOptions,
     image_options: ImageOptions,
 ) -> None:
     """List a night's images, oldest first, with the state of each alert batch."""
-    with image_options.list_images(gateway.resolve_access(), limit) as images:
+    with image_options.list_images(gateway.resolve_access(), limit, allow_partial=allow_partial) as images:
         (print_json if as_json else _print_images)(images)

@@ -16,14 +16,15 @@ from polaris_relay.cli.ingest import (
     print_submission,
 )
 from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
-from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.options import AllowPartialOption, ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
 from polaris_relay.client.ingest import IngestClient
-from polaris_relay.client.listing import list_cluster_objects
+from polaris_relay.client.listing import Listing, list_cluster_objects
 from polaris_relay.client.retirement import request_retirement
-from polaris_relay.config.cluster import SiteRole
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.config.file import load_config
 from polaris_relay.model.api import CopyState, Milestone
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.times import format_time
 
@@ -90,11 +91,19 @@ def retire_reference(
 
 
 @app.command("list")
-def list_references(config_path: ConfigOption, as_json: JsonOption = False) -> None:
+def list_references(
+    config_path: ConfigOption, as_json: JsonOption = False, allow_partial: AllowPartialOption = False
+) -> None:
     """List the references, oldest first, with the state of each site's copy."""
     config = load_config(config_path)
     listing = run_operator_query(config, lambda client: list_cluster_objects(client, ObjectKind.REFERENCE))
     warn_of_unreachable_sites(listing.unreachable_sites)
+    _print_references(config, listing, as_json)
+    if config.get_site(SiteRole.SOURCE) in listing.unreachable_sites and not allow_partial:
+        raise RetryableError("references may be missing, because the summit is unreachable")
+
+
+def _print_references(config: ClusterConfig, listing: Listing, as_json: bool) -> None:
     if as_json:
         print_json(
             [

@@ -34,7 +34,7 @@ from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.gateway_api.stream import BatchDelivery, ImageListing
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alerts import Packet, parse_alert_id
-from polaris_relay.model.errors import InvalidInputError, ProtocolError, RetryableError
+from polaris_relay.model.errors import InvalidInputError, LimitExceededError, ProtocolError, RetryableError
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.identifiers import NodeRole, validate_identifier
 from polaris_relay.model.times import decode_time, format_time, parse_time
@@ -281,11 +281,13 @@ class AsyncSubscriber(AsyncClient):
         until: QueryTime | None = None,
         limit: int | None = stream.MAX_LISTED_IMAGES,
         selection: ImageSelection | None = None,
+        *,
+        allow_partial: bool = False,
     ) -> list[ImageListing]:
         """Return the newest `limit` selected images read out between `since` and `until`, newest first.
 
         A `limit` of None returns all. Raises IncompleteListingError, which has the known images, if no
-        gateway can list them all.
+        gateway can list them all. With `allow_partial` those are returned, and a warning is logged.
         """
         query = _format_time_range(since, until)
         query |= {name: str(value) for name, value in msgspec.to_builtins(selection or {}).items()}
@@ -293,7 +295,7 @@ class AsyncSubscriber(AsyncClient):
         images: dict[str, ImageListing] = {}
         is_complete = True
         while True:
-            result = await self._gateways.fetch_query_result(stream.IMAGES_PATH, query)
+            result = await self._fetch_listing_page(query)
             try:
                 page = msgspec.json.decode(result.body, type=list[ImageListing])
             except msgspec.DecodeError as error:
@@ -307,9 +309,21 @@ class AsyncSubscriber(AsyncClient):
             if next_until == query.get("until"):
                 raise InvalidInputError(f"over {len(page):,} images were read out at {page[-1].readout_time}")
             query["until"] = next_until
-        if not is_complete:
+        if not (is_complete or allow_partial):
             raise IncompleteListingError(list(images.values()))
         return list(images.values())
+
+    async def _fetch_listing_page(self, query: dict[str, str]) -> QueryResult:
+        """The first request omits ALLOW_PARTIAL, which a gateway of release 0.6.0 refuses."""
+        try:
+            return await self._gateways.fetch_query_result(stream.IMAGES_PATH, query)
+        except LimitExceededError:
+            raise
+        except RetryableError as error:
+            with contextlib.suppress(InvalidInputError):
+                partial_query = query | {ALLOW_PARTIAL: "true"}
+                return await self._gateways.fetch_query_result(stream.IMAGES_PATH, partial_query)
+            raise error
 
     def _create_stream(self, path: str) -> EventStream:
         return EventStream(self._gateways, path, self._query | {"start": self._start}, self.cursor)

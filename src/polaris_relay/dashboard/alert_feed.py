@@ -11,7 +11,7 @@ from cachetools import LRUCache
 
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.search_results import SearchResult
-from polaris_relay.client.subscriber import AsyncSubscriber, IncompleteListingError, get_gateway_access
+from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.dashboard.snapshot import AlertView
 from polaris_relay.gateway_api.alert_search import ResultFormat
@@ -94,10 +94,7 @@ class AlertFeed:
 
     async def _load_latest_batch(self, subscriber: AsyncSubscriber) -> None:
         with contextlib.suppress(PolarisError):
-            try:
-                images = await subscriber.list_images(limit=10)
-            except IncompleteListingError as error:
-                images = error.images
+            images = await subscriber.list_images(limit=10, allow_partial=True)
             images = [image for image in images if image.alert_count]
             batch = await subscriber.fetch_batch(images[0].image_id) if images else None
             if batch is not None and not self._batches:

@@ -109,7 +109,7 @@ _TIME_PARAMETERS = (
     _describe_parameter("query", "until", "Exclusive latest readout time, ISO 8601."),
 )
 _PARTIAL_PARAMETER = _describe_parameter(
-    "query", alert_search.ALLOW_PARTIAL, "Accept a result that may lack alerts.", enum=("false", "true")
+    "query", alert_search.ALLOW_PARTIAL, "Accept a result that may lack rows.", enum=("false", "true")
 )
 _RESULT_CONTENT: _Json = {
     content_type.partition(";")[0]: {} for content_type in alert_search.CONTENT_TYPES.values()
@@ -162,8 +162,8 @@ _PATHS = {
     ),
     stream.IMAGES_PATH: _describe_get(
         "listImages",
-        f"Images, newest first. Only published ones if the {PENDING_HEADER} header is false. "
-        f"Any image may be absent if the {alert_search.COMPLETE_HEADER} header is false.",
+        f"Images, newest first. Pending ones may be absent if the {PENDING_HEADER} header is false. "
+        f"An incomplete listing has status 503, unless {alert_search.ALLOW_PARTIAL} is true.",
         _describe_json({"type": "array", "items": _refer_to_type(stream.ImageListing)}),
         *_TIME_PARAMETERS,
         _describe_parameter("query", INSTRUMENT_PARAMETER, "The name of one instrument."),
@@ -184,6 +184,7 @@ _PATHS = {
             maximum=stream.MAX_LISTED_IMAGES,
             default=stream.MAX_LISTED_IMAGES,
         ),
+        _PARTIAL_PARAMETER,
     ),
     alert_search.ALERTS_PATH: _describe_get(
         "searchAlerts",

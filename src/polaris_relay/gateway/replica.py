@@ -145,6 +145,7 @@ class BatchReplica:
             partial_evidence_expiry_time=partial_expiry_time,
             knows_old_epochs=self._knows_old_epochs,
             has_old_peer=replicator.has_old_peer,
+            has_summit_contact=replicator.has_summit_contact(now),
         )
         return state, fresh_batches
 

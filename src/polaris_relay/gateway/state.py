@@ -70,6 +70,7 @@ class GatewayState(msgspec.Struct, frozen=True):
     """Whether the gateway has been current with its present disk. Until then, any epoch may be unknown."""
     has_old_peer: bool = False
     """Whether a node runs release 0.6.0, whose gateways cannot decode a cursor with a sketch of ranges."""
+    has_summit_contact: bool = True
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
 

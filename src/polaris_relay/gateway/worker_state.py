@@ -231,6 +231,8 @@ class WorkerState:
             return await self.backend.call_method(GatewayBackend.find_sequence, image_id)
         known, is_current = await self.wait_for_catch_up()
         reason = explain_incompleteness(is_current, len(known - self.state.held))
+        if reason is None and not self.state.has_summit_contact:
+            reason = "the summit is unreachable, and may hold the image"
         try:
             return await self.backend.call_method(GatewayBackend.find_sequence, image_id)
         except NotFoundError as error:

@@ -56,13 +56,10 @@ def _require_ingest(core: LedgerCore) -> IngestCore:
 
 
 def _check_listing_complete(core: LedgerCore, offered: SequenceSet) -> None:
-    """Raise RetryableError if `core` lacks a manifest in `offered`, or a saved image may be unknown to it."""
-    config = core.context.config
-    unreachable_sites = config.sites.keys() - {core.context.site, *core.inventories.reachable_sites}
-    if config.get_site(SiteRole.SOURCE) in unreachable_sites and unreachable_sites & set(
-        config.processing_sites
-    ):
-        raise RetryableError(f"the listing may be incomplete: unreachable_sites={sorted(unreachable_sites)}")
+    """Raise RetryableError if `core` lacks a manifest in `offered`, or the summit may hold unknown images."""
+    summit_site = core.context.config.get_site(SiteRole.SOURCE)
+    if summit_site not in (core.context.site, *core.inventories.reachable_sites):
+        raise RetryableError(f"the listing may be incomplete: site {summit_site} is unreachable")
     if unknown := offered - core.manifests.sequences:
         raise RetryableError(f"the listing is incomplete: unknown_manifest_count={len(unknown)}")
 

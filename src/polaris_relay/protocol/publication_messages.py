@@ -328,6 +328,8 @@ class BatchAdvertisement(Message, frozen=True):
     """To a ledger, the records that it has not echoed."""
     echoed_deliveries: DeliveryRecords | None = None
     """The last `deliveries` of the receiver. None from release 0.6.0, which keeps no records."""
+    has_summit_contact: bool = True
+    """The sender is or hears a summit ledger. From a gateway: it hears a ledger for which that holds."""
 
     @property
     def is_heartbeat(self) -> bool:

@@ -22,6 +22,7 @@ import itertools
 import logging
 import math
 from collections import Counter
+from collections.abc import Iterable
 from functools import reduce
 from operator import or_
 from typing import NamedTuple
@@ -31,7 +32,7 @@ from blake3 import blake3
 from cachetools import FIFOCache
 from msgspec.structs import replace
 
-from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery
@@ -157,6 +158,8 @@ class BatchReplicator:
         self._is_gateway = config.nodes[node_name].role is NodeRole.GATEWAY
         self._voters = list_voters(config)
         self._is_voter = node_name in self._voters
+        self._summit_ledgers = config.list_ledgers(config.get_site(SiteRole.SOURCE))
+        self._is_summit_ledger = node_name in self._summit_ledgers
         sites = dict.fromkeys([self._site, *config.processing_sites, *config.sites])
         self._replicas = replicas
         self._ledgers = [name for site in sites for name in config.list_ledgers(site) if name != node_name]
@@ -200,6 +203,10 @@ class BatchReplicator:
     def partial_evidence_expiry_time(self) -> float:
         """Until this monotonic time the node learns of new commits, even if it is not current."""
         return self._partial_evidence_time + _EVIDENCE_LINK_TIMEOUTS * self._config.settings.link_timeout_s
+
+    def has_summit_contact(self, now: float) -> bool:
+        """Return whether a live peer reports contact with the summit, which may hold any image."""
+        return self._has_contact_through(self._peers, now)
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
@@ -320,6 +327,19 @@ class BatchReplicator:
     @property
     def _partial_evidence_time(self) -> float:
         return max((peer.partial_evidence_time for peer in self._list_ledger_peers()), default=-math.inf)
+
+    def _has_contact_through(self, names: Iterable[str], now: float) -> bool:
+        return any(
+            name in self._peers
+            and self._peers[name].advertisement.has_summit_contact
+            and self.monitor.is_live(name, now)
+            for name in names
+        )
+
+    def _reports_summit_contact(self, now: float) -> bool:
+        """Reports pass only from the summit to ledgers and from ledgers to gateways, so none circulates."""
+        names = self._ledgers if self._is_gateway else self._summit_ledgers
+        return self._is_summit_ledger or self._has_contact_through(names, now)
 
     def _list_ledger_peers(self) -> list[_Peer]:
         return [self._peers[name] for name in self._ledgers if name in self._peers]
@@ -489,6 +509,7 @@ class BatchReplicator:
             else None,
             deliveries=self._deliveries.list_unconfirmed_records(peer_name) if keeps_records else [],
             echoed_deliveries=self._deliveries.take_echoes(peer_name),
+            has_summit_contact=self._reports_summit_contact(now),
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:

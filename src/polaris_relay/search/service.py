@@ -25,6 +25,7 @@ from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
 from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import StoreSnapshot, explain_incompleteness
 from polaris_relay.gateway_api.alert_search import (
+    ALLOW_PARTIAL,
     COMPLETE_HEADER,
     CONTENT_TYPES,
     WARNING_HEADER,
@@ -81,7 +82,12 @@ class QueryService:
             listings, has_pending = await self._lister.list_images(account, snapshot, *arguments)
             warning = explain_incompleteness(snapshot.is_current, snapshot.unfetched_count)
             if warning is None and not has_pending:
-                warning = "this site has no current ledger that answers, so images without a batch are absent"
+                warning = (
+                    "the summit is unreachable or this site has no current ledger, "
+                    "so images without a batch are absent"
+                )
+            if warning and query.get(ALLOW_PARTIAL) != "true":
+                raise RetryableError(f"the listing would be incomplete: {warning}")
             headers = {PENDING_HEADER: str(has_pending).lower(), COMPLETE_HEADER: str(not warning).lower()}
             if warning:
                 headers[WARNING_HEADER] = warning
