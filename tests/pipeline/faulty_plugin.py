@@ -8,8 +8,14 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.pipeline.plugin import Detections
+
+
+def start_helper(parameters):
+    if path := parameters.get("helper_log_path"):
+        with open(path, "a") as log:
+            print(subprocess.Popen(["sleep", "600"]).pid, file=log)
 
 
 def detect_changes(science, reference, parameters):
@@ -38,6 +44,8 @@ def detect_changes(science, reference, parameters):
         case "spin":
             while True:
                 pass
+        case "refuse":
+            raise InvalidInputError("no stars")
         case "raise":
             raise ZeroDivisionError("bad flat field")
         case "import":
@@ -54,3 +62,6 @@ def detect_changes(science, reference, parameters):
         case "nan":
             return Detections([float("nan")], [2], [3], [1])
     return Detections([1], [2], [os.nice(0) + 100], [1])
+
+
+detect_changes.validate_parameters = start_helper

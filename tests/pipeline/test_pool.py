@@ -128,15 +128,26 @@ async def test_plugin_that_writes_to_its_paths_changes_no_stored_file(tmp_path, 
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="only Linux has child subreapers")
-@pytest.mark.parametrize("fault", ["hang", "kill", "raise"])
-async def test_timeout_or_crash_leaves_no_descendant_and_no_private_copy(tmp_path, pairs, fault):
+@pytest.mark.parametrize("fault", ["hang", "kill", "raise", "refuse", "none"])
+async def test_job_leaves_no_descendant_and_no_private_copy(tmp_path, pairs, fault):
     log_path, child_log_path = tmp_path / "calls", tmp_path / "children"
     parameters = {"log_path": str(log_path), "child_log_path": str(child_log_path), "timeout_s": 1}
     async with start_pool(1, {"logging": parameters | {"fault": fault, "fault_count": 9}}) as pool:
-        assert (await run_pair(pool, pairs[0], "logging")).status is DetectorStatus.FAILED
+        result = await run_pair(pool, pairs[0], "logging")
+        assert (result.status is DetectorStatus.FAILED) == (fault != "none")
         process_ids = child_log_path.read_text().split()
         assert process_ids and not any(map(is_running, process_ids))
         await wait_until(lambda: not any(Path(call[3]).parent.exists() for call in read_calls(log_path)))
+
+
+async def test_process_that_the_import_starts_serves_later_jobs(tmp_path, pairs):
+    log_path, helper_log_path = tmp_path / "calls", tmp_path / "helpers"
+    parameters = {"log_path": str(log_path), "helper_log_path": str(helper_log_path)}
+    async with start_pool(1, {"logging": parameters}) as pool:
+        for _ in range(2):
+            await run_pair(pool, pairs[0], "logging")
+        assert len({call[0] for call in read_calls(log_path)}) == 1
+        assert any(map(is_running, helper_log_path.read_text().split()))
 
 
 @pytest.mark.parametrize(

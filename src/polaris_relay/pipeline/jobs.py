@@ -74,6 +74,8 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     """With a failure, the extension of a mosaic that the worker had started last."""
     comparison: Comparison | None = None
     footprints: tuple[Footprint, ...] = ()
+    has_leftover_processes: bool = False
+    """Whether processes of the job may still run. The replacement of the worker kills them."""
 
 
 def encode_frame(message: Job | Reply | int | ImportRequest) -> bytearray:

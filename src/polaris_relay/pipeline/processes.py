@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import time
 from pathlib import Path
 
@@ -26,6 +27,7 @@ _WORKER_ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(512 * 1024**2),
 }
 
+logger = logging.getLogger(__name__)
 _reply_decoder: msgspec.msgpack.Decoder[Reply | int] = msgspec.msgpack.Decoder(Reply | int)
 
 
@@ -53,16 +55,8 @@ def _is_delayed(process_id: int) -> bool:
         return False
 
 
-def _has_children(process_id: int) -> bool:
-    """A worker is a subreaper, so it has a child as long as it has any descendant."""
-    try:
-        return any(path.read_text() for path in Path(f"/proc/{process_id}/task").glob("*/children"))
-    except OSError:
-        return False
-
-
 class WorkerProcess:
-    """One worker, replaced when it dies, times out, or leaves processes after an exception.
+    """One worker, replaced when it dies, times out, or leaves processes after a job.
 
     One coroutine at a time may use it.
     """
@@ -135,10 +129,6 @@ class WorkerProcess:
                     extension_index = message
                     start_cpu_s = _read_cpu_s(self._process_id)
                     timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
-                # A replacement repeats the pipeline's import, so an exception alone does not cause one.
-                if message.failure is not FailureKind.CRASH or not _has_children(self._process_id):
-                    return msgspec.structs.replace(message, extension_index=extension_index)
-                reason = message.reason
         except TimeoutError:
             reason = f"no result within timeout_s={timeout_s:g}"
             if _is_delayed(self._process_id) and _read_cpu_s(self._process_id) - start_cpu_s < min_cpu_s:
@@ -147,8 +137,17 @@ class WorkerProcess:
             reason = "the worker process died"
         except msgspec.DecodeError as error:
             reason = f"invalid reply from the worker process: {error}"
+        else:
+            # A replacement repeats the pipeline's import, so an exception alone does not cause one.
+            if message.has_leftover_processes:
+                logger.warning("replacing a worker whose job left processes: process_id=%d", self._process_id)
+                await self._replace_process()
+            return msgspec.structs.replace(message, extension_index=extension_index)
+        await self._replace_process()
+        return Reply(failure=failure, reason=reason, extension_index=extension_index)
+
+    async def _replace_process(self) -> None:
+        """Kill the worker and its descendants. If no new one starts, the next job tries again."""
         self.disconnect()
-        # Replacing the worker now kills one that hangs. If that fails, the next job tries again.
         with contextlib.suppress(RetryableError):
             await self.connect()
-        return Reply(failure=failure, reason=reason, extension_index=extension_index)

@@ -100,15 +100,19 @@ def _release_memory_if_idle(connection: socket.socket) -> None:
 def serve_jobs(connection: socket.socket) -> None:
     """Reply to the jobs on `connection` until the relay closes it."""
     delete_abandoned_copies()
+    import_process_ids: set[int] = set()
     # Reads are unbuffered, because `select` would not see a job that was read along with a prefault request.
     while prefix := connection.recv(FRAME_LENGTH.size, socket.MSG_WAITALL):
         request = _request_decoder.decode(connection.recv(FRAME_LENGTH.unpack(prefix)[0], socket.MSG_WAITALL))
         if isinstance(request, Job):
             reply = run_job(request, lambda index: connection.sendall(encode_frame(index)))
+            # After an exception, a process that the import has started may still work on the job.
+            spared_ids = set() if reply.failure is FailureKind.CRASH else import_process_ids
+            reply = msgspec.structs.replace(reply, has_leftover_processes=bool(reap_children() - spared_ids))
             connection.sendall(encode_frame(reply))
         elif isinstance(request, dict):
             connection.sendall(encode_frame(_import_pipeline(request)))
+            import_process_ids = reap_children()
         else:
             _prefault_heap(request)
-        reap_children()
         _release_memory_if_idle(connection)

@@ -146,11 +146,14 @@ def _adopt_orphans() -> None:
         ctypes.CDLL(None).prctl(_PR_SET_CHILD_SUBREAPER, 1)
 
 
-def reap_children() -> None:
-    """Release the children of this worker that have exited, which include the adopted ones."""
-    with contextlib.suppress(ChildProcessError):
+def reap_children() -> set[int]:
+    """Release this worker's exited children, including adopted ones, and return the IDs of the others."""
+    try:
         while os.waitpid(-1, os.WNOHANG)[0]:
             pass
+    except ChildProcessError:
+        return set()
+    return _list_children()
 
 
 def serve_fork_requests(load_worker: Callable[..., RunWorker]) -> NoReturn:
