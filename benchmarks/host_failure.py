@@ -289,7 +289,7 @@ async def measure_latencies(benchmark: Benchmark, arguments: argparse.Namespace)
 
 async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[str]:
     scenario = Scenario(CameraTable(exposure_count=2, seed=arguments.seed))
-    reference_paths, frames = await generate_frames(scenario, directory / "camera")
+    [reference_paths], [frames] = await generate_frames(scenario, directory / "camera")
     await compile_pipeline()
     options = ClusterOptions(
         network="netns", relays_per_site=3, gateways_per_site=3, ledgers_per_site=arguments.ledgers_per_site

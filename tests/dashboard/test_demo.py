@@ -14,11 +14,11 @@ from polaris_relay.testbed.scenario.definition import (
     CameraTable,
     Fault,
     Scenario,
-    scale_scenario,
 )
 from polaris_relay.testbed.scenario.demo import create_demo_scenario
 from polaris_relay.testbed.scenario.record import RunClock
 from polaris_relay.testbed.scenario.runner import ScenarioRun, run_scenario
+from polaris_relay.testbed.scenario.scaling import scale_scenario
 from polaris_relay.testbed.scenario.script import FaultScript
 from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
 from tests.polling import wait_until

@@ -17,11 +17,14 @@ from polaris_relay.testbed.scenario.record import (
     DuplicateSample,
     ImageRecord,
     PathChange,
+    ProcessSample,
+    ProcessState,
     RunEvent,
     RunRecord,
     SubscriberRecord,
 )
 from polaris_relay.testbed.scenario.report import compute_goodput_mbps, create_report
+from polaris_relay.testbed.scenario.timing import GroupUsage, PhaseTiming
 
 SITES = list(STANDARD_SITES)
 IMAGE_ID = get_image_key(0).object_id
@@ -124,6 +127,54 @@ def test_copies_are_judged_from_the_bytes_on_disk(tmp_path, contents, expected):
     monitor.verify_image(image)
     assert list_failed_checks(record) == expected
     assert image.was_discarded_unsaved == (contents[0] is None and "P1" in expected)
+
+
+def create_array_record(**values):
+    """Return a run of one image of `[camera]` and 200 of an array, of which the last has `values`."""
+    record = create_record()
+    for index in range(200):
+        image = replace(record.images[IMAGE_ID], image_id=f"fast-{index}", frame_index=1, camera_name="fast")
+        record.images[image.image_id] = replace(image, **values) if index == 199 else image
+        for subscriber in record.subscribers:
+            subscriber.deliveries.append(replace(DELIVERY, image_id=image.image_id))
+    return record
+
+
+@pytest.mark.parametrize(
+    ("values", "expected"),
+    [
+        ({}, []),
+        ({"detections_digest": "other"}, ["Alerts"]),
+        ({"completeness": 0.94}, ["Alerts"]),
+        ({"deadline_s": 0.5}, ["P4"]),
+    ],
+)
+def test_image_of_an_array_is_judged_by_its_frame_and_its_own_deadline(values, expected):
+    assert list_failed_checks(create_array_record(**values)) == expected
+
+
+def test_punctual_array_does_not_hide_a_late_camera():
+    record = create_array_record()
+    record.subscribers[1].deliveries[0] = LATE_DELIVERY
+    assert list_failed_checks(record) == ["P4"]
+    rows = create_report(record, {}, "proxy").cameras
+    assert [(row.name, row.p99_s, row.late_count) for row in rows] == [(None, 90.0, 1), ("fast", 2.0, 0)]
+
+
+def test_timing_names_the_last_relay_and_covers_only_the_time_until_delivery():
+    shares = {"main": {"main-relay-0": (10.5, 100), "main-relay-1": (11.5, 300)}}
+    record = create_record(relay_shares=shares)
+    # The worker computes from 10 s to 11 s, waits for the disk until 11.5 s, and computes again after 70 s.
+    rows = [(10, 0, 0, 0), (11, 1, 1, 0), (11.5, 1, 0, 1), (12, 1, 0, 0), (80, 50, 1, 0)]
+    record.process_samples = [
+        ProcessSample(time_s, {7: ProcessState("main workers", user_s, 0.0, runnable_count, disk_count)})
+        for time_s, user_s, runnable_count, disk_count in rows
+    ]
+    timing = create_report(record, {}, "proxy").timing
+    phases = {phase.name: phase for phase in timing.phases}
+    assert phases["main relays"] == PhaseTiming("main relays", 2, 0.5, 1.5, 1.5, "main-relay-1", 1.5)
+    assert (phases["main workers"].last_s, phases["subscribers"].last_s) == (1.0, 2.0)
+    assert timing.groups == [GroupUsage("main workers", [7], 0.5, 0.0, 0.5, 0.0, 0.5, 0.25, 0.25)]
 
 
 def test_goodput_excludes_the_outage_before_the_catch_up():

@@ -4,7 +4,7 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from polaris_relay.testbed.scenario.record import RunRecord, SubscriberRecord
+from polaris_relay.testbed.scenario.record import ImageRecord, RunRecord, SubscriberRecord
 
 MIN_ON_TIME_SHARE = 0.99
 MIN_ALERT_ACCURACY = 0.99
@@ -58,9 +58,13 @@ def check_timeliness(record: RunRecord) -> Iterator[str]:
 
 def check_deadline(record: RunRecord) -> Iterator[str]:
     latencies = compute_alert_latencies(record)
-    late_ids = [image_id for image_id, latency_s in latencies.items() if latency_s > record.deadline_s]
-    if len(latencies) - len(late_ids) < MIN_ON_TIME_SHARE * len(latencies):
-        yield f"{len(late_ids)} of {len(latencies)} batches were late with a path up, first {late_ids[0]}"
+    for (
+        images
+    ) in record.group_images().values():  # Pooled with an array's images, a mosaic's would not count.
+        timed = [image for image in images if image.image_id in latencies]
+        late_ids = [item.image_id for item in timed if latencies[item.image_id] > record.get_deadline_s(item)]
+        if len(timed) - len(late_ids) < MIN_ON_TIME_SHARE * len(timed):
+            yield f"{len(late_ids)} of {len(timed)} batches were late with a path up, first {late_ids[0]}"
 
 
 def check_late_flags(record: RunRecord) -> Iterator[str]:
@@ -68,17 +72,25 @@ def check_late_flags(record: RunRecord) -> Iterator[str]:
         for delivery in subscriber.deliveries:
             if image := record.images.get(delivery.image_id):
                 latency_s = delivery.received_s - image.readout_s
-                excess_s = latency_s - record.deadline_s
+                excess_s = latency_s - record.get_deadline_s(image)
                 if delivery.is_late != (excess_s > 0) and abs(excess_s) > LATE_FLAG_TOLERANCE_S:
                     yield f"{subscriber.name} {image.image_id}: late={delivery.is_late} at {latency_s:.1f} s"
 
 
 def check_alerts(record: RunRecord) -> Iterator[str]:
-    """The alerts are the changes that the sky generator injected."""
+    """The alerts are the changes that the sky generator injected.
+
+    An array's image is too small to measure 99%, so it must instead equal the others of its frame.
+    """
+    first_images: dict[int, ImageRecord] = {}
     for image in record.images.values():
+        is_of_array = image.camera_name != record.main_camera_name
+        first = first_images.setdefault(image.frame_index, image)
+        if is_of_array and image.detections_digest != first.detections_digest:
+            yield f"{image.image_id} and {first.image_id} have the same pixels, but different detections"
         has_few_misses = image.missed_count is not None and image.missed_count <= MAX_TOLERATED_MISSES
         is_complete = (image.completeness or 0) >= (
-            MIN_SMALL_SAMPLE_COMPLETENESS if has_few_misses else MIN_ALERT_ACCURACY
+            MIN_SMALL_SAMPLE_COMPLETENESS if has_few_misses or is_of_array else MIN_ALERT_ACCURACY
         )
         if not is_complete or (image.purity or 0) < MIN_ALERT_ACCURACY:
             yield f"{image.image_id} has completeness={image.completeness} purity={image.purity}"
@@ -95,7 +107,7 @@ def compute_alert_latencies(record: RunRecord) -> dict[str, float]:
         received_times = {delivery.image_id: delivery.received_s for delivery in subscriber.deliveries}
         for image_id, image in record.images.items():
             latency_s = received_times.get(image_id, math.inf) - image.readout_s
-            stop_s = image.readout_s + min(latency_s, record.deadline_s)
+            stop_s = image.readout_s + min(latency_s, record.get_deadline_s(image))
             if _is_reachable(record, subscriber, image.readout_s, stop_s):
                 latencies[image_id] = max(latency_s, latencies.get(image_id, 0.0))
     return latencies

@@ -4,7 +4,6 @@ from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig, PositiveFloat, PositiveInt
 from polaris_relay.config.toml_tables import load_toml, suggest_choice
@@ -36,6 +35,8 @@ class ClusterTable(_Table, frozen=True):
 class FrameTable(_Table, frozen=True):
     alert_count: Count | None = None
     crowded_detector_count: PositiveInt | None = None
+    side_pixels: Annotated[int, msgspec.Meta(ge=100, le=10_000)] | None = None
+    """Defaults to the profile's. The frames of each size have their own field and reference."""
     is_calibration: bool = False
     """A calibration frame has no changes, and is archived without being processed."""
 
@@ -47,20 +48,40 @@ class BurstTable(_Table, frozen=True):
 
 
 class CameraTable(_Table, frozen=True):
+    """`instrument_count` instruments that read out in turn."""
+
     exposure_count: PositiveInt
+    """Of all instruments together."""
     cadence_s: Seconds = 35.0
+    """Of one instrument."""
     start_s: Seconds = 0.0
     seed: Count = 0
     frames: Annotated[tuple[FrameTable, ...], msgspec.Meta(min_length=1)] = (FrameTable(), FrameTable())
     """Generated before the run, and used in rotation under new image IDs."""
     burst: BurstTable | None = None
-    """Those of the exposures that are each followed by another cadence."""
+    """Those of the exposures that the table's next one follows after `burst.cadence_s`."""
+    name: Annotated[str, msgspec.Meta(pattern="^[a-z]+$")] | None = None
+    """None states no instrument."""
+    instrument_count: PositiveInt = 1
+    deadline_s: PositiveFloat | None = None
+    weight: PositiveFloat | None = None
+    detector_count: PositiveInt | None = None
+    has_sidecars: bool = False
+    process_count: PositiveInt = 1
+
+    def __post_init__(self) -> None:
+        if self.name is None and (self.deadline_s or self.weight or self.instrument_count > 1):
+            raise ValueError("deadline_s, weight and instrument_count need a name")
+
+    def get_instrument_name(self, index: int) -> str | None:
+        return self.name if self.instrument_count == 1 else f"{self.name}-{index:04d}"
 
     def compute_readout_s(self, index: int) -> float:
-        readout_s = self.start_s + index * self.cadence_s
+        interval_s = self.cadence_s / self.instrument_count
+        readout_s = self.start_s + index * interval_s
         if burst := self.burst:
             burst_count = min(max(index - burst.start_index, 0), burst.exposure_count)
-            readout_s += burst_count * (burst.cadence_s - self.cadence_s)
+            readout_s += burst_count * (burst.cadence_s - interval_s)
         return readout_s
 
 
@@ -125,7 +146,13 @@ class Scenario(_Table, frozen=True):
     """Bounds on the report's metrics, by name."""
     drain_timeout_s: PositiveFloat = 180.0
     """Time allowed, after the last exposure and fault, for every batch and copy to arrive."""
+    arrays: tuple[CameraTable, ...] = ()
+    """Further instruments on the same path. The report summarizes their images."""
     format_version: Literal[1] = 1
+
+    @property
+    def cameras(self) -> tuple[CameraTable, ...]:
+        return (self.camera, *self.arrays)
 
 
 def list_builtin_names() -> list[str]:
@@ -142,30 +169,6 @@ def load_scenario(name_or_path: str) -> Scenario:
     return load_toml(path, Scenario)
 
 
-def scale_scenario(scenario: Scenario, speedup: float) -> Scenario:
-    """Divide the cadence and fault times by `speedup`, and multiply link rates by it. The deadline stays."""
-    camera, cluster = scenario.camera, scenario.cluster
-    if camera.burst:
-        camera = replace(camera, burst=replace(camera.burst, cadence_s=camera.burst.cadence_s / speedup))
-    faults = tuple(
-        replace(
-            fault,
-            at_s=fault.at_s / speedup,
-            duration_s=fault.duration_s and fault.duration_s / speedup,
-            change=replace(
-                fault.change, rate_mbps=fault.change.rate_mbps and fault.change.rate_mbps * speedup
-            ),
-        )
-        for fault in scenario.faults
-    )
-    return replace(
-        scenario,
-        camera=replace(camera, cadence_s=camera.cadence_s / speedup, start_s=camera.start_s / speedup),
-        cluster=replace(cluster, rate_scale=cluster.rate_scale * speedup),
-        faults=faults,
-    )
-
-
 def check_choice(key: str, value: str, choices: list[str]) -> None:
     if value not in choices:
         raise ConfigError(f"{key}: unknown name {value!r}; {suggest_choice(value, choices)}")
@@ -173,6 +176,11 @@ def check_choice(key: str, value: str, choices: list[str]) -> None:
 
 def check_names(scenario: Scenario, config: ClusterConfig) -> None:
     """Raise ConfigError if `scenario` names a link, node, site or image that the run will not have."""
+    names = [None, "image", scenario.camera.name]
+    for index, table in enumerate(scenario.arrays):
+        if table.name in names:
+            raise ConfigError(f"arrays[{index}].name: each array needs its own name, other than 'image'")
+        names.append(table.name)
     gateway_sites = [site for site in config.sites if config.list_nodes(site, NodeRole.GATEWAY)]
     for index, subscriber in enumerate(scenario.subscribers):
         check_choice(f"subscribers[{index}].site", subscriber.site, gateway_sites)

@@ -26,6 +26,7 @@ class DiskMonitor:
             ]
             for site in config.sites
         }
+        self._relay_names = {site: config.list_nodes(site, NodeRole.RELAY) for site in config.sites}
         self._stored_bytes: dict[str, dict[str, int]] = {site: {} for site in config.sites}
 
     async def sample_periodically(self, record: RunRecord, clock: RunClock) -> None:
@@ -63,6 +64,21 @@ class DiskMonitor:
                         copies.add((name, hash_file(directory / name, from_device=False)))
             if copies == set(expected.items()):
                 image.verified_sites.append(site)
+
+    def record_relay_shares(self, image: ImageRecord, clock: RunClock) -> None:
+        """Credit each file to the relay of each site that gave it its final name first."""
+        for site, relay_names in self._relay_names.items():
+            directories = dict(zip(relay_names, self._list_directories(site, image), strict=True))
+            for name, digests in self._frame_files[image.frame_index].items():
+                copies = []
+                for relay_name, directory in directories.items():
+                    with contextlib.suppress(FileNotFoundError):
+                        copies.append((os.stat(f"{directory}/{name}").st_ctime, relay_name))
+                if copies:
+                    wall_time, relay_name = min(copies)
+                    shares = image.relay_shares.setdefault(site, {})
+                    finish_s, size = shares.get(relay_name, (0.0, 0))
+                    shares[relay_name] = max(finish_s, wall_time - clock.start_wall_time), size + digests.size
 
     def _take_sample(self, images: list[ImageRecord], sample_index: int, time_s: float) -> DiskSample:
         """Inspect every image that is still in transit, and one of the others in rotation."""

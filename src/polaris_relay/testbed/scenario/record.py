@@ -13,6 +13,7 @@ COUNTER_LAG_S = 1.5
 class RunClock:
     def __init__(self) -> None:
         self.start_time = time.monotonic()
+        self.start_wall_time = time.time()
 
     @property
     def elapsed_s(self) -> float:
@@ -44,6 +45,15 @@ class ImageRecord(msgspec.Struct):
     """Share of the significant alerts that are injected changes."""
     events: dict[str, list[StageEvent]] = {}
     """Each ledger's own account. It explains latencies, and no promise is judged from it."""
+    detections_digest: str | None = None
+    """Of the detector and position of each alert."""
+    camera_name: str | None = None
+    """The `name` of its table in the scenario."""
+    instrument: str | None = None
+    deadline_s: float | None = None
+    """None is the run's."""
+    relay_shares: dict[str, dict[str, tuple[float, float]]] = {}
+    """By site and relay, when the last of the files that it stored first got its name, and their bytes."""
 
 
 class Delivery(msgspec.Struct, frozen=True, gc=False):
@@ -66,6 +76,8 @@ class SubscriberRecord(msgspec.Struct):
     deliveries: list[Delivery] = []
     start_s: float = 0.0
     """When the subscriber first connected. The deadline does not apply to earlier readouts."""
+    gateway_name: str | None = None
+    """The last gateway of a subscriber of the load."""
 
 
 class PathChange(msgspec.Struct, frozen=True):
@@ -92,6 +104,25 @@ class DuplicateSample(msgspec.Struct, frozen=True):
     """Sent on a second stream while the first copy was unacknowledged."""
 
 
+class ProcessState(msgspec.Struct, frozen=True, gc=False):
+    group: str
+    user_s: float
+    system_s: float
+    runnable_count: int
+    disk_count: int
+    """Threads in uninterruptible sleep."""
+
+    @property
+    def cpu_s(self) -> float:
+        return self.user_s + self.system_s
+
+
+class ProcessSample(msgspec.Struct, frozen=True):
+    time_s: float
+    states: dict[int, ProcessState]
+    """By PID."""
+
+
 class RunEvent(msgspec.Struct, frozen=True):
     time_s: float
     description: str
@@ -113,3 +144,17 @@ class RunRecord(msgspec.Struct):
     """Deliveries to the load generator that differ from the committed batch after filtering."""
     problems: list[str] = []
     """Failures of the run itself, such as a node that exited or a fault that was never triggered."""
+    start_time: float = 0.0
+    """On the monotonic clock."""
+    main_camera_name: str | None = None
+    process_samples: list[ProcessSample] = []
+
+    def get_deadline_s(self, image: ImageRecord) -> float:
+        return image.deadline_s or self.deadline_s
+
+    def group_images(self) -> dict[str | None, list[ImageRecord]]:
+        """Return the images by `camera_name`, in the order of their readouts."""
+        groups: dict[str | None, list[ImageRecord]] = {}
+        for image in self.images.values():
+            groups.setdefault(image.camera_name, []).append(image)
+        return groups

@@ -20,6 +20,7 @@ from polaris_relay.testbed.scenario.record import (
     RunEvent,
     RunRecord,
 )
+from polaris_relay.testbed.scenario.timing import Timing, create_timing
 
 _STANDBY_SITE, _PRIMARY_SITE = "base", "main"
 _MIN_GOODPUT_WINDOW_S = 2.0
@@ -50,6 +51,22 @@ class ImageReport(msgspec.Struct, frozen=True):
     last_delivery: Delivery | None
 
 
+class CameraReport(msgspec.Struct, frozen=True):
+    """The alert latencies of the images of `[camera]`, or of one array."""
+
+    name: str | None
+    image_count: int
+    p50_s: float
+    p99_s: float
+    max_s: float
+    worst_instrument: str | None
+    worst_instrument_p99_s: float
+    first_p50_s: float
+    """Of the first twentieth of the images, as `last_p50_s` is of the last."""
+    last_p50_s: float
+    late_count: int
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     format_version: int = 1
     is_passed: bool
@@ -57,15 +74,20 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     violations: dict[str, list[str]]
     """By check. An empty list is a pass."""
     metrics: Metrics
+    cameras: list[CameraReport]
     images: list[ImageReport]
+    """Those of `[camera]`."""
+    array_images: list[ImageReport]
     fault_events: list[RunEvent]
     samples: list[DiskSample]
     duplicate_samples: list[DuplicateSample]
     counters: dict[str, dict[str, int]]
+    timing: Timing | None = None
 
 
 def create_report(record: RunRecord, expected: dict[str, Bounds], network: str) -> Report:
-    images = _list_image_reports(record)
+    latencies = compute_alert_latencies(record)
+    images = _list_image_reports(record, latencies)
     metrics = _compute_metrics(record, images)
     violations = {name: list(check(record)) for name, check in CHECKS.items()}
     violations["Scenario expectations"] = [*record.problems, *_check_bounds(metrics, expected)]
@@ -74,16 +96,41 @@ def create_report(record: RunRecord, expected: dict[str, Bounds], network: str) 
         network=network,
         violations=violations,
         metrics=metrics,
-        images=images,
+        cameras=list(_list_camera_reports(record, latencies)),
+        images=[row for row in images if row.image.camera_name == record.main_camera_name],
+        array_images=[row for row in images if row.image.camera_name != record.main_camera_name],
         fault_events=record.fault_events,
         samples=record.samples,
         duplicate_samples=record.duplicate_samples,
         counters=record.counters,
+        timing=create_timing(record, latencies) if record.process_samples else None,
     )
 
 
-def _list_image_reports(record: RunRecord) -> list[ImageReport]:
-    latencies = compute_alert_latencies(record)
+def _list_camera_reports(record: RunRecord, latencies: dict[str, float]) -> Iterator[CameraReport]:
+    for name, all_images in record.group_images().items():
+        if not (images := [image for image in all_images if image.image_id in latencies]):
+            continue
+        values, by_instrument = [latencies[image.image_id] for image in images], defaultdict(list)
+        for image in images:
+            by_instrument[image.instrument].append(latencies[image.image_id])
+        worst_instrument = max(by_instrument, key=lambda key: compute_percentile(by_instrument[key], 99))
+        edge_count = math.ceil(len(values) / 20)
+        yield CameraReport(
+            name,
+            len(all_images),
+            compute_percentile(values, 50),
+            compute_percentile(values, 99),
+            max(values),
+            worst_instrument,
+            compute_percentile(by_instrument[worst_instrument], 99),
+            statistics.median(values[:edge_count]),
+            statistics.median(values[-edge_count:]),
+            sum(latencies[image.image_id] > record.get_deadline_s(image) for image in images),
+        )
+
+
+def _list_image_reports(record: RunRecord, latencies: dict[str, float]) -> list[ImageReport]:
     deliveries: dict[str, list[Delivery]] = defaultdict(list)
     for subscriber in record.subscribers:
         for delivery in subscriber.deliveries:

@@ -54,8 +54,7 @@ class FaultScript(ClusterFaultController):
                 self._steps[index, True] = _Step(f"{verb} {', '.join(fault.links + fault.nodes)}", None)
             if fault.after is None:
                 self._schedule_fault(index, fault.at_s)
-        camera = scenario.camera
-        last_readout_s = camera.start_s + (camera.exposure_count - 1) * camera.cadence_s
+        last_readout_s = max(table.compute_readout_s(table.exposure_count - 1) for table in scenario.cameras)
         end_s = max([last_readout_s, *(step.time_s or 0.0 for step in self._steps.values())])
         self._final_step = _Step("Repair your faults, and check the promises", end_s)
         self._undo_actions: dict[tuple[int, str], list[UndoAction]] = {}

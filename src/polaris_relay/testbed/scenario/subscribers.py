@@ -74,16 +74,18 @@ class RecordingSubscriber:
                 headers[CURSOR_HEADER] = event[b"id"].decode()
 
 
-def convert_load_logs(logs: list[SubscriberLog], clock: RunClock) -> list[SubscriberRecord]:
+def convert_load_logs(
+    logs: list[SubscriberLog], cluster: LocalCluster, clock: RunClock
+) -> list[SubscriberRecord]:
+    names = {node.url: name for name, node in cluster.config.nodes.items()}
     records = []
     for index, log in enumerate(logs):
         deliveries = [
             _create_delivery(batch, receive_time - clock.start_time, batch.alerts_digest)
             for batch, receive_time in zip(log.batches, log.receive_times, strict=True)
         ]
-        records.append(
-            SubscriberRecord(f"load-{index}", f"load, filter={log.load_filter.text!r}", None, deliveries)
-        )
+        group, gateway_name = f"load, filter={log.load_filter.text!r}", names.get(log.gateway_url)
+        records.append(SubscriberRecord(f"load-{index}", group, None, deliveries, gateway_name=gateway_name))
     return records
 
 
