@@ -32,7 +32,7 @@ from polaris_subtraction.sensitivity import (
     estimate_limiting_score,
     find_unsearched_boxes,
 )
-from polaris_subtraction.stars import get_points, get_positions
+from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE, get_points, get_positions
 from polaris_subtraction.surfaces import Shape
 from polaris_subtraction.thresholds import Peaks, Settings, assess_peaks
 from polaris_subtraction.variance import VarianceModel
@@ -66,7 +66,9 @@ def _measure_changes(
     flux_per_score = 2 * math.pi * difference.point_sigma**2 * profile.wing_factor * profile.width
     distances, heights = find_reference_sources(difference, model, x, y)
     flags = AlertFlag.NEAR_MASK.value * ~is_whole + AlertFlag.PSF_UNCERTAIN.value * is_uncertain
-    limit = estimate_limiting_score(probes, model.variance_per_score[0])
+    # A match of hot pixels, as among stars that are too defocused to measure, says nothing of a point source.
+    is_resolved = profile.is_confirmed or match.psf_variance.max() >= MIN_RESOLVED_VARIANCE
+    limit = estimate_limiting_score(probes, model.variance_per_score[0]) if is_resolved else None
     return Detections(
         x + difference.origin[0],
         y + difference.origin[1],

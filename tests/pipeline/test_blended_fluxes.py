@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from scipy import ndimage
 
 from polaris_subtraction.blends import estimate_neighbor_light
 from tests.pipeline.moffat_frames import GAIN, add_noise, render_sources
@@ -53,6 +54,20 @@ def test_flux_and_magnitude_are_right_after_a_small_tracking_jump(tmp_path):
 
 def test_alert_is_flagged_if_each_star_has_a_distinct_second_image(tmp_path):
     assert "psf_uncertain" in observe_tracking_jump(tmp_path, 0.2, (6, 6)).flags
+
+
+@pytest.mark.parametrize(
+    "halo_share",
+    [0, pytest.param(0.15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K485"))],
+)
+def test_flux_includes_a_wide_halo_or_is_flagged(tmp_path, halo_share):
+    stars, change = draw_field(rng := np.random.default_rng(0)), (200, 200, 1e5)
+    electrons = render_sources([*stars, change])
+    science = add_noise(
+        rng, (1 - halo_share) * electrons + halo_share * ndimage.gaussian_filter(electrons, 8)
+    )
+    alert = find_alert(process_pair(tmp_path, science, observe_sources(rng, stars, 4)), change)
+    assert alert.flags or alert.psf_flux == pytest.approx(change[2] / GAIN, abs=3 * alert.psf_flux_err)
 
 
 def test_neighbor_light_equals_the_sum_over_all_pairs():

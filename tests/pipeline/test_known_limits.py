@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from polaris_relay.gateway_api.stream import list_footprints
 from polaris_relay.model.alert_flags import AlertFlag
 from polaris_relay.pipeline.jobs import Job
 from polaris_relay.pipeline.worker import run_job
@@ -94,9 +95,10 @@ def test_shifted_rings_that_are_too_wide_to_measure_are_refused(tmp_path):
     assert reply.result is None and "cannot register" in reply.reason
 
 
-def test_alerts_among_aligned_rings_that_are_too_wide_to_measure_are_flagged(tmp_path):
-    flags = get_flags(process_defocused_cluster(tmp_path, 30, (0, 0))[0])
-    assert flags and all(flags)
+def test_aligned_rings_that_are_too_wide_to_measure_give_flagged_alerts_and_no_limit(tmp_path):
+    reply, _ = process_defocused_cluster(tmp_path, 30, (0, 0))
+    assert get_flags(reply) and all(get_flags(reply))
+    assert list_footprints([reply.result])[0].limiting_flux is None
 
 
 @pytest.mark.parametrize("star_seed", [2, 22])

@@ -35,3 +35,5 @@ false alerts without a warning in 600 frames. But with most of the background su
 
 **Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. Photon noise and the fluxes among galaxies are fixed. An
 alert on a lone star has the flag `scale_unmeasured`, and wide rings are refused by name. Of 1,200 rotated frames, 3 have an unflagged false alert.
+
+The fluxes of defocused stars were corrected later (`k465-blends-and-asymmetric-profiles.md`).

@@ -49,6 +49,8 @@ K460 to K467 are wrong results without a flag or warning. K468 and the last sect
 
 ## K465: A change beside another change is too bright
 
+Fixed. `k465-blends-and-asymmetric-profiles.md` describes this fix and that of K467, and measures K468.
+
 - **Trigger.** Two new sources are 7 pixels (2.2 FWHM) apart, with a flux ratio of 3.
 - **Effect.** The fainter is 22% (7 sigma) too bright, without a flag.
 - **0.6.0.** A **regression**: at 5 to 9 pixels, the median excess of 70 pairs is 7.4% against 1.9%.
