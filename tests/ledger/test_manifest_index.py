@@ -23,3 +23,14 @@ def test_added_manifests_are_loaded_unchanged(tmp_path):
         for index in (first_index, ManifestIndex(catalog, DurableSets(catalog))):
             manifests = [index.get_manifest(manifest.sequence) for manifest in expected]
             assert manifests == expected
+
+
+def test_sequences_of_a_key_include_a_manifest_added_after_a_look_up(tmp_path):
+    manifests = [create_paired_manifest(counter) for counter in (1, 0)]
+    key = manifests[0].object_key
+    with contextlib.closing(SqliteCatalog(tmp_path)) as catalog:
+        index = ManifestIndex(catalog, DurableSets(catalog))
+        for manifest in manifests:
+            assert manifest.sequence not in index.list_sequences(key)
+            index.add_manifest(manifest)
+        assert index.list_sequences(key) == sorted(manifest.sequence for manifest in manifests)

@@ -3,6 +3,7 @@
 import heapq
 import itertools
 import math
+from collections import OrderedDict
 from collections.abc import Callable, Iterable, Iterator
 
 from cachetools import LRUCache
@@ -16,8 +17,9 @@ from polaris_relay.model.supplements import format_supplement_id, is_supplement_
 from polaris_relay.storage.catalog import Catalog
 
 MAX_CACHED_ENTRIES = 65_536
-_MIN_ENTRIES_PER_MANIFEST = 256
-"""At most 256 manifests are cached. An acquisition or a share query holds its own manifest."""
+_MIN_ENTRIES_PER_MANIFEST = 32
+"""At most 2,048 manifests are cached. An acquisition or a share query holds its own manifest."""
+_MAX_CACHED_KEYS = 4096
 
 
 def _count_cache_entries(manifest: Manifest) -> int:
@@ -29,6 +31,8 @@ class ManifestIndex:
         self._catalog = catalog
         self._sets = sets
         self._cache: LRUCache[SequenceNumber, Manifest] = LRUCache(MAX_CACHED_ENTRIES, _count_cache_entries)
+        self._sequences_by_key: OrderedDict[ObjectKey, tuple[SequenceNumber, ...]] = OrderedDict()
+        """The recently used keys, also those without a manifest."""
         self._new_manifests: list[Manifest] = []
 
     @property
@@ -47,6 +51,8 @@ class ManifestIndex:
     def add_manifest(self, manifest: Manifest) -> None:
         sequence = manifest.sequence
         if sequence not in self.sequences:
+            sequences = {sequence, *self.list_sequences(manifest.object_key)}
+            self._sequences_by_key[manifest.object_key] = tuple(sorted(sequences))
             self._catalog.put_manifest(manifest)
             self._sets.manifests = self._sets.manifests.with_membership(sequence, True)
             self._sets.images = self._sets.images.with_membership(
@@ -64,18 +70,24 @@ class ManifestIndex:
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         """A manifest whose row is corrupt leaves `sequences`, so reconciliation fetches it again."""
-        if sequence in self._cache:
+        try:
             return self._cache[sequence]
+        except KeyError:
+            pass
         if (manifest := self._catalog.get_manifest(sequence)) is not None:
             return self._cache_manifest(manifest)
         self._sets.manifests = self._sets.manifests.with_membership(sequence, False)
         return None
 
     def list_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
-        return self._catalog.list_sequences(key)
+        if (sequences := self._sequences_by_key.get(key)) is None:
+            sequences = self._sequences_by_key[key] = tuple(self._catalog.list_sequences(key))
+            if len(self._sequences_by_key) > _MAX_CACHED_KEYS:
+                self._sequences_by_key.popitem(last=False)
+        return list(sequences)
 
     def list_manifests(self, key: ObjectKey) -> list[Manifest]:
-        manifests = map(self.get_manifest, self._catalog.list_sequences(key))
+        manifests = map(self.get_manifest, self.list_sequences(key))
         return [manifest for manifest in manifests if manifest is not None]
 
     def iterate_by_readout(self, sequences: SequenceSet, wall_time: float) -> Iterable[Manifest]:

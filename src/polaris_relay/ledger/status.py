@@ -255,7 +255,7 @@ def select_for_verification(core: LedgerCore, request: VerifyRequest) -> Sequenc
     """Manifests that only other ledgers hold are included, because each is a gap at this site."""
     if request.image_id is not None:
         key = ObjectKey(ObjectKind.IMAGE, request.image_id)
-        sequences = core.context.catalog.list_sequences(key) + core.manifests.list_parent_sequences(key)
+        sequences = core.manifests.list_sequences(key) + core.manifests.list_parent_sequences(key)
         sequences += core.contents.get_contents(key).sequences
         if not sequences and not (core.ingest and core.ingest.find_submission(key)):
             check_bucket_restored(core, key)

@@ -1,5 +1,6 @@
 """Immutable sets of integers stored as ranges: the blocks of a file and the counters of an epoch."""
 
+import itertools
 import operator
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Iterator
@@ -50,32 +51,54 @@ class RangeSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return bisect_right(self.boundaries, value) % 2 == 1
 
     def __iter__(self) -> Iterator[int]:
-        for start, stop in self.ranges:
-            yield from range(start, stop)
+        limits = iter(self.boundaries)
+        return itertools.chain.from_iterable(map(range, limits, limits))
 
     def __reversed__(self) -> Iterator[int]:
         for start, stop in reversed(self.ranges):
             yield from reversed(range(start, stop))
 
     def __or__(self, other: "RangeSet") -> "RangeSet":
-        return self._splice_ranges(other, is_removal=False)
+        if len(self.boundaries) < len(other.boundaries):
+            self, other = other, self
+        return self._splice_ranges(other.boundaries, is_removal=False) if other.boundaries else self
 
     def __and__(self, other: "RangeSet") -> "RangeSet":
-        return self - (self - other)
+        if len(self.boundaries) < len(other.boundaries):
+            self, other = other, self
+        values = self.boundaries
+        if values == other.boundaries:
+            return self
+        boundaries: list[int] = []
+        limits, stop_index = iter(other.boundaries), 0
+        for start in limits:
+            stop = next(limits)
+            start_index = bisect_right(values, start, stop_index)
+            stop_index = bisect_left(values, stop, start_index)
+            if start_index % 2:
+                boundaries.append(start)
+            boundaries += values[start_index:stop_index]
+            if stop_index % 2:
+                boundaries.append(stop)
+        return RangeSet(tuple(boundaries)) if boundaries else EMPTY_RANGES
 
     def __sub__(self, other: "RangeSet") -> "RangeSet":
-        return self._splice_ranges(other, is_removal=True)
-
-    def _splice_ranges(self, other: "RangeSet", *, is_removal: bool) -> "RangeSet":
-        """Add or remove each range of `other`, and copy the boundaries between them as slices."""
-        values = self.boundaries
-        if not other.boundaries:
+        values, removed = self.boundaries, other.boundaries
+        if not values or not removed or removed[-1] <= values[0] or values[-1] <= removed[0]:
             return self
-        if not values or other.boundaries == values:
-            return EMPTY_RANGES if is_removal else self or other
+        if len(removed) > 4 * len(values):
+            removed = (self & other).boundaries
+        return EMPTY_RANGES if values == removed else self._splice_ranges(removed, is_removal=True)
+
+    def _splice_ranges(self, spliced: tuple[int, ...], *, is_removal: bool) -> "RangeSet":
+        """Add or remove each range of `spliced`, and copy the boundaries between them as slices."""
+        values = self.boundaries
+        if values == spliced:
+            return self
         boundaries: list[int] = []
-        stop_index = 0
-        for start, stop in other.ranges:
+        limits, stop_index = iter(spliced), 0
+        for start in limits:
+            stop = next(limits)
             start_index = bisect_left(values, start, stop_index)
             boundaries += values[stop_index:start_index]
             stop_index = bisect_right(values, stop, start_index)
@@ -84,7 +107,8 @@ class RangeSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
                 boundaries.append(start)
             if stop_index % 2 == is_removal:
                 boundaries.append(stop)
-        return RangeSet((*boundaries, *values[stop_index:]))
+        result = (*boundaries, *values[stop_index:])
+        return self if result == values else RangeSet(result)
 
 
 EMPTY_RANGES = RangeSet()

@@ -1,8 +1,8 @@
 """Sequence numbers, and the compact sets of them behind cursors, receipts and reconciliation."""
 
-import operator
 import random
-from collections.abc import Callable, Iterable, Iterator
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -53,10 +53,13 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
         return cls({epoch: RangeSet.from_values(epochs[epoch]) for epoch in sorted(epochs)})
 
     def with_number(self, number: SequenceNumber) -> "SequenceSet":
-        return self | SequenceSet.from_numbers([number])
+        counters = self.epochs.get(number.epoch, EMPTY_RANGES).boundaries
+        if counters and counters[-1] == number.counter:
+            return SequenceSet(self.epochs | {number.epoch: RangeSet((*counters[:-1], number.counter + 1))})
+        return self | SequenceSet({number.epoch: RangeSet((number.counter, number.counter + 1))})
 
     def without_number(self, number: SequenceNumber) -> "SequenceSet":
-        return self - SequenceSet.from_numbers([number])
+        return self - SequenceSet({number.epoch: RangeSet((number.counter, number.counter + 1))})
 
     def with_membership(self, number: SequenceNumber, is_member: bool) -> "SequenceSet":
         if (number in self) == is_member:
@@ -73,7 +76,7 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
         return sum(map(len, self.epochs.values()))
 
     def __contains__(self, number: SequenceNumber) -> bool:
-        return number.counter in self.epochs.get(number.epoch, EMPTY_RANGES)
+        return bisect_right(self.epochs.get(number.epoch, EMPTY_RANGES).boundaries, number.counter) % 2 == 1
 
     def __iter__(self) -> Iterator[SequenceNumber]:
         for epoch in sorted(self.epochs):
@@ -87,38 +90,55 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
 
     def __or__(self, other: "SequenceSet") -> "SequenceSet":
         if len(self.epochs) < len(other.epochs):
-            return other | self
-        merged = other._combine_differing(self, operator.or_)
-        return SequenceSet(self.epochs | merged) if merged else self
+            self, other = other, self
+        own = self.epochs
+        if not other.epochs or own == other.epochs:
+            return self
+        merged = {}
+        for epoch, counters in other.epochs.items():
+            if (known := own.get(epoch)) is None:
+                merged[epoch] = counters
+            elif known.boundaries != counters.boundaries and (union := known | counters) is not known:
+                merged[epoch] = union
+        return SequenceSet(own | merged) if merged else self
 
     def __and__(self, other: "SequenceSet") -> "SequenceSet":
-        return other & self if len(other.epochs) < len(self.epochs) else self - (self - other)
-
-    def __sub__(self, other: "SequenceSet") -> "SequenceSet":
-        if not (self.epochs and other.epochs):
+        if len(other.epochs) < len(self.epochs):
+            self, other = other, self
+        others = other.epochs
+        if not self.epochs or self.epochs == others:
             return self
-        if len(self.epochs) <= 2 * len(other.epochs):
-            remainders = self._combine_differing(other, operator.sub)
-            return SequenceSet({epoch: counters for epoch, counters in remainders.items() if counters})
-        epochs = self.epochs.copy()
-        for epoch in self.epochs.keys() & other.epochs.keys():
-            epochs[epoch] -= other.epochs[epoch]
-            if not epochs[epoch].boundaries:
-                del epochs[epoch]
+        epochs = {}
+        for epoch, counters in self.epochs.items():
+            if (kept := others.get(epoch)) is not None and (
+                kept.boundaries == counters.boundaries or (kept := kept & counters).boundaries
+            ):
+                epochs[epoch] = kept
         return SequenceSet(epochs)
 
-    def _combine_differing(
-        self, other: "SequenceSet", combine: Callable[[RangeSet, RangeSet], RangeSet]
-    ) -> dict[int, RangeSet]:
-        """Apply `combine` to each epoch of this set in which `other` has different counters."""
-        if self.epochs == other.epochs:
-            return {}
-        get_counters = other.epochs.get
-        return {
-            epoch: combine(counters, get_counters(epoch, EMPTY_RANGES))
-            for epoch, counters in self.epochs.items()
-            if counters != get_counters(epoch)
-        }
+    def __sub__(self, other: "SequenceSet") -> "SequenceSet":
+        own, others = self.epochs, other.epochs
+        if not (own and others):
+            return self
+        if own == others:
+            return EMPTY_SEQUENCES
+        if len(own) > 2 * len(others):
+            epochs = own.copy()
+            for epoch in own.keys() & others.keys():
+                epochs[epoch] -= others[epoch]
+                if not epochs[epoch].boundaries:
+                    del epochs[epoch]
+            return SequenceSet(epochs)
+        epochs = {}
+        for epoch, counters in own.items():
+            if (removed := others.get(epoch)) is None or (
+                removed.boundaries != counters.boundaries and (counters := counters - removed).boundaries
+            ):
+                epochs[epoch] = counters
+        return SequenceSet(epochs)
+
+    def __xor__(self, other: "SequenceSet") -> "SequenceSet":
+        return (self - other) | (other - self)
 
 
 EMPTY_SEQUENCES = SequenceSet()

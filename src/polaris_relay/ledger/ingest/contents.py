@@ -291,7 +291,7 @@ class ContentsIndex:
 
     def list_complete_sequences(self, key: ObjectKey) -> list[SequenceNumber]:
         """Return the manifests that make up `key`, or none while it lacks a file or is contested."""
-        sequences = self._context.catalog.list_sequences(key)
+        sequences = self._manifests.list_sequences(key)
         if all(map(self.has_single_complete_manifest, sequences)):
             return sequences
         if any(sequence in self.incomplete for sequence in sequences):
@@ -302,7 +302,7 @@ class ContentsIndex:
     def examine_object(self, key: ObjectKey) -> None:
         """Call this when `key` has a new manifest or its batch."""
         contents, sets = self.get_contents(key), self._context.sets
-        sequences = self._context.catalog.list_sequences(key)
+        sequences = self._manifests.list_sequences(key)
         needs_manifest_merge = len(sequences) > 1 or bool(contents.absent_names) or not contents.is_sealed
         needs_manifest_merge |= is_rival_id(key.object_id)
         provenance = contents.provenance if key.kind is ObjectKind.IMAGE else None

@@ -16,7 +16,6 @@ from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
-from polaris_relay.ledger.ingest.timers import Timers
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
 from polaris_relay.model.manifest import scale_retry_interval
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -27,6 +26,7 @@ from polaris_relay.protocol.ingest_messages import (
     UploadQuery,
     UploadReport,
 )
+from polaris_relay.protocol.timers import Timers
 
 MAX_OPEN_OBJECTS = 1024
 _MAX_SUBMISSIONS_PER_OBJECT = 16

@@ -18,9 +18,9 @@ from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 
-from polaris_relay.ledger.ingest.timers import Timers
 from polaris_relay.model.errors import StorageFullError
 from polaris_relay.model.identifiers import ObjectKey
+from polaris_relay.protocol.timers import Timers
 
 REQUEST_TIMEOUT_S = 5.0
 """A request leaves the queue if its client does not repeat it, and a grant ends if it is unused."""

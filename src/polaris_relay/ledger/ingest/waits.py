@@ -15,7 +15,6 @@ from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
 from polaris_relay.ledger.ingest.open_objects import OpenObjects
 from polaris_relay.ledger.ingest.readiness import Readiness
 from polaris_relay.ledger.ingest.submission import Submission
-from polaris_relay.ledger.ingest.timers import Timers
 from polaris_relay.ledger.ingest.upload_plans import UploadPlanner
 from polaris_relay.ledger.milestones import Milestones
 from polaris_relay.model.api import Milestone
@@ -23,6 +22,7 @@ from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.submissions import FileDigest, Wait, WaitRequest, WaitState, WaitUpdate
+from polaris_relay.protocol.timers import Timers
 
 _SESSION_GRACE_S = 15.0
 """A session ends this long after the timeout of its last request."""

@@ -235,7 +235,7 @@ class PinResolver:
         keys = {entry.reference.object_key for entry in manifest.batch_entries if entry.reference}
         keys |= {entry.file.object_key for entry in manifest.batch_entries} - {manifest.object_key}
         inputs = SequenceSet.from_numbers(
-            sequence for key in keys for sequence in self._context.catalog.list_sequences(key)
+            sequence for key in keys for sequence in self._manifests.list_sequences(key)
         )
         # The standby site takes back the files that it has evicted only if the primary site cannot publish.
         if self._context.config.get_site(SiteRole.PRIMARY) in self._inventories.reachable_sites:

@@ -8,6 +8,16 @@ from typing import Generic, TypeVar
 
 T = TypeVar("T", bound=Hashable)
 
+_ROUNDING_MARGIN = 1e-6
+
+
+def get_next_period_time(now: float, interval_s: float) -> float:
+    """Return the first multiple of `interval_s` after `now`.
+
+    Periodic work that is scheduled with it shares a wake-up, and its messages share a frame.
+    """
+    return (math.floor(now / interval_s + _ROUNDING_MARGIN) + 1) * interval_s
+
 
 class Timers(Generic[T]):
     """An item has at most one due time."""
@@ -16,6 +26,15 @@ class Timers(Generic[T]):
         self._due_times: dict[T, float] = {}
         self._heap: list[tuple[float, int, T]] = []
         self._numbers = itertools.count()
+
+    def __len__(self) -> int:
+        return len(self._due_times)
+
+    @property
+    def next_due_time(self) -> float:
+        while self._heap and self._due_times.get(self._heap[0][2]) != self._heap[0][0]:
+            heapq.heappop(self._heap)
+        return self._heap[0][0] if self._heap else math.inf
 
     def schedule_item(self, item: T, due_time: float) -> None:
         """An earlier due time of `item` stays."""
