@@ -8,7 +8,7 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from polaris_relay.model.errors import InvalidInputError, RetryableError
+from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.plugin import Detections
 
 
@@ -50,6 +50,8 @@ def detect_changes(science, reference, parameters):
             raise ZeroDivisionError("bad flat field")
         case "import":
             raise ModuleNotFoundError("No module named 'optional_deblender'")
+        case "config":
+            raise ConfigError("no gain for this detector")
         case "retry":
             raise RetryableError("the catalog server is down")
         case "overwrite":

@@ -152,7 +152,7 @@ async def test_process_that_the_import_starts_serves_later_jobs(tmp_path, pairs)
 
 @pytest.mark.parametrize(
     ("fault", "expected_reason"),
-    [("stop", "no result within timeout_s"), ("retry", "catalog server is down")],
+    [("stop", "no result within timeout_s"), ("retry", "catalog server is down"), ("config", "no gain for")],
 )
 async def test_plugin_that_never_succeeds_ends_in_a_named_failure(tmp_path, pairs, fault, expected_reason):
     parameters = {"log_path": str(tmp_path / "calls"), "fault": fault, "fault_count": 999}
@@ -163,12 +163,12 @@ async def test_plugin_that_never_succeeds_ends_in_a_named_failure(tmp_path, pair
     assert result.status is DetectorStatus.FAILED and expected_reason in result.reason
 
 
-@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K437: an ImportError has no attempt limit")
 async def test_import_error_on_one_detector_ends_in_a_named_failure(tmp_path, pairs):
     parameters = {"log_path": str(tmp_path / "calls"), "fault": "import", "fault_count": 999}
     async with start_pool(1, {"logging": parameters}) as pool:
         result = await run_pair(pool, pairs[0], "logging")
     assert result.status is DetectorStatus.FAILED and "optional_deblender" in result.reason
+    assert result.list_problems()[0].is_crash, "only a crash waits for the other site's result"
 
 
 async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path, pairs):
@@ -366,12 +366,7 @@ def install_module(directory, monkeypatch, source):
 
 
 @pytest.mark.parametrize(
-    "source",
-    [
-        "import os; os.kill(os.getpid(), 9)",
-        "raise SystemExit",
-        "def detect_changes(*_): import absent_module",
-    ],
+    "source", ["import os; os.kill(os.getpid(), 9)", "raise SystemExit", "import absent_module"]
 )
 async def test_import_that_fails_in_any_way_fails_no_detector(tmp_path, monkeypatch, pairs, source):
     install_module(tmp_path / "custom", monkeypatch, source)

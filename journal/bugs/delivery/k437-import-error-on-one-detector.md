@@ -1,13 +1,18 @@
-# K437 (open): An `ImportError` on one detector withholds the whole batch
+# K437: An `ImportError` on one detector withheld the whole batch
 
 **Found by.** An independent tester.
 
-**Symptom.** A plug-in imports an absent module in a branch that one detector takes. Both sites retry without limit, and the image gets no batch
-until the module is installed.
+**Symptom.** A plug-in imports an absent module in a branch that one detector takes. Both sites retried without limit, and the image got no batch
+until the module was installed. A `ConfigError` from the plug-in's function had the same effect.
 
-**Cause.** Since K50, every `ImportError` is a fault of the relay, so that a broken installation commits no failed detectors.
+**Cause.** Since K50, every `ImportError` was a fault of the relay, so that a broken installation committed no failed detectors.
 
-**Why it is open.** An attempt limit would bring K50 back for a plug-in that imports inside its function on every detector. A fix must
-distinguish the two, for example by whether other detectors of the image succeed.
+**Fix.** One rule: whatever the plug-in's function raises, except `InvalidInputError`, is an attempt, and the third fails the detector by name.
+`polaris reprocess` repairs it. Only the import of the module and `validate_parameters`, which see no file, are faults of the relay.
 
-**Test.** `tests/pipeline/test_pool.py::test_import_error_on_one_detector_ends_in_a_named_failure` is a strict xfail.
+**Wrong guess.** The fix was thought to need a comparison with the image's other detectors, or else K50 would return. It does not:
+`publication/result_choice.py` has since made a result with crashes wait for the other site's, and prefers the one with fewer.
+
+**Cost.** If both sites lack a module that the function always imports, or the other site is unreachable, batches commit with failed detectors instead of waiting.
+
+**Test.** `tests/pipeline/test_pool.py`: `test_import_error_on_one_detector_ends_in_a_named_failure`, `test_plugin_that_never_succeeds_ends_in_a_named_failure`.

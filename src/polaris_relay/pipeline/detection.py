@@ -149,7 +149,7 @@ def _process_extension(
         detections = _call_pipeline(pipeline, science, reference, parameters)
     except PrivateCopyError:
         raise
-    except RetryableError as error:
+    except (RetryableError, ConfigError) as error:
         # As a fault of the relay, it would be retried without a limit and delay the whole batch.
         raise RuntimeError(error) from error
     valid = validate_detections(detections, _get_declaration(pipeline))
@@ -179,7 +179,7 @@ def _isolate_exceptions(process: Callable[[], _ExtensionResult]) -> _ExtensionRe
     for attempt in range(1, _MAX_EXTENSION_ATTEMPTS + 1):
         try:
             return process()
-        except (InvalidInputError, RetryableError, ConfigError, ImportError, MemoryError):
+        except (InvalidInputError, RetryableError, MemoryError):
             raise
         except Exception as error:
             reason = f"attempt {attempt} of {_MAX_EXTENSION_ATTEMPTS} failed: {type(error).__name__}: {error}"

@@ -65,10 +65,8 @@ def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> 
         return Reply(corrupt_file=error.file)
     except InvalidInputError as error:
         return _describe_failure(FailureKind.INVALID_INPUT, str(error))
-    except (RetryableError, ConfigError) as error:
+    except RetryableError as error:
         return _describe_failure(FailureKind.UNAVAILABLE, str(error))
-    except ImportError as error:
-        return _describe_failure(FailureKind.UNAVAILABLE, f"the pipeline cannot import a module: {error!r}")
     except Exception as error:
         image_id = job.task.science.object_key.object_id
         logger.exception("pipeline job failed: file=%s", job.task.science, extra={"image_id": image_id})
