@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 from scipy import ndimage
 
-from polaris_relay.pipeline.jobs import FailureKind
 from polaris_subtraction.stars import find_star_candidates
 from tests.pipeline.frames import (
     SIDE,
@@ -143,9 +142,7 @@ def test_parameters_set_the_threshold_and_a_misspelled_one_is_named(tmp_path):
     paths = write_pair(tmp_path, observe_sources([TRANSIENT], 1), observe_sources([], 2))
     assert len(get_detections(process_files(*paths, parameters={"threshold_sigma": 10}))) == 1
     assert len(get_detections(process_files(*paths, parameters={"threshold_sigma": 100}))) == 0
-    reply = process_files(*paths, parameters={"treshold": 5})
-    assert reply.failure is FailureKind.UNAVAILABLE
-    assert "treshold" in reply.reason
+    assert "treshold" in process_files(*paths, parameters={"treshold": 5}).reason
 
 
 def test_star_candidates_from_a_sample_of_a_large_image_are_on_stars():

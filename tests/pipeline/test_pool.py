@@ -382,6 +382,12 @@ async def test_import_does_not_count_toward_the_timeout_of_a_run(tmp_path, monke
         assert (await run_pair(pool, pairs[0], "custom")).alert_count > 0
 
 
+async def test_wrong_parameter_fails_no_detector(pairs):
+    async with start_pool(1, {"builtin-1": {"treshold_sigma": 9}}) as pool:
+        with pytest.raises(RetryableError, match="treshold_sigma"):
+            await run_pair(pool, pairs[0])
+
+
 async def test_wrong_parameter_and_table_are_named_before_any_job():
     async with start_pool(
         0, {"builtin-1": {"treshold_sigma": 9}, "builtin_1": {"threshold_sigma": 9}}
