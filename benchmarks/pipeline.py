@@ -21,11 +21,10 @@ from blake3 import blake3
 
 from polaris_relay.model.batch import DETECTION_FIELDS, DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.model.manifest import BUILTIN_PIPELINE_ID, DetectorTask, Exposure
 from polaris_relay.pipeline.cutout_format import CUTOUT_SIDE_PIXELS
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition
 from polaris_relay.pipeline.pool import WorkerPool
-from polaris_relay.pipeline.registry import BUILTIN_PIPELINE_ID
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 

@@ -7,19 +7,14 @@ import math
 
 import numpy as np
 import pytest
-from astropy.coordinates import SkyCoord
 from astropy.io import fits
-from astropy.wcs import WCS
-from msgspec.structs import replace
 from scipy import ndimage
 
 from polaris_relay.gateway_api.stream import list_footprints
 from polaris_relay.model.alert_values import list_alerts
-from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
-from polaris_relay.search.gaps import list_gaps
+from polaris_relay.model.batch import Batch
 from tests.pipeline.frames import process_files, write_pair
 from tests.pipeline.moffat_frames import GAIN, SIDE, SKY_ELECTRONS, add_noise, draw_stars, render_sources
-from tests.publication.samples import create_manifest
 
 ZERO_POINT = 27.0
 ARCSECONDS_PER_PIXEL = 0.5
@@ -145,19 +140,6 @@ def test_reference_distance_is_that_of_the_host(tmp_path, transparency):
     cards = {"MAGZP": ZERO_POINT + 2.5 * math.log10(transparency)}
     alert = find_alert(process_pair(tmp_path, science, observe_sources(rng, stars, 25), cards), change)
     assert alert.reference_distance == pytest.approx(3 * ARCSECONDS_PER_PIXEL, abs=0.5)
-
-
-@parametrize_trigger("offset_widths", 1, 4, "K464: a search at a distant skipped detector has no warning")
-def test_gap_of_a_skipped_detector_contains_its_position(tmp_path, offset_widths):
-    """No manifest or result carries the WCS of a skipped file. A fix that adds it must supply it here."""
-    rng = np.random.default_rng(0)
-    stars = draw_field(rng)
-    (result,) = process_pair(tmp_path, observe_sources(rng, stars), observe_sources(rng, stars, 4)).results
-    results = replace(result, detector="D0"), DetectorResult("D1", DetectorStatus.NO_REFERENCE)
-    (gap,) = list_gaps(create_manifest(detector_count=2), Batch(image_id="image", results=results))
-    ra, dec, radius = gap.compute_circle()
-    position = WCS(fits.Header(HEADER)).pixel_to_world((0.5 + offset_widths) * SIDE, SIDE / 2)
-    assert position.separation(SkyCoord(ra, dec, unit="deg")).deg < radius
 
 
 @pytest.mark.parametrize("separation", [30, 7])

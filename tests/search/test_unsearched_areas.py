@@ -28,17 +28,17 @@ def process_frame(directory, offset=0, dead_region=np.s_[:0], value=np.nan):
     return process_files(*paths).result, WCS(header)
 
 
-def list_search_warnings(directory, result, wcs, positions):
+def list_search_warnings(directory, results, wcs, positions):
     with contextlib.closing(FileBatchStore(directory)) as store:
-        batch = Batch(image_id="image", results=(result,))
+        batch = Batch(image_id="image", results=results)
         store.put_batch(create_committed_batch(batch, SequenceNumber(1, 0), 0))
         store.commit()
         scanner, warnings = AlertScanner(directory, AlertIndex(directory)), []
         for ra, dec in wcs.all_pix2world(positions, 0):
             query = parse_alert_query({"filter": f"cone({ra}, {dec}, 0.0002)", "format": "json"})
-            results = ResultSet(None, False, set())
-            list(scanner.find_alerts(query, None, None, store.durable, results))
-            warnings.append(results.warnings)
+            found = ResultSet(None, False, set())
+            list(scanner.find_alerts(query, None, None, store.durable, found))
+            warnings.append(found.warnings)
         return warnings
 
 
@@ -56,7 +56,7 @@ def list_search_warnings(directory, result, wcs, positions):
 )
 def test_search_warns_only_in_an_unsearched_area(tmp_path, options, unsearched_positions):
     result, wcs = process_frame(tmp_path, **options)
-    *warnings, elsewhere = list_search_warnings(tmp_path, result, wcs, [*unsearched_positions, (235, 200)])
+    *warnings, elsewhere = list_search_warnings(tmp_path, (result,), wcs, [*unsearched_positions, (235, 200)])
     expected = "alerts may be absent, because a part of a detector was not searched, in 1 image: image"
     assert warnings == [[f"{expected} (detector science)"]] * len(unsearched_positions)
     assert elsewhere == []
@@ -64,5 +64,5 @@ def test_search_warns_only_in_an_unsearched_area(tmp_path, options, unsearched_p
 
 def test_small_offset_and_bad_column_cause_no_warning(tmp_path):
     result, wcs = process_frame(tmp_path, offset=2, dead_region=np.s_[:, 101:103])
-    assert list_search_warnings(tmp_path, result, wcs, [(4, 4), (106, 100)]) == [[], []]
+    assert list_search_warnings(tmp_path, (result,), wcs, [(4, 4), (106, 100)]) == [[], []]
     assert result.footprints[0].unsearched_areas == ()

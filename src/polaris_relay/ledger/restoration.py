@@ -12,6 +12,8 @@ import logging
 import math
 from typing import NamedTuple
 
+from blake3 import blake3
+
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -125,8 +127,13 @@ class BatchRestorer:
                 self._assemble_if_complete(restoration, now)
 
     def _assemble_if_complete(self, restoration: _Restoration, now: float) -> None:
-        if not restoration.results.missing_tasks:
-            data = encode_batch(restoration.manifest, restoration.results.by_task)
+        if (results := restoration.results).missing_tasks:
+            return
+        data = encode_batch(restoration.manifest, results.by_task)
+        # A batch of release 0.6.0 or earlier has no footprints of skipped detectors.
+        if blake3(data).hexdigest() != restoration.header.summary.digest:
+            results.expect_tasks(restoration.manifest.list_footprint_tasks())
+        if not results.missing_tasks:
             self._restore_batch(restoration, data, now)
 
     def _restore_batch(self, restoration: _Restoration, data: bytes, now: float) -> None:

@@ -12,6 +12,7 @@ from polaris_relay.model.partner import Partner
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
+BUILTIN_PIPELINE_ID = "builtin-1"
 MAX_FILES_PER_OBJECT = 20_000
 _RETRY_S_PER_FILE = 0.003
 
@@ -111,6 +112,11 @@ class DetectorTask(msgspec.Struct, frozen=True, array_like=True, cache_hash=True
         """The image whose batch waits for the result."""
         return self.supplement_key or self.science.object_key
 
+    @property
+    def is_footprint_only(self) -> bool:
+        """Whether the file has no reference, so that the task only reads its sky corners."""
+        return self.reference == self.science
+
 
 def create_task(
     entry: FileEntry, pipeline_id: str | None, exposure: Exposure, supplement_key: ObjectKey | None = None
@@ -189,6 +195,22 @@ class _BaseBatchManifest(_BaseManifest, frozen=True, kw_only=True):
         key = self.object_key if isinstance(self, SupplementaryManifest) else None
         tasks = (create_task(entry, self.pipeline_id, self.exposure, key) for entry in self.batch_entries)
         return [task for task in tasks if task is not None]
+
+    def list_footprint_tasks(self) -> list[DetectorTask]:
+        """Return a task for each skipped detector, with the science file as its own reference.
+
+        A relay of release 0.6.0 subtracts it with the built-in pipeline, and its result has no footprint.
+        """
+        key = self.object_key if isinstance(self, SupplementaryManifest) else None
+        return [
+            DetectorTask(entry.file, entry.file, entry.detector, BUILTIN_PIPELINE_ID, self.exposure, key)
+            for entry in self.batch_entries
+            if entry.detector is not None and entry.reference is None and self.exposure.is_science
+        ]
+
+    def list_required_tasks(self) -> list[DetectorTask]:
+        """Return the tasks for whose results the batch waits."""
+        return self.list_tasks() + self.list_footprint_tasks()
 
 
 class ImageManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="image"):

@@ -270,12 +270,17 @@ def open_file_pair(
 
 
 def read_stated_footprints(
-    task: DetectorTask, science_path: Path, reference_path: Path, keywords: KeywordMap
+    task: DetectorTask,
+    science_path: Path,
+    reference_path: Path,
+    keywords: KeywordMap,
+    science_copy_path: str | None,
 ) -> tuple[Footprint, ...]:
-    """Return the corners of a failed detector from the first of its two files that states any."""
-    for key, path in (task.science, science_path), (task.reference, reference_path):
+    """Return the corners of a failed or skipped detector from the first of its files that states any."""
+    sources = [(task.science, science_path, science_copy_path), (task.reference, reference_path, None)]
+    for key, path, copy_path in sources[: 1 if task.is_footprint_only else 2]:
         with suppress(InvalidInputError), ExitStack() as stack:
-            file = _open_verified(key, path, keywords, stack)
+            file = _open_verified(key, path, keywords, stack, copy_path)
             hdus = file.science_hdus
             corners = [find_stated_corners((file, hdu)) for hdu in hdus]
             if any(corners):

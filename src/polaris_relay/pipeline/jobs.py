@@ -46,7 +46,7 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     is_comparison: bool = False
     """Compares the pixels of the two files, and runs no pipeline."""
     is_footprint_only: bool = False
-    """The detector has failed, so the reply has only `footprints`."""
+    """The detector has failed or has no reference, so the reply has only `footprints`."""
 
     @property
     def runs_pipeline(self) -> bool:

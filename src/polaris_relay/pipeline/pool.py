@@ -153,10 +153,12 @@ class WorkerPool:
             self._parameters.get(task.pipeline_id, {}),
             keywords=self._get_keywords(task.exposure.instrument),
             science_copy_path=str(science_copy_path) if science_copy_path else None,
+            is_footprint_only=task.is_footprint_only,
         )
         reply = await self._submit_job(job, order)
+        status = DetectorStatus.NO_REFERENCE if task.is_footprint_only else DetectorStatus.FAILED
         return reply.result or DetectorResult(
-            task.detector, DetectorStatus.FAILED, reply.reason, footprints=reply.footprints
+            task.detector, status, reply.reason, footprints=reply.footprints
         )
 
     async def compute_cutouts(

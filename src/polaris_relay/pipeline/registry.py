@@ -9,7 +9,6 @@ if TYPE_CHECKING:
     from polaris_relay.plugin.interface import Pipeline
 
 ENTRY_POINT_GROUP = "polaris_relay.pipelines"
-BUILTIN_PIPELINE_ID = "builtin-1"
 
 
 def list_pipeline_ids() -> list[str]:

@@ -48,7 +48,8 @@ def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> 
         paths = Path(job.science_path), Path(job.reference_path)
         if job.is_footprint_only:
             with np.errstate(all="ignore"):
-                return Reply(footprints=read_stated_footprints(job.task, *paths, job.keywords))
+                footprints = read_stated_footprints(job.task, *paths, job.keywords, job.science_copy_path)
+            return Reply(footprints=footprints)
         with (
             open_file_pair(job.task, *paths, job.keywords, job.science_copy_path) as files,
             np.errstate(all="ignore"),

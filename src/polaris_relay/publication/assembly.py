@@ -95,6 +95,28 @@ def _select_extensions(result: DetectorResult, names: tuple[str, ...]) -> Detect
     )
 
 
+def _list_skipped_results(
+    manifest: BatchManifest, results_by_task: Mapping[DetectorTask, DetectorResult], has_tasks: bool
+) -> list[DetectorResult]:
+    """An image without a reference has results only if a file states its position on the sky."""
+    tasks = filter(results_by_task.__contains__, manifest.list_footprint_tasks())
+    footprints = {task.detector: results_by_task[task].footprints for task in tasks}
+    if manifest.reference_id is None and not any(footprints.values()):
+        return []
+    shared_reason = _get_empty_reason(manifest, has_tasks) if manifest.reference_id is None else None
+    shared_reason = shared_reason or (None if has_tasks else manifest.reference_problem)
+    return [
+        DetectorResult(
+            entry.detector,
+            DetectorStatus.NO_REFERENCE,
+            shared_reason or f"no file of reference {manifest.reference_id} pairs with {entry.file.name}",
+            footprints=footprints.get(entry.detector, ()),
+        )
+        for entry in manifest.batch_entries
+        if entry.detector is not None and entry.reference is None
+    ]
+
+
 def encode_batch(manifest: BatchManifest, results_by_task: Mapping[DetectorTask, DetectorResult]) -> bytes:
     """Return the data of the batch. Its limits are lowered until it fits in one message with `manifest`."""
     max_data_bytes = MAX_VALUE_BYTES - len(msgspec.msgpack.encode(manifest))
@@ -108,7 +130,7 @@ def encode_batch(manifest: BatchManifest, results_by_task: Mapping[DetectorTask,
 def assemble_batch(
     manifest: BatchManifest, results_by_task: Mapping[DetectorTask, DetectorResult], limit_percent: int = 100
 ) -> Batch:
-    """Return the batch of `manifest`. `results_by_task` must hold a result for each of its tasks.
+    """Return the batch of `manifest`. `results_by_task` must hold a result for each of `list_tasks`.
 
     `limit_percent` scales MAX_ALERTS_PER_BATCH and MAX_BATCH_BYTES.
     """
@@ -131,11 +153,7 @@ def assemble_batch(
     for detector in absent_detectors if is_resubmission else ():
         reason = f"the image was resubmitted without this detector of reference {manifest.reference_id}"
         results.append(DetectorResult(detector, DetectorStatus.MISSING, reason))
-    for entry in manifest.batch_entries:
-        if manifest.reference_id is not None and entry.detector is not None and entry.reference is None:
-            reason = f"no file of reference {manifest.reference_id} pairs with {entry.file.name}"
-            reason = reason if tasks else manifest.reference_problem or reason
-            results.append(DetectorResult(entry.detector, DetectorStatus.NO_REFERENCE, reason))
+    results += _list_skipped_results(manifest, results_by_task, bool(tasks))
     return Batch(
         image_id=manifest.object_id,
         results=tuple(sorted(results, key=lambda result: result.detector)),
@@ -166,7 +184,8 @@ class ImageResults:
     def differs_from(self, batch: Batch) -> bool:
         """Return whether any result collected so far differs from that detector's result in `batch`."""
         committed = {result.detector: result for result in batch.results}
-        pairs = ((committed.get(result.detector, result), result) for result in self.by_task.values())
+        results = (result for task, result in self.by_task.items() if not task.is_footprint_only)
+        pairs = ((committed.get(result.detector, result), result) for result in results)
         # The assembly appends problems of its own.
         return any(
             replace(other, problems=other.problems[: len(own.problems)]) != own for other, own in pairs

@@ -185,11 +185,11 @@ class Publisher:
             if self._batches.find_header(image_id):
                 return
             image.results = self._early_results.take_results(image_id) or ImageResults(now)
-            image.results.expect_tasks(resolved.list_tasks())
+            image.results.expect_tasks(resolved.list_required_tasks())
             image.resolution_time, self._images[image_id] = now, image
         elif self._images[image_id] is image and resolved != previous:
             image.request_time, image.is_offered = -math.inf, False
-            image.results.expect_tasks(resolved.list_tasks())
+            image.results.expect_tasks(resolved.list_required_tasks())
             self._voter.offer_result(resolved, None, now)
         self._images[image_id].readout_monotonic = readout_monotonic
         self._voter.open_image(resolved, readout_monotonic, now)
