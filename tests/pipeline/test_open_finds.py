@@ -96,7 +96,7 @@ def test_constant_stars_under_cloud_give_no_unflagged_alert(tmp_path, cloud_rms)
 
 
 @pytest.mark.parametrize("is_dithered", [False, True])
-@parametrize_trigger("is_coarse", False, True, "K461: padding is not masked after quantization and funpack")
+@pytest.mark.parametrize("is_coarse", [False, True])
 def test_stars_behind_funpacked_padding_give_no_unflagged_alert(tmp_path, is_coarse, is_dithered):
     def quantize_pixels(pixels):
         fits.CompImageHDU(

@@ -2,9 +2,9 @@
 
 **Found by.** An independent tester, at commit 7b200091, with a separate generator: 384 by 384 pixels of 0.5 arcseconds, Moffat stars
 (beta 3.5, FWHM 3.2), a sky of 400 electrons, gain 2, and a reference of 4 times the depth. Every case had a passing control without the trigger.
-The same review found K450 and K451, which are fixed. The numbers are the tester's. The causes come from reading the code; fixes have confirmed only those of K462 and K463.
+The same review found K450 and K451, which are fixed. The numbers are the tester's. The causes come from reading the code; fixes have confirmed those of K461 to K464.
 
-**State.** K462 and K463 are fixed, and the others are open. `tests/pipeline/test_open_finds.py` has the strict expected failures, each with its control.
+**State.** K461 to K464 are fixed here. K460 and K465 to K468 have entries of their own. `tests/pipeline/test_open_finds.py` has most tests, each with its control.
 K460 to K467 are wrong results without a flag or warning. K468 and the last section are weaknesses.
 
 ## K460: Patchy cloud gives unflagged alerts on constant stars
@@ -22,6 +22,16 @@ K460 to K467 are wrong results without a flag or warning. K468 and the last sect
 - **Effect.** Each star behind the padding is an unflagged alert: 16 to 28 in 5 of 6 frames.
 - **0.6.0.** It fails on the undithered variant too. The dithered variant is a **regression**: 66 false alerts against 0.
 - **Likely cause.** `lossy_pixels.py` and `masks.py` know a quantization step above the noise only from the tile table, which funpack removes.
+- **Fix, undithered.** The image looks like a sky of few counts, whose usual value is never masked. If each row has its own step, it was quantized, and every alert is flagged,
+  as with the tile table. Otherwise, blocks of that value which chance cannot explain are flagged. That also covers padding on a true sky of 0.4 counts, which had the same fault.
+- **Fix, dithered.** The padding is not quiet: at q=0.25 its deviation is 75% of the sky's. But it is uniform, so windows of 16 by 16 pixels within 3.4 sigma and with
+  a kurtosis under 2.1 count as dither. They are masked if far from the sky, and otherwise flagged with a margin of one window. Each alert's own 11 by 11 pixels get the same test.
+- **Result.** With the tester's generator, strips of five kinds (0, -99.7 or the sky's level; science or reference) give no unflagged false alert at dithered q=1, 0.5, 0.25 and 0.1
+  (5 frames each) or undithered q=1, 0.5 and 0.25 (3 frames each). Seven of the undithered frames at q=0.25 fail by name instead.
+- **Failed attempts.** Windows of 8 by 8, 12 by 12 and 4 by 64 on a fixed grid missed most discs of radius 9 at q=0.25 (12 false alerts in 3 frames). Without the margin, stars on the edge of a strip left 1 to 7.
+  At q=0.1 the sky is itself uniform, and the first version masked all of it, because the stars passed for a distant sky. Eight more windows around each alert gained nothing.
+- **Limit.** A patch under 31 by 31 pixels flags only alerts that lie well inside it. With discs of radius 9 over the five brightest stars and dithered q of 0.25 to 1, 5 frames keep 1 or 2
+  unflagged false alerts, and up to one change has a wrong flux. 0.6.0 has 16 in 3 frames. The test around an alert reads the pixels after the pipeline, so a plug-in that overwrites them loses it.
 
 ## K462: The reference magnitude of a saturated star is too faint
 
@@ -45,7 +55,11 @@ K460 to K467 are wrong results without a flag or warning. K468 and the last sect
 - **Effect.** A cone search there is complete and empty. An adjacent detector gives the warning.
 - **0.6.0.** Not compared.
 - **Likely cause.** Such a detector gets no corners from its WCS, and `search/gaps.Gap.compute_circle` assumes that it is adjacent to the others.
-- **Test.** It checks the gap's circle, not a search on a cluster. Its inputs lack the skipped file's WCS, because no manifest or result has a field for it.
+- **Fix.** Each skipped detector gets a task whose reference is the science file itself, and a worker reads only its corners. The batch takes nothing but `footprints` from that result.
+  A relay of 0.6.0 therefore needs no new message: it subtracts the file from itself, and its result has no footprint. Restoration first assembles without these results, so stored batches keep their digests.
+- **Not chosen.** Corners in the manifest would need a WCS library in every camera, and would trust it for the batch's bytes.
+- **Cost.** The batch of an image without a reference waits for its files, and lists each detector as `no_reference` if any has a WCS.
+- **Test.** `tests/search/test_skipped_detectors.py`, with a worker pool, the assembly and a search. It includes the converse: an image without any reference warned searches everywhere.
 
 ## K465: A change beside another change is too bright
 
@@ -83,8 +97,10 @@ Fixed. `k465-blends-and-asymmetric-profiles.md` describes this fix and that of K
 
 ## Finds without an ID or a test
 
-- The real JWST pair (NIRCam F200W stamps of programs 2561 and 1324) gives 9 alerts, 6 of them unflagged, all of low reliability. 0.6.0 gives 5. The cause is unknown.
-- One image without any reference adds a warning to searches anywhere on the sky, although its WCS is valid. This is the converse of K464, with the same cause.
+- The real JWST pair (NIRCam F200W stamps of programs 2561 and 1324) gives 9 alerts, 6 of them unflagged, all of low reliability. 0.6.0 gives 5. The result is no worse, by a plain smoothed difference of the two files.
+  Four alerts are common to both. Two new ones are point sources on galaxies that faded by 14 and 7 sigma, at (234, 646) and (733, 256), and one is a diffuse patch of 4 sigma at (251, 452).
+  0.6.0 reports these three only with the roles exchanged. One, at (69, 894), is a diffraction spike, and is flagged. The last, at (145, 892), is noise with a reliability of 0.006, whereas the noise
+  that only 0.6.0 reports, at (169, 516), has 0.5.
 - `docs/benchmarks.md` sets the purity of *unflagged* alerts beside that of *all* alerts of 0.6.0 and sep, which favors this version.
   On 1,000 fields from other seeds, purity is 99.51% (unflagged) against 97.38% (all) in a nebula, 99.26% against 98.57% in varying seeing,
   and 99.83% against 99.70% at low counts.

@@ -1,7 +1,7 @@
 """Where lossy compression has left it unknown whether pixels are sky. Alerts there get LOSSY_PIXELS.
 
 A decompressed file does not state its quantization step, so its padding differs from sky only by its noise,
-which is low and uniform. Such pixels are searched, unless they are far from the sky's level.
+which is uniform and lower. Such pixels are searched, unless they are far from the sky's level.
 See journal/decisions/lossy-input.md.
 """
 
@@ -23,6 +23,13 @@ _QUIET_WINDOWS = ((4, 4, 0.55), (1, 32, 0.55), (32, 1, 0.55), (8, 8, _MAX_DITHER
 
 The default dither of fpack spans 0.25 sigma.
 """
+_MAX_COARSE_SIGMA = 3.4
+"""A step above the noise raises that noise, so no dither spans more than 3.46 sigma."""
+_COARSE_WINDOW = (16, 16, _MAX_COARSE_SIGMA)
+_ALERT_WINDOW_PIXELS = 11
+"""Padding that is too small for _COARSE_WINDOW is looked for in this window around each alert."""
+_MAX_COARSE_KURTOSIS = 2.1
+"""Quieter sky stays within those ranges too, so each window must itself be uniform."""
 _MAX_DITHER_KURTOSIS = 2.3
 """That of dither is 1.8. That of quiet sky, as beside a nebula, is 3."""
 _POOL_PIXELS = 64
@@ -52,13 +59,28 @@ def _flag_quiet_windows(pixels: Pixels, height: int, width: int, max_range: floa
             flags[index] = max(max(a, b), max(c, d)) - min(min(a, b), min(c, d)) < max_range
         for column in np.flatnonzero(flags):
             low = high = first[column * width]
-            for offset in range(height * width):
-                value = pixels[top + offset // width, column * width + offset % width]
+            for dy, dx in np.ndindex(height, width):
+                value = pixels[top + dy, column * width + dx]
                 low, high = min(low, value), max(high, value)
                 if np.isnan(value) or not high - low < max_range:
                     flags[column] = False
                     break
     return is_quiet
+
+
+@compile_loop
+def _flag_coarse_dither(
+    pixels: Pixels, corners: NDArray[np.intp], height: int, width: int, max_range: float
+) -> Mask:
+    """Return whether the window at each (top, left) of `corners` has uniform noise within `max_range`."""
+    is_dither = np.zeros(len(corners), np.bool_)
+    for index in range(len(corners)):
+        top, left = corners[index]
+        window = pixels[max(top, 0) : max(top, 0) + height, max(left, 0) : max(left, 0) + width]
+        if window.size == height * width and window.max() - window.min() < max_range:
+            squares = (window - window.astype(np.float64).mean()) ** 2
+            is_dither[index] = (squares**2).mean() < _MAX_COARSE_KURTOSIS * squares.mean() ** 2
+    return is_dither
 
 
 def _sample_rows(pixels: Pixels) -> Pixels:
@@ -105,14 +127,23 @@ def _flag_uniform_windows(pixels: Pixels, height: int, width: int, max_range: fl
     return is_quiet
 
 
-def _flag_dither(pixels: Pixels, noise: float, errors: Pixels | None) -> Mask:
-    """Return the cells whose pixels may have been one value. `errors` are those of a known quantization."""
+def _flag_dither(pixels: Pixels, noise: float, errors: Pixels | None, coarse_margin: int = 0) -> Mask:
+    """Return the cells whose pixels may have been one value. `errors` are those of a known quantization.
+
+    `coarse_margin` adds that many windows around each _COARSE_WINDOW, which cannot follow an edge.
+    """
     cells = _create_cells(pixels.shape)
-    for height, width, max_sigma in _QUIET_WINDOWS:
+    for height, width, max_sigma in _QUIET_WINDOWS + (_COARSE_WINDOW,) * (errors is None):
         is_dither = _flag_quiet_windows(pixels, height, width, max_sigma * noise)
         if not is_dither.any():
             continue
-        if errors is None:
+        if max_sigma == _MAX_COARSE_SIGMA:
+            corners = np.argwhere(is_dither) * (height, width)
+            is_dither[is_dither.copy()] = _flag_coarse_dither(
+                pixels, corners, height, width, max_sigma * noise
+            )
+            is_dither = dilate_mask(is_dither, coarse_margin)
+        elif errors is None:
             # The same limit would select those windows of quiet sky that happen to look uniform.
             is_dither &= _flag_uniform_windows(pixels, height, width, 2 * max_sigma * noise)
         else:
@@ -124,24 +155,29 @@ def _flag_dither(pixels: Pixels, noise: float, errors: Pixels | None) -> Mask:
     return cells
 
 
-def _mask_dither(pixels: Pixels, noise: float, cells: Mask) -> bool:
-    """Mask the dither that is connected to `cells`, if no sky is near its value. Return whether any."""
+def _mask_dither(pixels: Pixels, noise: float, cells: Mask) -> None:
+    """Mask the dither that is connected to `cells`, if no sky is near its value."""
     is_seed = cells.repeat(_CELL_PIXELS, 0).repeat(_CELL_PIXELS, 1)[: len(pixels), : pixels.shape[1]]
     offsets = pixels - np.nanmedian(pixels[is_seed])
-    is_near, sample = np.abs(offsets) < _MAX_DITHER_SIGMA * noise, _sample_rows(offsets)
-    sky = sample[np.abs(sample) >= _MAX_DITHER_SIGMA * noise]
+    # The step differs between tiles. The median distance of uniform values is a quarter of the step.
+    max_offset = max(_MAX_DITHER_SIGMA * noise, 3 * float(np.nanmedian(np.abs(offsets[is_seed]))))
+    is_near, sample = np.abs(offsets) < max_offset, _sample_rows(offsets)
+    sky = sample[np.abs(sample) >= max_offset]
     if sky.size == 0 or abs(sky_offset := np.median(sky)) < _MIN_SKY_DISTANCE_SIGMA * noise:
-        return False
+        return
+    # The coarsest dither makes the sky uniform too. The other pixels are then sources, which share no level.
+    is_coarse = max_offset > _MAX_DITHER_SIGMA * noise
+    if is_coarse and abs(sky_offset) < _MIN_SKY_DISTANCE_SIGMA * np.median(np.abs(sky - sky_offset)):
+        return
     labels, _ = label_components(is_near)
     is_padding = (np.bincount(labels[is_seed & is_near], minlength=labels.max() + 2) > 0)[labels]
     # A bright plateau is a saturated star, unless it lines the border.
     if sky_offset < 0 and is_padding.sum() - is_padding[1:-1, 1:-1].sum() < min(pixels.shape) / 2:
-        return False
+        return
     chunks = _split_chunks(offsets[is_padding], _CHUNK_PIXELS)
     if chunks.size == 0 or not np.median(_measure_kurtosis(chunks)) < _MAX_DITHER_KURTOSIS:
-        return False
+        return
     pixels[is_padding] = np.nan
-    return True
 
 
 def _create_cells(shape: tuple[int, ...]) -> Mask:
@@ -151,8 +187,16 @@ def _create_cells(shape: tuple[int, ...]) -> Mask:
 class LossyRegions:
     """The doubtful pixels of one image, in cells of _CELL_PIXELS a side."""
 
-    def __init__(self, shape: tuple[int, ...], boxes: Iterable[Box] = ()) -> None:
+    def __init__(self, shape: tuple[int, ...]) -> None:
         self._cells = _create_cells(shape)
+        self._decompressed: tuple[Pixels, float, Callable[[], bool]] | None = None
+        """Pixels with an unknown step, their noise and `has_noise`. A pipeline may overwrite the pixels."""
+
+    def add_pixels(self, is_doubtful: Mask) -> None:
+        rows, columns = np.nonzero(is_doubtful)
+        self._cells[rows // _CELL_PIXELS, columns // _CELL_PIXELS] = True
+
+    def add_boxes(self, boxes: Iterable[Box]) -> None:
         for box in boxes:
             top, bottom, left, right = (bound // _CELL_PIXELS for bound in box)
             self._cells[top : bottom + 1, left : right + 1] = True
@@ -168,18 +212,26 @@ class LossyRegions:
         `has_noise` tells noise from the gradients of a simulated image, and is called only if needed.
         """
         noise = _measure_sky_noise(pixels)
+        self._decompressed = (pixels, noise, has_noise) if errors is None else None
         with np.errstate(all="ignore"):
             if noise and (cells := _flag_dither(pixels, noise, errors)).any() and has_noise():
-                if errors is None and _mask_dither(pixels, noise, cells):
-                    cells = _flag_dither(pixels, noise, errors)
+                if errors is None:
+                    _mask_dither(pixels, noise, cells)
+                    cells = _flag_dither(pixels, noise, errors, coarse_margin=1)
                 self._cells |= cells
 
     def flag_positions(self, x: NDArray[np.float64], y: NDArray[np.float64]) -> Mask:
         """Return whether a source at each position overlaps a doubtful pixel."""
+        is_flagged = np.zeros(len(x), np.bool_)
+        if len(x) and self._decompressed:
+            (pixels, noise, has_noise), side = self._decompressed, _ALERT_WINDOW_PIXELS
+            corners = np.column_stack([y, x]).clip(0, pixels.shape).round().astype(np.intp) - side // 2
+            is_flagged = _flag_coarse_dither(pixels, corners, side, side, _MAX_COARSE_SIGMA * noise)
+            is_flagged &= is_flagged.any() and has_noise()
         if not (len(x) and self):
-            return np.zeros(len(x), np.bool_)
+            return is_flagged
         rows, columns = (
             np.clip(values // _CELL_PIXELS, 0, length - 1).astype(np.intp)
             for values, length in zip((y, x), self._cells.shape, strict=True)
         )
-        return np.asarray(dilate_mask(self._cells, _ALERT_RADIUS_CELLS)[rows, columns])
+        return is_flagged | np.asarray(dilate_mask(self._cells, _ALERT_RADIUS_CELLS)[rows, columns])

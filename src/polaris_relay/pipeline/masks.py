@@ -19,6 +19,7 @@ from polaris_relay.pipeline.quantized_padding import (
     RUN_ERROR_FACTOR,
     QuantizedImage,
     describe_masked_boxes,
+    find_improbable_blocks,
 )
 from polaris_relay.plugin.interface import Image, Pixels
 from polaris_relay.plugin.jit import compile_loop
@@ -171,6 +172,15 @@ def _is_low_count_sky(triples: Pixels, errors: Pixels, value: float) -> bool:
     return bool(far_count > max(_MAX_SKY_SHARE * varying_count, np.count_nonzero(is_outlier) / 2))
 
 
+def _has_step_for_each_row(rows: Pixels, value: float) -> bool:
+    """Return whether `rows` were quantized one by one, as by fpack. A count has one size in all rows."""
+    distances = np.abs(rows - np.float32(value))
+    steps = np.where(distances > 0, distances, np.inf).min(axis=1)
+    is_repeated = (distances == steps[:, None]).sum(axis=1) > 1
+    row_counts = np.unique(steps[is_repeated], return_counts=True)[1]
+    return bool(row_counts.sum() - row_counts.max(initial=0) > len(rows) / 2)
+
+
 def _list_longest_runs(pixels: Pixels, errors: Pixels) -> NDArray[np.float64]:
     """Coarsely quantized sky has so many short runs that they would displace those of padding."""
     run_lists = [_list_runs(pixels, errors, _RUN_PIXELS)]
@@ -188,10 +198,13 @@ def _lines_border(border: Pixels, errors: Pixels, low: float, high: float, shape
     return bool(np.count_nonzero((border >= low - errors) & (border <= high + errors)) >= min(shape) / 2)
 
 
-def _mask_padding(pixels: Pixels, errors: Pixels, quantized: QuantizedImage | None) -> bool:
+def _mask_padding(
+    pixels: Pixels, errors: Pixels, quantized: QuantizedImage | None, regions: LossyRegions
+) -> bool:
     """Mask each connected region of one value that contains a run, in an image that otherwise has noise.
 
     `errors` has the shape of `pixels`, or one row that applies to all rows. Return whether a value fit.
+    A region whose value is also that of the sky is added to `regions` instead.
     """
     runs = _list_longest_runs(pixels, DISJOINT_ERROR_FACTOR * errors)
     if runs.size == 0 or (sample := _sample_noise(triples := _sample_triples(pixels))) is None:
@@ -211,6 +224,12 @@ def _mask_padding(pixels: Pixels, errors: Pixels, quantized: QuantizedImage | No
         if low > bright_level and not _lines_border(border, border_errors, low, high, pixels.shape):
             continue
         if _is_low_count_sky(triples, triple_errors, (low + high) / 2):
+            if _has_step_for_each_row(triples[1], low):
+                regions.add_boxes([(0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1)])
+            else:
+                regions.add_pixels(
+                    find_improbable_blocks((pixels >= low - errors) & (pixels <= high + errors))
+                )
             continue
         has_fill_value = True
         if quantized:
@@ -235,12 +254,13 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
     # HCOMPRESS with a scale removes the outliers by which dithered sky differs from padding.
     is_dithered = "SUBTRACTIVE" in (header.get_text("ZQUANTIZ") or "") and not is_smoothed
     quantized = QuantizedImage(pixels, errors, is_dithered) if errors.any() else None
-    has_fill_value = _mask_padding(pixels, errors, quantized)
+    regions = LossyRegions(pixels.shape)
+    has_fill_value = _mask_padding(pixels, errors, quantized, regions)
     masked, searched = (quantized.masked_boxes, quantized.searched_boxes) if quantized else ([], [])
     if is_smoothed:
         searched = [(0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1)]
         masked = searched if has_fill_value and not quantized else masked
-    regions = LossyRegions(pixels.shape, searched)
+    regions.add_boxes(searched)
     # Only floating-point pixels are ever quantized.
     if (header.get_number("ZBITPIX") or header.get_number("BITPIX") or -32) < 0:
         regions.add_dithered_regions(

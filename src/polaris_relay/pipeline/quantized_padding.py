@@ -52,6 +52,10 @@ _PROBE_RADIUS = 128
 _MIN_PROBED_IMAGE_SIZE = _PROBED_RUN_COUNT * (2 * _PROBE_RADIUS) ** 2
 """A larger image is searched for a value only if one of its longest runs has a core nearby."""
 _MAX_NAMED_BOX_COUNT = 8
+_TILE_PIXELS = 32
+_SKY_TILE_PERCENTILE = 75
+_MAX_CHANCE_BLOCK_COUNT = 1e-4
+"""The expected number of blocks in an image without padding."""
 
 
 def _find_blocks(is_in_range: Mask, area: int) -> Mask:
@@ -74,6 +78,18 @@ def _compute_block_area(is_in_range: Mask, is_outlier: Mask) -> int:
     neighbor_count = np.count_nonzero(is_outlier[:, :-2] & is_in_range[:, 2:])
     share = neighbor_count / (np.count_nonzero(is_outlier) + _PRIOR_OUTLIER_COUNT) or _MAX_CHANCE_PROBABILITY
     return max(math.ceil(math.log(_MAX_CHANCE_PROBABILITY, share)), _MIN_BLOCK_AREA)
+
+
+def find_improbable_blocks(is_equal: Mask) -> Mask:
+    """Return the blocks of `is_equal` that a sky of few distinct values does not fill by chance."""
+    height, width = (length // _TILE_PIXELS for length in is_equal.shape)
+    tiles = is_equal[: height * _TILE_PIXELS, : width * _TILE_PIXELS]
+    shares = tiles.reshape(height, _TILE_PIXELS, width, _TILE_PIXELS).mean(axis=(1, 3))
+    if (shares := shares[(shares > 0) & (shares < 1)]).size == 0:
+        return np.zeros_like(is_equal)
+    # Sources lower the share of a tile, so most tiles understate that of the sky.
+    share = float(np.percentile(shares, _SKY_TILE_PERCENTILE))
+    return _find_blocks(is_equal, math.ceil(math.log(_MAX_CHANCE_BLOCK_COUNT / is_equal.size, share)))
 
 
 def _compare_with_range(pixels: Pixels, errors: Pixels, low: float, high: float) -> tuple[Mask, int]:

@@ -17,7 +17,8 @@ def load_compiled_code() -> None:
     rice.decode_tiles(heap, np.array([[8, 0]]), 1, 32, 32, 0, np.empty(1, np.float32))
     padded_noise = np.sin(np.arange(1024, dtype=np.float32) ** 2).reshape(32, 32)
     padded_noise[0] = 0
-    mask_non_sky_pixels(Image(padded_noise, np.inf, Header({}), Path(), 0))
+    doubts = mask_non_sky_pixels(Image(padded_noise, np.inf, Header({}), Path(), 0))
+    doubts.lossy_regions.flag_positions(np.ones(2), np.ones(2))
     label_components(np.isnan(padded_noise))
     load_leap_seconds()
     compile_loops()
