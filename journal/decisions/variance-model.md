@@ -90,4 +90,4 @@ core-seconds an image before this change.
 
 A cold compilation takes 32 core-seconds instead of 21. `snr` is lower for bright alerts, because the profile's error is now in it: ZTF's detection has 13
 instead of 155, since its cutout has no stars. The JWST pair gives 9 alerts instead of 5. With the roles exchanged it gives 8, as before, and these are now the same
-sources. The two beside the border are new in both directions, and it is not known whether they are real.
+sources. The two beside the border are new in both directions, and the entry of K460 to K468 examines each.

@@ -16,6 +16,7 @@ from polaris_relay.plugin.interface import AlertFlag, Detections, Image, Paramet
 from polaris_subtraction.background import subtract_background
 from polaris_subtraction.border import fit_border_sources
 from polaris_subtraction.difference import Difference, subtract_images
+from polaris_subtraction.host_limit import estimate_host_fraction
 from polaris_subtraction.masked_sources import fit_masked_sources
 from polaris_subtraction.matching import Match
 from polaris_subtraction.peaks import find_peaks
@@ -138,7 +139,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     warning = warning or describe_omissions(difference, match, stars, peaks, settings)
     detections = _measure_changes(difference, match, model, science_shapes, changes, at_probes)
     boxes = find_unsearched_boxes(difference, science.pixels.shape)
-    detections = replace(detections, warning=warning, unsearched_boxes=boxes)
+    fraction = estimate_host_fraction(difference, match, stars, peaks, settings)
+    detections = replace(detections, warning=warning, unsearched_boxes=boxes, limiting_host_fraction=fraction)
     if not match.is_measured:
         return detections
     # Zero points refer to total fluxes, whose ratio differs from that of the cores if the wings differ.

@@ -37,3 +37,18 @@ and `test_undetermined_flux_scale_of_bright_stars_is_named`.
 
 **Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. A measured limit. A lone bright star's change is found or
 named in 66 of 100 frames at 8.3%, in 97 at 12%, and in all at 20%.
+
+**The stated limit.** `limiting_flux` is that of blank sky, so these misses were far above it. No method can find them, so the batch now states the limit on a known source:
+`limiting_flux` plus `limiting_host_fraction` times that source's flux (`host_limit.py`). The fraction is the largest relative residual without an alert, at least `min_relative_change`,
+plus 5.5 errors of the flux scale without the brightest star. Raising `limiting_flux` instead would have misstated blank sky by over 3 magnitudes, and 16 `unsearched_areas` cannot cover every star.
+
+| Field; changes of 8 to 35%, or 750 to 3,000 counts on the galaxy | Frames | Missed | Missed above the limit | Median fraction |
+| --- | --- | --- | --- | --- |
+| 12 stars of 1,800 counts | 280 | 90 | 0 | 0.13 to 0.16 |
+| 8 of 700 | 280 | 252 | 0 | 0.42 to 0.59 |
+| 40 of 1,800 | 280 | 17 | 2, at 1.2 times the limit | 0.10 |
+| 4 of 3,000 | 280 | 83 | 0 | 0.14 to 0.15 |
+| 20 of 30,000 | 280 | 0 | 0 | 0.054 |
+| The galaxy of K359 | 800 | 120 | 0 | 0.10 |
+
+`tests/pipeline/test_stated_limits.py` checks three of these fields.

@@ -19,3 +19,5 @@ false alerts, against 14. Star fields, the synthetic sky and the real pairs give
 
 **Since the variance model** (`../../decisions/variance-model.md`), which replaces the code above. A measured limit. 195 of 200 such transients are found; the
 others are below 5.5 errors of the flux scale.
+
+**The stated limit.** The footprint's `limiting_host_fraction` covers these misses: none of 120 in 800 frames exceeds it. The entry of K302 has the rule.

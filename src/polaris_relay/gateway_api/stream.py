@@ -92,6 +92,8 @@ class DetectorFootprint(msgspec.Struct, frozen=True):
     limiting_magnitude: float | None
     unsearched_areas: tuple[Corners, ...] = ()
     """Quadrilaterals in which the absence of an alert means nothing, even with the status OK."""
+    limiting_host_fraction: float | None = None
+    """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
 
 
 def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprint, ...]:
@@ -102,12 +104,12 @@ def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprin
             item.extension: item.status for item in result.problems if item.status is not DetectorStatus.OK
         }
         footprints = result.footprints or (Footprint(), *map(Footprint, filter(None, losses)))
-        for extension, corners, zero_point, flux, areas in map(msgspec.structs.astuple, footprints):
+        for extension, corners, zero_point, flux, *limits in map(msgspec.structs.astuple, footprints):
             magnitude = None if zero_point is None or flux is None else zero_point - 2.5 * math.log10(flux)
             status = losses.get(extension, result.status)
             entries.append(
                 DetectorFootprint(
-                    result.detector, extension, status, corners, zero_point, flux, magnitude, areas
+                    result.detector, extension, status, corners, zero_point, flux, magnitude, *limits
                 )
             )
     return tuple(entries)

@@ -68,6 +68,7 @@ _FOOTPRINT_FIELDS = {
     "corners": ["null", _CORNERS_SCHEMA],
     **{name: ["null", "double"] for name in ("zero_point", "limiting_flux", "limiting_magnitude")},
     "unsearched_areas": {"type": "array", "items": _CORNERS_SCHEMA},
+    "limiting_host_fraction": ["null", "double"],
 }
 _FOOTPRINT_SCHEMA = {
     "type": "record",

@@ -97,6 +97,8 @@ class Footprint(msgspec.Struct, frozen=True, array_like=True):
     """The `psfFlux` of a point source at 5 sigma."""
     unsearched_areas: tuple[Corners, ...] = ()
     """Quadrilaterals that contain the large parts in which the pipeline cannot detect a change."""
+    limiting_host_fraction: float | None = None
+    """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
 
 
 class DetectorResult(msgspec.Struct, frozen=True, array_like=True):

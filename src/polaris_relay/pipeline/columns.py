@@ -12,12 +12,17 @@ from polaris_relay.plugin.interface import Detections
 
 Columns = dict[str, NDArray[np.float64]]
 
-_IMAGE_SHAPES = {"limiting_flux": (), "typical_flux_scale": (), "reference_corners": (4, 2)}
+_IMAGE_SHAPES = {
+    "limiting_flux": (),
+    "limiting_host_fraction": (),
+    "typical_flux_scale": (),
+    "reference_corners": (4, 2),
+}
 """The fields that describe the image, and are no columns."""
 _MAX_UNSEARCHED_BOXES = 16
 _NULLABLE_NAMES = ("reference_distance", "reference_flux", "limiting_flux")
 _POSITIVE_NAMES = ("flux_scale", "typical_flux_scale", "limiting_flux")
-_NON_NEGATIVE_NAMES = ("flux_scale_error", "reference_distance")
+_NON_NEGATIVE_NAMES = ("flux_scale_error", "reference_distance", "limiting_host_fraction")
 
 
 class ValidDetections(NamedTuple):

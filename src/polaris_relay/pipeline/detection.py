@@ -126,8 +126,14 @@ def _calibrate_detections(
     name = files.extension_names[index] if files.is_mosaic else None
     areas = tuple(filter(None, map(mapping.find_corners, image_values["unsearched_boxes"])))
     known_zero_point, limiting_flux = (None if np.isnan(value) else value for value in depth)
+    host_fraction = image_values.get("limiting_host_fraction")
     return calibration.problems, Footprint(
-        name, mapping.find_corners(), known_zero_point, limiting_flux, areas
+        name,
+        mapping.find_corners(),
+        known_zero_point,
+        limiting_flux,
+        areas,
+        None if host_fraction is None else float(host_fraction),
     )
 
 

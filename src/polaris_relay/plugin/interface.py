@@ -90,6 +90,8 @@ class Detections:
     """
     unsearched_boxes: ArrayLike | None = None
     """Up to 16 rows (x_min, y_min, x_max, y_max) around the science pixels that were not searched."""
+    limiting_host_fraction: float | None = None
+    """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]
