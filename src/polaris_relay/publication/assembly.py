@@ -184,11 +184,12 @@ class ImageResults:
     def differs_from(self, batch: Batch) -> bool:
         """Return whether any result collected so far differs from that detector's result in `batch`."""
         committed = {result.detector: result for result in batch.results}
-        results = (result for task, result in self.by_task.items() if not task.is_footprint_only)
-        pairs = ((committed.get(result.detector, result), result) for result in results)
-        # The assembly appends problems of its own.
+        pairs = ((committed.get(result.detector, result), result) for result in self.by_task.values())
+        # The assembly appends problems of its own, and writes the reason of a skipped detector.
         return any(
-            replace(other, problems=other.problems[: len(own.problems)]) != own for other, own in pairs
+            replace(other, problems=other.problems[: len(own.problems)]) != own
+            for other, own in pairs
+            if own.status is not DetectorStatus.NO_REFERENCE
         )
 
 
