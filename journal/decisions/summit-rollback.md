@@ -38,7 +38,7 @@ summit ledgers without a log. An image without a token now commits at once in an
   trusts its record only after an attestation. Streams continue on partial evidence.
   At first `base` and `main` still trusted theirs, so a restored host there hid a batch during a summit outage. The rule now holds for every voter, and
   `polaris attest --site` serves those sites. The other processing site cannot vouch instead, because it may have missed the last commit before the outage.
-  Nor can the site's gateway, which may share the host. Ocean outages are unaffected: `base` recovers from the summit. Distrust alone satisfied five older
+  Nor can the site's gateway, which may share the host. Ocean outages are unaffected: `base` recovers from the summit. Distrust alone satisfied four older
   tests of the record, so they now attest first.
 
 ## Evidence

@@ -24,3 +24,10 @@ and `test_cursor_of_a_partly_refilled_gateway_resumes_after_over_1800_restarts`.
 know how many epochs it lacks, so over 16 false positives remain possible, and such a cursor would fail for good. A long cursor works.
 
 **Closed** by [a later design](../../decisions/cursor.md#a-cursor-of-constant-size-k78), which replaces this fix.
+
+**What remains, and why no encoding removes it.** A gateway with a new disk that has never been current answers 503 to a stream whose cursor has over 1,800
+epochs, and the client uses another gateway. The issuer does not know which epochs exist, so for any two sets that it could hold, a complete gateway may know
+their union. A cursor that is always exact must therefore differ for every two sets. Each epoch has 32 random bits, so n epochs need 32n bits, and 32,768
+characters of base64 hold at most 6,144. A denser encoding would move the limit by a factor of 3.4 at most. Only state outside the cursor could remove it, and a
+cursor would then die with the issuer's disk. `tests/gateway/test_cursor_limit.py` checks that 1,800 epochs resume, that 1,801 are refused, that their sketch would
+be undecodable, and that the refusal ends once the gateway is current.
