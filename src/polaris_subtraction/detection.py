@@ -84,7 +84,7 @@ def _measure_changes(
 
 
 def _relate_to_reference(
-    detections: Detections, match: Match, shape: Shape, scale: float, scale_error: float
+    detections: Detections, match: Match, shape: Shape, scale: float, scale_errors: Column
 ) -> Detections:
     """Add the positions in the stored reference, and the flux scale, which is `scale` times the match's."""
     points = get_points(np.array([detections.x, detections.y], np.float32).T.astype(np.float64))
@@ -101,7 +101,7 @@ def _relate_to_reference(
         reference_y=points[4:].imag,
         reference_corners=get_positions(points[:4]),
         flux_scale=flux_scales,
-        flux_scale_error=np.full(len(flux_scales), scale_error),
+        flux_scale_error=scale_errors,
         typical_flux_scale=scale,
     )
 
@@ -146,7 +146,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     # Zero points refer to total fluxes, whose ratio differs from that of the cores if the wings differ.
     scale, error = measure_total_scale(science_shapes, reference_shapes, refinement)
     error = math.hypot(error, stars.scale_doubt * (changes.flags & AlertFlag.SCALE_UNMEASURED.value).any())
-    return _relate_to_reference(detections, match, science.pixels.shape, scale, error)
+    errors = np.maximum(error, changes.scale_errors)
+    return _relate_to_reference(detections, match, science.pixels.shape, scale, errors)
 
 
 vars(detect_changes)["validate_parameters"] = _parse_settings  # A worker calls it after the import.

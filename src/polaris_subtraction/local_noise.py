@@ -49,6 +49,8 @@ def measure_noise_ratios(pixels: Pixels, sky: SkyLevel, x: Column, y: Column, sn
         for windows, limit in ((_FIRST_WINDOWS, _MIN_NOISE_RATIO**0.5), (_WINDOWS, _MIN_NOISE_RATIO)):
             values = compute_median(_sample_curvatures(pixels, x[rows], y[rows], windows)).max(axis=1)
             rows, values = rows[is_higher := values > limit * median_curvature], values[is_higher]
+            if len(rows) == 0:
+                break
         ratios[rows] = values / median_curvature
     return ratios
 

@@ -72,6 +72,8 @@ class Match:
     """Whether enough stars show that `offset` and `flux_scale` hold all over the image."""
     flux_variation: Surface | None = None
     """Factor on `flux_scale` at a science point."""
+    flux_variation_error: Surface | None = None
+    """The relative error of that factor."""
     offset_variation: float = 0.0
     """Fraction of a pixel by which the displacement between the files' grids departs from `offset`."""
     resampling_error: float = 0.0
@@ -80,6 +82,8 @@ class Match:
     """Resolved stars that agree on `flux_scale`."""
     profile_positions: NDArray[np.float64] = field(default_factory=lambda: np.zeros((0, 2)))
     """Science (x, y) of the stars that gave `psf_variance`, and then of the other constant sources."""
+    measured_positions: NDArray[np.float64] = field(default_factory=lambda: np.zeros((0, 2)))
+    """Science (x, y) of the stars that both images show, whether or not they agree on the flux scale."""
     point_source_count: int = 0
     """Sources that have the width `psf_variance`, as stars do. At least 1 unless that width is assumed."""
     resampling_transform: Surface | None = None
@@ -230,6 +234,7 @@ def _create_match(skies: tuple[SkyLevel, SkyLevel], after: Stars, before: Stars,
         excess_variance=change[VARIANCE],
         star_positions=after[constant, POSITION],
         profile_positions=np.vstack([point_sources, after[constant[~is_point_source]]])[:, POSITION],
+        measured_positions=after[is_resolved, POSITION],
         point_source_count=_count_point_sources(point_sources, psf_variance),
         star_count=star_count,
         # A rotation displaces the corners twice as far as the median star.
@@ -286,15 +291,16 @@ def match_known_stars(
     is_usable = _select_usable(np.minimum(after, before))
     after, before = after[is_usable], before[is_usable]
     ratio_errors = _estimate_ratio_errors(skies, after, before)
-    if variation := fit_flux_variation(after, before, ratio_errors, science.pixels.shape):
+    variation, error = fit_flux_variation(after, before, ratio_errors, science.pixels.shape)
+    if variation:
         before[:, FLUX] *= variation(get_points(after))
     constant = _pair_constant_stars(skies, after[:STAR_COUNT], before[:STAR_COUNT])
     if len(constant) == 0:
         match = _create_default_match(skies, previous.psf_variance, offset)
         return replace(match, point_source_count=previous.point_source_count)
-    match = replace(
-        _create_match(skies, after[:STAR_COUNT], before[:STAR_COUNT], constant), flux_variation=variation
-    )
+    match = _create_match(skies, after[:STAR_COUNT], before[:STAR_COUNT], constant)
+    match = replace(match, flux_variation=variation, flux_variation_error=error)
+    match = replace(match, measured_positions=after[:, POSITION])
     # All of the brightest stars may bleed. The fainter ones then give the point sources.
     sizes = after[:, VARIANCE].max(axis=1)
     if match.psf_variance.max() > (size_limit := _MAX_POINT_SOURCE_RATIO * compute_median(sizes)):

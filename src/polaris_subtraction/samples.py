@@ -1,6 +1,7 @@
 """The difference and the shape of the template at given positions, which all models of residuals use."""
 
 import math
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -24,6 +25,7 @@ TERMS = slice(LEVEL, None)
 _MAX_STAR_COUNT = 24
 _GRID_Y, _GRID_X = np.mgrid[-3:4, -3:4].reshape(2, -1)
 _CENTER = _GRID_X.size // 2
+_INNER_RING = np.flatnonzero(np.hypot(_GRID_X, _GRID_Y) == 1)
 _GRID_SPACING_SIGMA = 1.2
 _BORDER_SIGMA = 2.0
 _MIN_CHANGE = 0.025
@@ -42,8 +44,9 @@ def get_window(pixels: NDArray[Any], x: float, y: float, radius: int) -> NDArray
     return pixels[max(row - radius, 0) : row + radius + 1, max(column - radius, 0) : column + radius + 1]
 
 
+@lru_cache(maxsize=1)
 def create_stencils(sigma: float) -> NDArray[np.float64]:
-    """Return the weights of 3 x 3 pixels, row by row, for LEVEL to CURVATURE_XY."""
+    """Return the weights of 3 x 3 pixels, row by row, for LEVEL to CURVATURE_XY. Callers share it."""
     unit = sigma / get_derivative_step(sigma)
     kernels = np.array([[0, 1, 0], [-unit / 2, 0, unit / 2], [unit**2, -2 * unit**2, unit**2]])
     return np.reshape(kernels[[0, 0, 1, 0, 2, 1], :, None] * kernels[[0, 1, 0, 2, 0, 1], None], (6, 9))
@@ -67,9 +70,18 @@ def sample_difference(difference: Difference, x: Column, y: Column, score_share:
     pixels = _sample_pixels(
         difference.score, difference.template, x, y, get_derivative_step(sigma), score_share
     )
-    terms = create_stencils(sigma) @ pixels[1:]
-    curvatures = terms[CURVATURE_X - LEVEL] + terms[CURVATURE_Y - LEVEL]
-    return np.vstack([pixels[0], terms, curvatures * (2 * x / width - 1), curvatures * (2 * y / height - 1)])
+    samples = np.empty((TILT_Y + 1, len(x)))
+    samples[SCORE], samples[LEVEL:TILT_X] = pixels[0], create_stencils(sigma) @ pixels[1:]
+    curvatures = samples[CURVATURE_X] + samples[CURVATURE_Y]
+    samples[TILT_X], samples[TILT_Y] = curvatures * (2 / width * x - 1), curvatures * (2 / height * y - 1)
+    return samples
+
+
+def sample_score_sharpness(difference: Difference, x: Column, y: Column) -> Column:
+    """Like `compute_sharpness`, for the score."""
+    score, stencils = difference.score, create_stencils(sigma := difference.point_sigma)
+    pixels = _sample_pixels(score, score, x, y, get_derivative_step(sigma), 0.0)
+    return np.asarray((stencils[CURVATURE_X - LEVEL] + stencils[CURVATURE_Y - LEVEL]) / -2 @ pixels[1:])
 
 
 def compute_sharpness(samples: Samples) -> Column:
@@ -149,7 +161,12 @@ class StarGrid:
         heights = np.maximum(levels[:, _CENTER] - levels.min(axis=1), 1e-300)
         # A change of the star or of a neighbor has one sign, and a mismatch has both.
         scores = (scores - compute_median(scores)[:, None]) * is_searched
-        changes = np.abs(scores.max(axis=1) + scores.min(axis=1)) / heights
+        changes = np.abs(scores.max(axis=1) + scores.min(axis=1))
+        # A difference in seeing has a high core too, but is narrower than the star and has little net flux.
+        cores, falloff = scores[:, _CENTER], spacing**2 / (2 * difference.source_sigma**2)
+        fluxes = cores - (cores - scores[:, _INNER_RING].mean(axis=1) * math.exp(falloff)) / falloff
+        is_centered = np.abs(scores).argmax(axis=1) == _CENTER
+        changes = np.where(is_centered, np.minimum(changes, 2 * np.abs(fluxes)), changes) / heights
         errors = np.where(is_searched[:, _CENTER], max(difference.expected_noise, 1e-30) / heights, math.inf)
         self.is_usable = is_searched & ~(is_changed := _flag_changed(changes, errors))[:, None]
         self.scale_error = float(np.sort(np.append(errors[~is_changed] ** -2, (1, 1)))[:-1].sum() ** -0.5)

@@ -43,6 +43,8 @@ class Peaks(NamedTuple):
     flags: NDArray[Any]
     is_small_change: NDArray[Any]
     """Whether this is a known source that has probably changed, whatever `limits` says."""
+    scale_errors: Column
+    """The relative error of the local flux scale."""
 
     def select_rows(self, rows: NDArray[np.bool_] | slice) -> "Peaks":
         return Peaks(*(column[rows] for column in self))
@@ -76,8 +78,11 @@ def assess_peaks(
 
     doubt = model.stars.scale_doubt
     hosts = terms.level * (terms.level > np.maximum(SOURCE_SIGMA * difference.expected_noise, heights / 20))
-    scale = terms.scale + ((edges + aliasing) / _BOUND_SIGMA) ** 2 + (doubt * hosts) ** 2
+    scale = np.maximum(terms.scale, (terms.flux_scatter * terms.sharpness) ** 2)
+    scale += ((edges + aliasing) / _BOUND_SIGMA) ** 2 + (doubt * hosts) ** 2
+    scale = np.maximum(scale, (terms.scale_step * hosts) ** 2)
     is_unmeasured = hosts > 0 if doubt else heights < 2 * _BOUND_SIGMA * model.stars.scale_error * hosts
+    is_unmeasured |= heights < 2 * terms.scale_step * hosts
     flags = AlertFlag.SCALE_UNMEASURED.value * is_unmeasured + AlertFlag.NOISE_UNCERTAIN.value * (raised > 0)
     flags += AlertFlag.NEAR_MASK.value * ((edges > heights / 10) | ((edges >= bounds) & (edges > 0)))
     # The mismatch has long tails, and extended sources do not show that of a star.
@@ -86,4 +91,5 @@ def assess_peaks(
     is_small_change = (terms.sharpness > 0.75 * terms.nearby_sharpness) & ~is_hidden
     is_small_change &= heights > np.maximum(2 * noise_limits, smallest_changes / 2)
     is_small_change &= heights > np.minimum(_MIN_NAMED_SIGMA * mismatch, 1.5 * smallest_changes)
-    return Peaks(x, y, scores, noise, scale, terms.shape, limits, flags, is_small_change)
+    scale_errors = np.maximum(terms.scale_scatter, terms.scale_step)
+    return Peaks(x, y, scores, noise, scale, terms.shape, limits, flags, is_small_change, scale_errors)

@@ -19,6 +19,7 @@ from polaris_subtraction.matching import Match
 from polaris_subtraction.refinement import Refinement
 from polaris_subtraction.samples import Samples, StarGrid, compute_sharpness, measure_surroundings
 from polaris_subtraction.saturation import Column
+from polaris_subtraction.scatter import Residuals, estimate_scatter, measure_scale_steps
 
 _PRIOR_MISMATCH = 0.005
 """Relative to a star's height. It remains if the stars are too faint to show their residuals."""
@@ -53,6 +54,12 @@ class Variances(NamedTuple):
     sharpness: Column
     nearby_brightness: Column
     nearby_sharpness: Column
+    scale_scatter: Column
+    """The relative error of the flux scale that the surrounding stars show. `scale` includes it."""
+    flux_scatter: Column
+    """That of their fluxes, to which a free width adds the error of the profile."""
+    scale_step: Column
+    """The fraction by which adjacent sources have all changed, or 0. It may be real, so `scale` omits it."""
 
 
 @compile_loop
@@ -134,6 +141,10 @@ class VarianceModel:
     ) -> None:
         """`difference.score` has no background. `gains` are in electrons for each count, if stated."""
         self._difference, self._refinement, self.stars = difference, refinement, stars
+        x, y = np.rint(match.measured_positions - difference.origin).T
+        is_searched = difference.flag_searched(x, y, 2 * difference.point_sigma)
+        self._star_x, self._star_y = x[is_searched], y[is_searched]
+        self._variation_error = match.flux_variation_error
         self._is_undersampled = match.aliasing_error > _INITIAL_MISMATCH
         filter_variances = difference.filter_variances
         self._photon_variances = _guess_counts_per_photon(match, gains) / (4 * math.pi * filter_variances)
@@ -180,14 +191,37 @@ class VarianceModel:
         """The photon variance of a point source with a score of 1, in the science image and the reference."""
         return np.asarray(self._photon_variances * (1 + self._sharpness_weights))
 
+    def _measure_residuals(self, x: Column, y: Column, samples: Samples, noise: Column) -> Residuals:
+        """`samples` have the level above the surroundings, and `noise` is a variance."""
+        scores, levels = samples[rows.SCORE], np.maximum(samples[rows.LEVEL], 1e-100)
+        sharpness = compute_sharpness(samples)
+        score_sharpness = rows.sample_score_sharpness(self._difference, x, y)
+        # A Gaussian's flux is proportional to its squared height over its sharpness.
+        heights = scores / levels
+        fluxes = heights + (heights * sharpness - score_sharpness) / np.maximum(sharpness, levels / 2)
+        # An error of the scale changes the height and the flux alike, unlike one of the seeing.
+        heights = heights.clip(np.minimum(fluxes, 0), np.maximum(fluxes, 0))
+        return np.array([x, y, np.sqrt(noise) / levels, heights, fluxes])
+
     def compute_variances(self, x: Column, y: Column) -> Variances:
+        # The measured stars share the calls with the positions, because a call has a high fixed cost.
+        count, x, y = len(x), np.append(x, self._star_x), np.append(y, self._star_y)
         samples = rows.sample_difference(self._difference, x, y)
         floors, brightness, sharpness = measure_surroundings(self._difference, x, y)
         (height, width), (row_count, column_count) = self._difference.score.shape, self.sky_noise.shape
         cells = (y.clip(0) * row_count // height).astype(int), (x.clip(0) * column_count // width).astype(int)
         noise = self.sky_noise[cells] ** 2 + self._compute_photon_variance(samples)
         samples[rows.LEVEL] -= floors
+        residuals, radius = self._measure_residuals(x, y, samples, noise), 3 * self._difference.point_sigma
+        x, y, samples, noise = x[:count], y[:count], samples[:, :count], noise[:count]
+        brightness, sharpness = brightness[:count], sharpness[:count]
+        scatter = estimate_scatter(residuals[:, count:], x, y, radius)
+        if self._variation_error:
+            points = x + 1j * y + complex(*self._difference.origin)
+            scatter[0] = np.maximum(scatter[0], self._variation_error(points))
+        steps = measure_scale_steps(residuals, x, y, radius)
         mismatch = self._mismatch[:, None] * _list_mismatch_terms(samples, sharpness)
+        mismatch[0] = np.maximum(mismatch[0], (scatter[0] * samples[rows.LEVEL]) ** 2)
         if self._is_undersampled:  # The stars' residuals are then aliasing, which a galaxy does not have.
             mismatch[:2] *= (sharpness / np.maximum(brightness, 1e-300)) ** 2
         common = (self._refinement.covariance @ samples[rows.TERMS] * samples[rows.TERMS]).sum(axis=0)
@@ -195,4 +229,5 @@ class VarianceModel:
         # A free width undoes only a part of an error of the seeing, because real profiles are not Gaussians.
         shape = 0.75 * mismatch[2]
         scale, level = common + mismatch.sum(axis=0) - shape, samples[rows.LEVEL]
-        return Variances(noise, scale, shape, level, compute_sharpness(samples), brightness, sharpness)
+        template = level, compute_sharpness(samples), brightness, sharpness
+        return Variances(noise, scale, shape, *template, scatter[0], scatter[1], steps)

@@ -12,7 +12,7 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import TIMEOUT_S, run_deployment
 
 CADENCE_S = 1.0
-_WARNED_DETECTORS = {"image-279": "D001", "image-397": "D001"}
+_WARNED_DETECTORS = {"image-105": "D000", "image-113": "D000", "image-279": "D001", "image-397": "D001"}
 """The warnings that the pipeline gives, also outside a cluster, for the first 400 exposures of seed 1."""
 
 

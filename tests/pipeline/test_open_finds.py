@@ -81,7 +81,7 @@ def list_unflagged_pulls(batch, changes):
     ]
 
 
-@parametrize_trigger("cloud_rms", 0.0, 0.12, "K460: patchy cloud gives unflagged alerts on constant stars")
+@pytest.mark.parametrize("cloud_rms", [0.0, 0.12])
 def test_constant_stars_under_cloud_give_no_unflagged_alert(tmp_path, cloud_rms):
     false_count = 0
     for seed in range(6):
@@ -155,7 +155,7 @@ def test_flux_beside_another_change_is_correct_or_flagged(tmp_path, separation):
     assert abs(np.mean(pulls)) < 3
 
 
-@parametrize_trigger("is_variable", False, True, "K466: errors of variable stars are understated")
+@pytest.mark.parametrize("is_variable", [False, True])
 def test_flux_errors_in_varying_seeing_cover_the_residuals(tmp_path, is_variable):
     pulls = []
     for seed in range(40):

@@ -5,6 +5,7 @@
 The same review found K450 and K451, which are fixed. The numbers are the tester's. The causes come from reading the code; fixes have confirmed those of K461 to K464.
 
 **State.** K461 to K464 are fixed here. K460 and K465 to K468 have entries of their own. `tests/pipeline/test_open_finds.py` has most tests, each with its control.
+K460 and K466 are fixed since: see `k460-scatter-of-the-flux-scale.md`.
 K460 to K467 are wrong results without a flag or warning. K468 and the last section are weaknesses.
 
 ## K460: Patchy cloud gives unflagged alerts on constant stars

@@ -35,7 +35,11 @@ def bin_image(image: Image, factor: int) -> Image:
 def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
     """Convert `binned` to the original pixels. `unbinned` supplies their sky levels."""
     center = (factor - 1) / 2
-    variation, transform = binned.flux_variation, binned.resampling_transform
+    variation, error, transform = (
+        binned.flux_variation,
+        binned.flux_variation_error,
+        binned.resampling_transform,
+    )
 
     def bin_points(points: Points) -> Points:
         return (points - complex(center, center)) / factor
@@ -51,7 +55,9 @@ def unbin_match(binned: Match, factor: int, unbinned: Match) -> Match:
         star_positions=factor * binned.star_positions + center,
         point_source_count=binned.star_count,
         profile_positions=factor * binned.profile_positions + center,
+        measured_positions=factor * binned.measured_positions + center,
         flux_variation=variation and (lambda points: variation(bin_points(points))),
+        flux_variation_error=error and (lambda points: error(bin_points(points))),
         resampling_transform=transform
         and (lambda points: factor * transform(bin_points(points)) + complex(center, center)),
     )
