@@ -8,7 +8,8 @@ Mock ledgers feed real gateway nodes at main and base, and every subscriber star
    but deliver slowly. Further live batches follow.
 4. Main's gateways start again, and the subscribers return.
 
-Every delivery is checked against its digest and its filter's oracle.
+Every delivery is checked against its digest and its filter's oracle. From main's restart on, each gateway
+gets a health check on a new connection twice a second.
 """
 
 import argparse
@@ -19,6 +20,7 @@ import logging
 import os
 import random
 import ssl
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -39,6 +41,7 @@ STORED_AGE_S = 3600.0
 FAULT_DELAY_S = 0.05
 """From the commit of the first live batch to the fault."""
 THROTTLE_PAUSE_S, THROTTLE_RUN_S = 0.2, 0.01
+HEALTH_INTERVAL_S, HEALTH_TIMEOUT_S = 0.5, 10.0
 
 
 def create_filters(options: argparse.Namespace) -> list[LoadFilter]:
@@ -64,7 +67,7 @@ class StormRun:
         """Of the live batches, by image ID."""
         self.result: dict[str, object] = {"fault": options.fault, "subscribers": options.subscribers}
 
-    def commit_batch(self, alert_count: int = ALERT_COUNT, age_s: float = 0.0) -> None:
+    def commit_batch(self, alert_count: int, age_s: float = 0.0) -> None:
         index, self.batch_count = self.batch_count, self.batch_count + 1
         batch = create_random_batch(f"MC_O_20270108_{index:06}", alert_count, self.options.seed + index)
         committed = create_committed_batch(batch, SequenceNumber(1, index), time.time() - age_s)
@@ -88,11 +91,13 @@ class StormRun:
         process_count = max(1, round(self.options.load_processes * len(filters) / self.options.subscribers))
         access = self.harness.access._replace(urls=self.main_urls)
         load = SubscriberLoad(access, filters, process_count=process_count, start=start)
+        load.python_path = self.options.subscriber_python
         self.loads.append(await stack.enter_async_context(load))
 
     async def commit_live_batches(self, count: int) -> None:
         for _ in range(count):
-            self.commit_batch()
+            alert_counts = self.options.alerts
+            self.commit_batch(alert_counts[len(self.commit_times) % len(alert_counts)])
             await asyncio.sleep(self.options.interval_s)
 
     async def inject_fault(self) -> None:
@@ -121,19 +126,38 @@ class StormRun:
             counts.append(sum(log.gateway_url in self.main_urls for log in logs))
 
     async def restart_main(self) -> None:
-        """Record the time from the start until every gateway of main has answered /healthz."""
+        """Start main's gateways, and check the health of every gateway until cancelled."""
         start_time = time.monotonic()
         await asyncio.gather(*(gateway.start() for gateway in self.main_gateways.values()))
         context = ssl.create_default_context(cafile=self.harness.access.ca_certificate)
-        async with aiohttp.ClientSession(raise_for_status=True) as session:
-            pending_urls = list(self.main_urls)
-            while pending_urls:
-                try:
-                    async with session.get(f"{pending_urls[-1]}/healthz", ssl=context):
-                        pending_urls.pop()
-                except aiohttp.ClientError:
+        connector = aiohttp.TCPConnector(ssl=context, force_close=True)
+        durations_s: list[float] = []
+
+        async def check_health(url: str) -> bool:
+            check_time = time.monotonic()
+            try:
+                async with asyncio.timeout(HEALTH_TIMEOUT_S), session.get(f"{url}/healthz"):
+                    durations_s.append(time.monotonic() - check_time)
+                    return True
+            except (aiohttp.ClientError, TimeoutError):
+                return False
+
+        self.result["healthz_s"] = None
+        async with aiohttp.ClientSession(connector=connector, raise_for_status=True) as session:
+            for url in self.main_urls:
+                while not await check_health(url):
                     await asyncio.sleep(0.05)
-        self.result["healthz_s"] = round(time.monotonic() - start_time, 2)
+            self.result["healthz_s"] = round(time.monotonic() - start_time, 2)
+            durations_s.clear()
+            outcomes: list[bool] = []
+            while True:
+                outcomes += await asyncio.gather(*map(check_health, self.harness.access.urls))
+                self.result["health_checks"] = {
+                    "failed": outcomes.count(False),
+                    "answered": len(durations_s),
+                    "slowest_s": round(max(durations_s, default=0), 2),
+                }
+                await asyncio.sleep(HEALTH_INTERVAL_S)
 
     async def run_phases(self, stack: contextlib.AsyncExitStack) -> None:
         options, result, filters = self.options, self.result, create_filters(self.options)
@@ -160,7 +184,9 @@ class StormRun:
         counts.append(await self.count_handshakes())
         result["outage_gateway_cpu_s"] = round(self.read_gateway_cpu_time("base") - cpu_s, 1)
         result["outage_subscriber_cpu_s"] = round(self.read_subscriber_cpu_time() - subscriber_cpu_s, 1)
-        await asyncio.gather(self.commit_live_batches(options.return_images), self.restart_main())
+        health_checks = asyncio.create_task(self.restart_main())
+        await self.commit_live_batches(options.return_images)
+        health_checks.cancel()
         counts.append(await self.count_handshakes())
         result["handshakes_per_subscriber"] = {
             phase: round((stop - start) / len(filters), 2)
@@ -231,6 +257,10 @@ def main() -> None:
     parser.add_argument("--settle-s", type=float, default=12.0, help="idle time after the live connections")
     parser.add_argument("--images", type=int, default=4, help="live batches while main is down")
     parser.add_argument("--return-images", type=int, default=4, help="live batches after main's restart")
+    parser.add_argument(
+        "--alerts", type=int, nargs="+", default=[ALERT_COUNT], help="of live batches, in turn"
+    )
+    parser.add_argument("--subscriber-python", default=sys.executable, help="to run another release's client")
     parser.add_argument("--interval-s", type=float, default=5.0)
     parser.add_argument("--timeout-s", type=float, default=60.0, help="for the outstanding batches")
     parser.add_argument("--seed", type=int, default=0)

@@ -10,7 +10,8 @@ from polaris_relay.client import gateway_ranking, standby
 from polaris_relay.client.gateway_ranking import GatewayRanking
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.tls_sessions import TlsContexts
-from polaris_relay.gateway_api.stream import Announcement, Heartbeat
+from polaris_relay.gateway_api.socket_messages import Announcement
+from polaris_relay.gateway_api.stream import Heartbeat
 from polaris_relay.model.errors import RetryableError
 from tests.polling import wait_until
 
@@ -83,7 +84,7 @@ class ScriptedPool(GatewayPool):
         super().__init__(URLS, "token", CONTEXTS)
         self.current_url, self.failed_urls, self.polled_urls = current_url, failed_urls, []
 
-    async def open_standby(self, url, request):
+    async def open_socket(self, url, request, is_active):
         return None
 
     async def fetch_status(self, url):
@@ -147,7 +148,7 @@ def test_standby_is_on_another_host_than_the_active_gateway():
 
 async def test_standby_that_is_reported_down_is_replaced_without_the_delay_of_an_upgrade(monkeypatch):
     async def open_standby(url):
-        return AsyncMock(receive=asyncio.Event().wait), Announcement(True, [])
+        return AsyncMock(read_announcement=asyncio.Event().wait), Announcement(True, [])
 
     monkeypatch.setattr(standby, "_REPLACEMENT_DELAY_RANGE_S", (1000, 1000))
     monkeypatch.setattr(standby, "_SILENCE_TIMEOUT_S", 1000)
@@ -171,7 +172,7 @@ async def test_restarted_standby_overrides_the_last_report_of_a_silent_gateway(m
     async def open_standby(url):
         if url != BASE_URLS[0]:
             raise RetryableError(f"{url}: connection refused")
-        return AsyncMock(receive=asyncio.Event().wait), Announcement(True, [])
+        return AsyncMock(read_announcement=asyncio.Event().wait), Announcement(True, [])
 
     monkeypatch.setattr(standby, "_SILENCE_TIMEOUT_S", 1000)
     pool = ScriptedPool(None, [])

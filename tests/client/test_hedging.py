@@ -47,8 +47,11 @@ def test_batch_that_was_slow_at_both_gateways_lengthens_the_wait_until_several_a
     assert policy.credit_s > 2
     policy.record_read(100, 2.0, [create_delivery("next")], is_inside_event=False)
     assert policy.penalty_s > 2
-    policy.record_read(
-        100, 0.0, [create_delivery(f"prompt-{index}") for index in range(20)], is_inside_event=False
-    )
+    prompt_deliveries = [create_delivery(f"prompt-{index}") for index in range(20)]
+    policy.record_read(100, 0.0, prompt_deliveries, is_inside_event=False)
+    assert policy.penalty_s > 2
+    for index, delivery in enumerate(prompt_deliveries):
+        monkeypatch.setattr(time, "monotonic", lambda index=index: start_time + 10 + 6 * index)
+        policy.record_read(100, 0.0, [delivery], is_inside_event=False)
     policy.add_announced_ids(["last"])
     assert policy.credit_s < 0.1

@@ -2,7 +2,7 @@
 
 Invariants:
 - Each connection resumes from the cursor of the last event yielded, so there is no gap and no duplicate.
-- One connection delivers at a time. A move to the standby closes the old one, so no batch is sent twice.
+- One connection delivers at a time. A move exchanges the stream and the standby, so it costs no handshake.
 - A gateway that is behind, silent or not current is left only for one that reports itself current. Until then
   its stream stays open, because it may be the first to recover.
 - Only time in which the subscriber waits for data, and its own event loop runs, counts against a gateway.
@@ -15,20 +15,17 @@ import logging
 import math
 import random
 import time
-from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
-from functools import partial
-from typing import NamedTuple
-
-import aiohttp
+from collections.abc import AsyncGenerator, Callable, Mapping
 
 from polaris_relay.client.gateway_clock import GatewayClock
-from polaris_relay.client.gateways import GatewayPool, StreamRequest, convert_early_expiry
+from polaris_relay.client.gateway_socket import GatewaySocket
+from polaris_relay.client.gateways import GatewayPool, StreamConnection, StreamRequest, convert_early_expiry
 from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
-from polaris_relay.client.standby import Socket, Standby
+from polaris_relay.client.standby import Standby
+from polaris_relay.gateway_api.socket_messages import Activate
 from polaris_relay.gateway_api.stream import (
     CURSOR_HEADER,
-    OVERLOAD_DELAY_S,
     PACKET_STREAM_PATH,
     SILENCE_TIMEOUT_S,
     BatchDelivery,
@@ -50,27 +47,14 @@ logger = logging.getLogger(__name__)
 
 _DEAD_CONNECTION_TIMEOUT_S = 10.0
 """Silence after which a connection is closed even if no other gateway is current."""
-_MIN_RETRY_DELAY_S = 0.05
-_MAX_RETRY_DELAY_S = 1.5
-"""With full jitter. It is short, because neither a refused connection nor a 503 costs a handshake."""
+_MAX_SILENCE_DOUBLINGS = 3
+_SILENT_MOVE_RESET_S = 30.0
 _FIRST_BALANCING_RANGE_S = (1.0, 8.0)
 _BALANCING_INTERVAL_RANGE_S = (20.0, 60.0)
 """Spreads out the subscribers that return to one gateway, and outlasts a short flap."""
 _WARNING_INTERVAL_S = 30.0
 
 Event = BatchDelivery | Heartbeat | Packet
-
-
-class _Connection(NamedTuple):
-    read_bytes: Callable[[], Awaitable[bytes]]
-    """Returns b"" at the end."""
-    close: Callable[[], None]
-
-
-async def _read_message(socket: Socket) -> bytes:
-    while (message := await socket.receive()).type is aiohttp.WSMsgType.TEXT:
-        pass  # An announcement that crossed the activation.
-    return message.data if message.type is aiohttp.WSMsgType.BINARY else b""
 
 
 class EventStream:
@@ -91,8 +75,13 @@ class EventStream:
         self._query = query
         self._cursor = cursor
         self._create_decoder = create_decoder
-        self._standby = Standby(gateways, self._create_request, self._handle_announcement)
+        self._standby = Standby(
+            gateways, self._create_request, self._handle_announcement, self._is_delivering
+        )
         self._hedge = HedgePolicy(has_packets=path == PACKET_STREAM_PATH)
+        self._connection: StreamConnection | None = None
+        self._pending_count = 0
+        self._silent_move_count, self._silent_move_time = 0, -math.inf
         self._silence_s = 0.0
         self._previous_url = ""
         self._balancing_time = time.monotonic() + random.uniform(*_FIRST_BALANCING_RANGE_S)
@@ -106,47 +95,52 @@ class EventStream:
 
     async def read_events(self) -> AsyncGenerator[Event, None]:
         """Yield events forever. Raises InvalidInputError or AuthenticationError if retrying cannot help."""
-        delay_s = _MIN_RETRY_DELAY_S
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(self._standby.close)
+            stack.callback(self._close_connection)
             while True:
-                start_time = math.inf
                 try:
-                    connection, start_time = await self._open_connection(), time.monotonic()
+                    connection = self._connection = await self._open_connection()
                     logger.info("connected to %s", self.gateway_url)
                     async with contextlib.aclosing(self._read_connection(connection)) as events:
                         async for event in events:
                             yield event
                 except (RetryableError, ProtocolError, CorruptDataError) as error:
                     self._log_warning("%s; reconnecting", error)
-                    self._ranking.record_failure(self.gateway_url)
+                    if self._connection is not None:
+                        self._gateways.record_failure(self.gateway_url)
+                    self._close_connection()
                 self._hedge.record_move()
                 self._previous_url = self.gateway_url
                 self._balancing_time = time.monotonic() + random.uniform(*_BALANCING_INTERVAL_RANGE_S)
-                if time.monotonic() - start_time > _MAX_RETRY_DELAY_S:
-                    delay_s = _MIN_RETRY_DELAY_S
-                if not self._standby.is_current:
-                    await asyncio.sleep(random.uniform(0, delay_s))
-                    delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
 
     def _create_request(self) -> StreamRequest:
         return StreamRequest(self._path, self._query, {CURSOR_HEADER: self._cursor} if self._cursor else {})
 
-    async def _open_connection(self) -> _Connection:
+    def _close_connection(self) -> None:
+        self._gateways.close_connection(self._connection)
+        self._connection = None
+
+    async def _open_connection(self) -> StreamConnection:
+        """Move to the standby, which the previous connection replaces, or else connect to a gateway."""
         url, self._next_url = self._next_url, ""
         if self._standby.is_current and self._cursor and url in ("", self._standby.url):
-            url = self.gateway_url = self._standby.url
+            url, previous = self._standby.url, self._connection
             if (socket := await self._standby.take_socket()) is not None:
-                connection = _Connection(
-                    partial(_read_message, socket), partial(self._gateways.close_socket, socket)
-                )
-                with contextlib.suppress(OSError, aiohttp.ClientError):  # The first read reports it.
-                    await socket.send_str(self._cursor)
-                return connection
-        self.gateway_url, response = await self._gateways.open_stream(self._create_request(), url)
-        return _Connection(response.content.readany, response.close)
+                self._connection = socket
+                if isinstance(previous, GatewaySocket) and previous.accepts_commands:
+                    await self._standby.adopt_stream(self.gateway_url, previous, self._cursor)
+                else:
+                    self._gateways.close_connection(previous)
+                self.gateway_url = url
+                await socket.send_command(Activate(self._cursor))
+                return socket
+        self._close_connection()
+        self._standby.cancel_attempt()  # Both would connect to the same gateway.
+        self.gateway_url, connection = await self._gateways.open_stream(self._create_request(), url)
+        return connection
 
-    async def _read_connection(self, connection: _Connection) -> AsyncGenerator[Event, None]:
+    async def _read_connection(self, connection: StreamConnection) -> AsyncGenerator[Event, None]:
         """Yield the events of `connection`. Returns when another gateway is better."""
         decoder, clock = self._create_decoder(), GatewayClock()
         self.is_current, self._silence_s = True, 0.0
@@ -165,7 +159,6 @@ class EventStream:
                 if not data or (events and isinstance(events[-1], Heartbeat)) or not self.is_current:
                     self._standby.review_choice(self._is_failing())
         finally:
-            connection.close()
             if self._balancing is not None:
                 self._balancing.cancel()
                 self._balancing = None
@@ -179,12 +172,23 @@ class EventStream:
             self._next_url, self._cursor = current[0], current[1].cursor
         return current is not None
 
+    def _get_silence_timeout_s(self) -> float:
+        """It doubles with each recent move from a silent gateway, because all gateways may be busy."""
+        if time.monotonic() - self._silent_move_time > _SILENT_MOVE_RESET_S:
+            self._silent_move_count = 0
+        return SILENCE_TIMEOUT_S * (1 << min(self._silent_move_count, _MAX_SILENCE_DOUBLINGS))
+
     def _is_failing(self) -> bool:
-        return self._silence_s >= SILENCE_TIMEOUT_S or not self.is_current
+        return self._silence_s >= self._get_silence_timeout_s() or not self.is_current
+
+    def _is_delivering(self) -> bool:
+        """A replay does not count, because it can take hours."""
+        has_fresh_batch = bool(self._pending_count) and not self._ranking.is_replaying
+        return has_fresh_batch or self._hedge.is_transferring
 
     def _should_leave(self) -> bool:
         """Return whether to move to the standby. Raises RetryableError if the connection is dead."""
-        if self._silence_s >= _DEAD_CONNECTION_TIMEOUT_S:
+        if self._silence_s >= self._ranking.extend_dead_timeout(_DEAD_CONNECTION_TIMEOUT_S):
             raise RetryableError(f"{self.gateway_url}: no data for {self._silence_s:.0f} s")
         if is_failing := self._is_failing():
             self._log_warning("%s is silent or not current; looking for another gateway", self.gateway_url)
@@ -194,6 +198,8 @@ class EventStream:
         if not is_failing:
             self._log_warning("%s is behind another gateway; moving there", self.gateway_url)
         self._ranking.record_failure(self.gateway_url)
+        if is_failing and self.is_current:
+            self._silent_move_count, self._silent_move_time = self._silent_move_count + 1, time.monotonic()
         return True
 
     def _handle_announcement(self, image_ids: list[str]) -> None:
@@ -202,15 +208,18 @@ class EventStream:
             self._is_interrupted = True
             self._read_timeout.expire_now()
 
-    async def _read_data(self, connection: _Connection) -> tuple[bytes, float]:
+    async def _read_data(self, connection: StreamConnection) -> tuple[bytes, float]:
         """Return the next bytes, or b"" after a timeout or an announcement, and the time spent waiting."""
         is_awaited = bool(self._hedge.awaited_ids) and self._standby.is_current
         timeout_s = min(SILENCE_TIMEOUT_S, self._hedge.credit_s if is_awaited else math.inf)
+        read_bytes = (
+            connection.read_bytes if isinstance(connection, GatewaySocket) else connection.content.readany
+        )
         data, start_time, self._is_interrupted = b"", time.monotonic(), False
         with self._gateways.convert_errors(self.gateway_url):
             try:
                 async with StallTolerantTimeout(timeout_s) as self._read_timeout:
-                    if not (data := await connection.read_bytes()):
+                    if not (data := await read_bytes()):
                         raise RetryableError(f"{self.gateway_url}: the stream ended")
                 wait_s, self._silence_s = min(time.monotonic() - start_time, timeout_s), 0.0
             except TimeoutError:
@@ -233,13 +242,13 @@ class EventStream:
             self.is_current = event.is_current
             self._ranking.record_heartbeat(event)
             if self._ranking.is_reported_down(self._previous_url):
-                self._hedge.penalty_s, self._previous_url = 0.0, ""
+                self._hedge.penalty_s, self._silent_move_count, self._previous_url = 0.0, 0, ""
             if event.monotonic_time is not None:
                 clock.add_sample(event.monotonic_time)
             if not event.pending_count:
                 self._balance_load()
         if not isinstance(event, Packet):
-            self._cursor = event.cursor or self._cursor
+            self._cursor, self._pending_count = event.cursor or self._cursor, event.pending_count
         return clock.update_late_flag(event) if isinstance(event, BatchDelivery) else event
 
     def _balance_load(self) -> None:
@@ -253,8 +262,10 @@ class EventStream:
 
     async def _probe_gateway(self, url: str) -> str:
         """Return `url` if the stream should move there, and otherwise ""."""
-        if url == self._standby.url and self._standby.is_current:  # A request would need another handshake.
-            return url if self._standby.delivery_delay_s < OVERLOAD_DELAY_S / 2 else ""
+        if url == self._standby.url:  # A request would need another handshake.
+            return url if self._standby.is_current and time.monotonic() >= self._standby.return_time else ""
+        if self._standby.is_connecting:  # It may be about to connect to `url`.
+            return ""
         with contextlib.suppress(PolarisError):
             if self._ranking.is_worth_moving(await self._gateways.fetch_status(url)):
                 return url

@@ -14,6 +14,8 @@ ADVERTISEMENT_LAG_S = 4.0
 """For this long after a gateway has failed, heartbeats can report it and its failed siblings as current."""
 _NEGLIGIBLE_LOAD = 10
 """Streams for each worker, which it serves in a few milliseconds."""
+_SPREAD_S_PER_LOAD = 0.005
+_MAX_SPREAD_S = 15.0
 _MAX_FRESH_BATCHES = 2
 _TOLERATED_LOAD_RATIO = 1.2
 _REMOTE_CURRENT, _REMOTE_UNKNOWN, _LOCAL_CURRENT, _REMOTE_DOUBTFUL, _LOCAL_DOUBTFUL, _DOWN = range(6)
@@ -44,6 +46,18 @@ class GatewayRanking:
     @property
     def active_load(self) -> int:
         return self._status.load or 0
+
+    @property
+    def spread_s(self) -> float:
+        """The time in which the active gateway's subscribers connect, at 200 a second for each worker.
+
+        Every delay and timeout of a connection grows with it.
+        """
+        return min(_SPREAD_S_PER_LOAD * self.active_load, _MAX_SPREAD_S)
+
+    def extend_dead_timeout(self, timeout_s: float) -> float:
+        """Return the silence after which to close a connection. A gateway with more load can stall longer."""
+        return timeout_s + 4 * self.spread_s
 
     @property
     def is_replaying(self) -> bool:

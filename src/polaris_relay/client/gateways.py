@@ -20,14 +20,17 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from polaris_relay.client.connection_delays import ConnectionDelays
 from polaris_relay.client.gateway_ranking import GatewayRanking
 from polaris_relay.client.gateway_replies import is_gateway_error, is_gateway_result
+from polaris_relay.client.gateway_socket import GatewaySocket
 from polaris_relay.client.racing import race_requests
 from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
 from polaris_relay.gateway_api.alert_search import COMPLETE_HEADER, WARNING_HEADER
 from polaris_relay.gateway_api.sky_selections import SkySelection
+from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER
 from polaris_relay.gateway_api.stream import (
     IMAGES_PATH,
     SCHEMA_VERSION_HEADER,
@@ -59,6 +62,9 @@ _DEMOTION_INTERVAL_S = 60.0
 """Requests try a gateway last for this long after another one has overtaken it."""
 _CONNECTION_TIMEOUT_S = 10.0
 """Outlasts the queue of TLS handshakes at a gateway to which thousands of subscribers move at once."""
+_GROUPING_INTERVAL_S = 0.1
+"""Gateways whose delays end within this time of each other are tried in one race."""
+_UNSUPPORTED_TIMEOUT_S = 600.0
 _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_close=0.001)
 """A WebSocket is usually closed because its gateway is silent, so no reply is awaited."""
 _KEEPALIVE_TIMEOUT_S = 55.0
@@ -74,6 +80,7 @@ _NO_TIMEOUT = aiohttp.ClientTimeout()
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+StreamConnection = GatewaySocket | aiohttp.ClientResponse
 
 
 def parse_gateway_url(text: str) -> str:
@@ -154,6 +161,7 @@ class GatewayPool:
         if not urls:
             raise InvalidInputError("expected at least one gateway URL")
         self.ranking = GatewayRanking([parse_gateway_url(url) for url in urls])
+        self.delays = ConnectionDelays()
         self._headers = {
             "Authorization": f"Bearer {parse_header_value(token, 'token')}",
             SCHEMA_VERSION_HEADER: str(STREAM_VERSION),
@@ -170,6 +178,8 @@ class GatewayPool:
         self._connected_urls: set[str] = set()
         """The gateways that have ever answered."""
         self._demotion_end_times: defaultdict[str, float] = defaultdict(lambda: -math.inf)
+        self._unsupported_times: defaultdict[tuple[str, bool], float] = defaultdict(lambda: -math.inf)
+        """When a WebSocket was last refused, by URL and whether it was to begin with the stream."""
 
     def has_replaced_token(self) -> bool:
         """Return whether an open connection may have an older token than the next request would."""
@@ -181,10 +191,12 @@ class GatewayPool:
             await self._session.close()
             self._session = None
 
-    def close_socket(self, socket: aiohttp.ClientWebSocketResponse | None) -> None:
-        """Close `socket` in the background."""
-        if socket is not None:
-            self._closing_tasks.add(task := asyncio.create_task(socket.close()))
+    def close_connection(self, connection: StreamConnection | None) -> None:
+        """A WebSocket closes in the background."""
+        if isinstance(connection, aiohttp.ClientResponse):
+            connection.close()
+        elif connection is not None:
+            self._closing_tasks.add(task := asyncio.create_task(connection.websocket.close()))
             task.add_done_callback(self._closing_tasks.remove)
 
     async def fetch_body(self, path: str, query: Mapping[str, str]) -> bytes:
@@ -241,47 +253,66 @@ class GatewayPool:
 
         return await race_requests(urls, fetch_current_status, _REQUEST_STAGGER_S, lambda error: None)
 
-    async def open_stream(self, request: StreamRequest, first_url: str) -> tuple[str, aiohttp.ClientResponse]:
-        """Return the URL and the response of the first gateway that accepts `request`."""
-        urls = sorted(self.ranking.list_urls(), key=first_url.__ne__)
-        return await self.race_connections(
-            urls, lambda url: self._open_response(url, *request, _NO_TIMEOUT), aiohttp.ClientResponse.close
-        )
+    async def open_stream(self, request: StreamRequest, first_url: str) -> tuple[str, StreamConnection]:
+        """Return the URL and the connection of the first gateway that accepts `request`."""
 
-    async def open_standby(self, url: str, request: StreamRequest) -> aiohttp.ClientWebSocketResponse | None:
-        """Return None if the gateway, or a proxy before it, has no standby connections."""
-        request = request._replace(path=STANDBY_PATHS[request.path])
+        async def connect(url: str) -> StreamConnection:
+            socket = await self.open_socket(url, request, is_active=True)
+            return socket or await self._open_response(url, *request, _NO_TIMEOUT)
+
+        urls = sorted(self.ranking.list_urls(), key=first_url.__ne__)
+        return await self.race_connections(urls, connect, self.close_connection, self.ranking.spread_s / 5)
+
+    async def open_socket(self, url: str, request: StreamRequest, *, is_active: bool) -> GatewaySocket | None:
+        """Return None if the gateway, or a proxy before it, has no such WebSocket."""
+        if time.monotonic() - self._unsupported_times[url, is_active] < _UNSUPPORTED_TIMEOUT_S:
+            return None
+        query = {**request.query, ACTIVE_PARAMETER: "true"} if is_active else request.query
+        request = StreamRequest(STANDBY_PATHS[request.path], query, request.headers)
         connect = partial(self._get_session().ws_connect, timeout=_SOCKET_TIMEOUT)
         try:
-            return await self._send_request(url, *request, connect)
+            return GatewaySocket(await self._send_request(url, *request, connect), is_active=is_active)
         except aiohttp.WSServerHandshakeError as error:
-            if (
-                error_type := get_error_type(error.status)
-            ) is MissingSelectionError:  # Only the body has the selection's digest.
+            error_type = get_error_type(error.status)
+            if error_type is MissingSelectionError:  # Only the body has the selection's digest.
                 (await self._open_response(url, *request, _NO_TIMEOUT)).close()
-            if error_type not in (InvalidInputError, NotFoundError):
                 raise
-            return None
+            is_unsupported = error_type in (InvalidInputError, NotFoundError)
+            if is_unsupported or is_active:  # An HTTP response names the cause, and keeps its connection.
+                self._unsupported_times[url, is_active] = time.monotonic()
+            if is_unsupported or (is_active and error_type is AuthenticationError):
+                return None
+            self.delays.record_retry_after(url, error.headers)
+            raise
 
     async def race_connections(
         self,
         urls: Sequence[str],
         connect: Callable[[str], Awaitable[T]],
         discard_result: Callable[[T], None],
-        added_stagger_s: float = 0.0,
+        added_stagger_s: float,
     ) -> tuple[str, T]:
-        """Return the first success of `connect`. Each URL that fails or is overtaken loses its rank."""
+        """Return the first success of `connect`. Each URL that fails or is overtaken loses its rank.
+
+        The URLs that `delays` does not allow yet are left out, after a wait for the first that it allows.
+        """
 
         async def connect_in_time(url: str) -> T:
             started_urls.append(url)
             try:
                 with self.convert_errors(url):
-                    async with StallTolerantTimeout(_CONNECTION_TIMEOUT_S):
+                    async with StallTolerantTimeout(_CONNECTION_TIMEOUT_S + self.ranking.spread_s):
                         return await connect(url)
-            except PolarisError:
-                self.ranking.record_failure(url)
+            except MissingSelectionError:  # The race starts again after the upload.
+                raise
+            except PolarisError as error:
+                is_refusal = isinstance(getattr(error.__cause__, "os_error", None), ConnectionRefusedError)
+                self.record_failure(url, is_refusal=is_refusal)
                 raise
 
+        delays_s = {url: self.delays.get_delay_s(url) for url in urls}
+        await asyncio.sleep(min_delay_s := min(delays_s.values()))
+        urls = [url for url in urls if delays_s[url] <= min_delay_s + _GROUPING_INTERVAL_S]
         started_urls: list[str] = []
         stagger_s = added_stagger_s + (
             random.uniform(*_RECONNECTION_STAGGER_RANGE_S) if self._connected_urls else _REQUEST_STAGGER_S
@@ -290,6 +321,11 @@ class GatewayPool:
         for overtaken_url in started_urls[: started_urls.index(url)]:
             self.ranking.record_failure(overtaken_url)
         return url, result
+
+    def record_failure(self, url: str, *, is_refusal: bool = False) -> None:
+        """Lower the rank of `url`, and delay the next connection to it."""
+        self.ranking.record_failure(url)
+        self.delays.record_failure(url, self.ranking.spread_s, is_refusal=is_refusal)
 
     @contextlib.contextmanager
     def convert_errors(self, url: str) -> Iterator[None]:
@@ -392,6 +428,7 @@ class GatewayPool:
             return response
         async with response:
             error_body = await response.content.read(MAX_ERROR_BODY_BYTES)
+        self.delays.record_retry_after(url, response.headers)
         error = create_http_error(url, response.status, error_body)
         if isinstance(error, RetryableError) or is_gateway_error(path, response, error_body):
             raise convert_early_expiry(error)

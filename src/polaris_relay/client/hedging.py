@@ -4,17 +4,19 @@ The active stream has a credit of time. Waiting uses it up, and bytes of a batch
 cut-off and slow gateway all exhaust it.
 
 Invariants, which keep a slow link or a costly filter from sending a subscriber back and forth:
-- A subscriber moves at most once for one image.
+- A subscriber moves at most once for one image. Until that image arrives, it waits 2 s for later ones.
 - The required rate is a fraction of the rate at which this subscriber received its last batch.
 - The time that a batch took at the standby gateway is added to the wait for later batches, unless the old
   gateway turns out to be down. If every gateway is slow, the moves therefore stop after the first.
 """
 
+import math
+import sys
 import time
 from collections import deque
 from collections.abc import Iterable, Sequence
 
-from polaris_relay.gateway_api.stream import BatchDelivery
+from polaris_relay.gateway_api.stream import SILENCE_TIMEOUT_S, BatchDelivery
 from polaris_relay.gateway_api.stream_codec import StreamEvent
 from polaris_relay.model.alerts import Packet
 
@@ -25,13 +27,15 @@ _TRANSFER_CREDIT_S = 0.25
 _PACKET_CREDIT_S = 2.0
 """Relays compute the cutouts on demand."""
 _PENALTY_DECAY = 0.8
-"""For each batch that arrives before its announcement."""
+_DECAY_INTERVAL_S = 5.0
+"""The factor applies for each batch that arrives before its announcement, at most once in this time."""
 _MAX_CREDIT_S = 10.0
 _REQUIRED_RATE_FRACTION = 1 / 8
 _MAX_REQUIRED_BYTES_PER_S = 1e6
 _MIN_MEASURED_BYTES = 16_384
 _MIN_MEASURED_S = 0.02
-_REMEMBERED_IMAGE_COUNT = 256
+_REMEMBERED_IMAGE_COUNT = 2048
+"""Exceeds the batches that are within a deadline of 60 s at 22 a second."""
 
 
 class HedgePolicy:
@@ -44,12 +48,18 @@ class HedgePolicy:
         self._has_packets = has_packets
         self._known_ids: deque[str] = deque(maxlen=_REMEMBERED_IMAGE_COUNT)
         self._required_bytes_per_s = _MAX_REQUIRED_BYTES_PER_S
-        self._move_time: float | None = None
+        self._moved_ids: set[str] = set()
+        """The images that the last move was for, until one of them arrives."""
+        self._move_time = self._decay_time = -math.inf
         self._transfer_bytes, self._transfer_s = 0, 0.0
+
+    @property
+    def is_transferring(self) -> bool:
+        return self._transfer_bytes > 0
 
     def add_announced_ids(self, image_ids: Iterable[str]) -> None:
         if not self.awaited_ids:
-            self.credit_s = self._get_full_credit_s(is_transferring=self._transfer_bytes > 0)
+            self.credit_s = self._get_full_credit_s(is_transferring=self.is_transferring)
         self.awaited_ids.update(image_id for image_id in image_ids if image_id not in self._known_ids)
 
     def record_read(
@@ -71,9 +81,8 @@ class HedgePolicy:
             self._transfer_bytes, self._transfer_s = 0, 0.0
 
     def record_move(self) -> None:
-        self._move_time = time.monotonic() if self.awaited_ids else None
-        self._known_ids += self.awaited_ids
-        self.awaited_ids.clear()
+        self._known_ids.extendleft(self.awaited_ids)
+        self._moved_ids, self.awaited_ids, self._move_time = self.awaited_ids, set(), time.monotonic()
         self._transfer_bytes, self._transfer_s = 0, 0.0
 
     def _record_delivery(self, delivery: BatchDelivery) -> None:
@@ -81,15 +90,17 @@ class HedgePolicy:
         if self._transfer_bytes >= _MIN_MEASURED_BYTES:
             bytes_per_s = self._transfer_bytes / max(self._transfer_s, _MIN_MEASURED_S)
             self._required_bytes_per_s = min(_REQUIRED_RATE_FRACTION * bytes_per_s, _MAX_REQUIRED_BYTES_PER_S)
-        if self._move_time is not None:
+        if image_id in self._moved_ids:
             self.penalty_s = min(self.penalty_s + time.monotonic() - self._move_time, _MAX_CREDIT_S)
-            self._move_time = None
-        elif image_id not in self.awaited_ids:
-            self.penalty_s *= _PENALTY_DECAY
+            self._moved_ids, self._decay_time = set(), time.monotonic()
+        elif image_id not in self.awaited_ids and time.monotonic() - self._decay_time >= _DECAY_INTERVAL_S:
+            self.penalty_s, self._decay_time = _PENALTY_DECAY * self.penalty_s, time.monotonic()
         self.awaited_ids.discard(image_id)
         if not delivery.envelope.late:
-            self._known_ids.append(image_id)
+            self._known_ids.appendleft(sys.intern(image_id))
 
     def _get_full_credit_s(self, *, is_transferring: bool) -> float:
         credit_s = _TRANSFER_CREDIT_S if is_transferring else _IDLE_CREDIT_S
+        if self._moved_ids and time.monotonic() - self._move_time < _MAX_CREDIT_S:
+            credit_s = SILENCE_TIMEOUT_S
         return max(credit_s, self.penalty_s, _PACKET_CREDIT_S * self._has_packets)

@@ -7,10 +7,12 @@ Invariants:
   that are about equally loaded therefore exchange no subscribers.
 - Nothing is announced while a fresh batch is being encoded, also for the subscribers that have just come. A
   worker therefore attracts subscribers only as fast as it serves them, and an overloaded one attracts none.
+- A busy worker still sends its status, so that no subscriber takes the connection for dead.
 """
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -25,7 +27,8 @@ from polaris_relay.gateway.scheduler import WorkScheduler
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.gateway_api.instruments import InstrumentSelection, is_selected
-from polaris_relay.gateway_api.stream import STANDBY_INTERVAL_S, Announcement
+from polaris_relay.gateway_api.socket_messages import STANDBY_INTERVAL_S, Announcement
+from polaris_relay.gateway_api.stream import OVERLOAD_DELAY_S
 from polaris_relay.model.errors import AuthenticationError, LimitExceededError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.security.tokens import TokenClaims
@@ -36,6 +39,10 @@ _MAX_EXTRA_DELAY_S = 1.0
 _CONNECTIONS_PER_STEP = 16
 _STEP_INTERVAL_S = 0.001
 _POLL_INTERVAL_S = 0.02
+_MAX_UNSENT_BYTES = 256 * 1024
+"""Exceeds the unsent rest of a stream that the connection has just carried."""
+_RETURN_DELAY_S = 20
+"""From a slow delivery or a backlog of handshakes until the worker invites optional moves again."""
 
 
 class _FreshBatch(NamedTuple):
@@ -47,18 +54,28 @@ class _FreshBatch(NamedTuple):
     deadline: float
 
 
+class _Status(NamedTuple):
+    is_current: bool = False
+    delivery_delay_s: float = 0.0
+    return_after_s: int = 0
+
+
 class _Standby(msgspec.Struct, eq=False):
     transport: TlsTransport
     claims: TokenClaims
     cursor: Cursor
     instruments: InstrumentSelection
+    activation_count: int
     announced_time: float = 0.0
     """The batches that were due by this time have been announced."""
 
 
 @lru_cache(maxsize=16)
-def _encode_announcement(is_current: bool, image_ids: tuple[str, ...], delay_s: float) -> bytes:
-    return encode_text_frame(msgspec.json.encode(Announcement(is_current, list(image_ids), delay_s)))
+def _encode_announcement(status: _Status, image_ids: tuple[str, ...], activation_count: int) -> bytes:
+    announcement = Announcement(
+        image_ids=list(image_ids), activation_count=activation_count, **status._asdict()
+    )
+    return encode_text_frame(msgspec.json.encode(announcement))
 
 
 class Announcer:
@@ -68,11 +85,10 @@ class Announcer:
         self._standbys: set[_Standby] = set()
         self._counts_by_token: Counter[str] = Counter()
         self._batches: list[_FreshBatch] = []
-        self._is_current = False
-        self._delay_s = 0.0
+        self._status = _Status()
+        self._status_time = 0.0
+        self._overload_time = -math.inf
         self._hold_time = 0.0
-        self._round_time = 0.0
-        """When the latest round of announcements began."""
         self._is_round_due = asyncio.Event()
 
     def add_batch(self, batch: EncodedBatch, remaining_s: float) -> None:
@@ -84,13 +100,20 @@ class Announcer:
 
     def record_delivery(self, delay_s: float) -> None:
         """Call when a stream of this worker starts to send a fresh batch that has waited for `delay_s`."""
-        self._hold_time = max(self._hold_time, time.monotonic() + min(delay_s, _MAX_EXTRA_DELAY_S))
+        now = time.monotonic()
+        self._hold_time = max(self._hold_time, now + min(delay_s, _MAX_EXTRA_DELAY_S))
+        if delay_s >= OVERLOAD_DELAY_S / 2:
+            self._overload_time = now
 
-    def set_status(self, is_current: bool, delivery_delay_s: float) -> None:
-        self._delay_s = delivery_delay_s
-        if is_current != self._is_current or time.monotonic() - self._round_time > STANDBY_INTERVAL_S:
-            self._is_current = is_current
-            self._is_round_due.set()
+    def set_status(self, is_current: bool, delivery_delay_s: float, backlog_time: float) -> None:
+        """`backlog_time` is when handshakes last had a backlog."""
+        now, has_changed = time.monotonic(), is_current != self._status.is_current
+        return_after_s = max(0.0, max(self._overload_time, backlog_time) + _RETURN_DELAY_S - now)
+        self._status = _Status(is_current, delivery_delay_s, math.ceil(return_after_s))
+        if has_changed or now - self._status_time > STANDBY_INTERVAL_S:
+            self._status_time = now
+            for standby in self._standbys:
+                self._send_status(standby)
 
     def check_limit(self, claims: TokenClaims) -> None:
         if self._counts_by_token[claims.token_id] >= claims.max_streams:
@@ -105,12 +128,13 @@ class Announcer:
         claims: TokenClaims,
         cursor: Cursor,
         instruments: InstrumentSelection = None,
+        activation_count: int = 0,
     ) -> Iterator[None]:
-        standby = _Standby(transport, claims, cursor, instruments)
+        standby = _Standby(transport, claims, cursor, instruments, activation_count)
         self._standbys.add(standby)
         self._counts_by_token[claims.token_id] += 1
         try:
-            self._send_announcement(standby)
+            self._send_status(standby, self._take_due_ids(standby))
             yield
         finally:
             self._standbys.remove(standby)
@@ -121,25 +145,28 @@ class Announcer:
         while True:
             await self._is_round_due.wait()
             self._is_round_due.clear()
-            self._round_time = time.monotonic()
-            self._batches = [batch for batch in self._batches if batch.deadline > self._round_time]
+            self._batches = [batch for batch in self._batches if batch.deadline > time.monotonic()]
             for index, standby in enumerate(list(self._standbys)):
                 if index % _CONNECTIONS_PER_STEP == 0:
                     await asyncio.sleep(_STEP_INTERVAL_S)
-                    while self._scheduler.has_urgent_work() or time.monotonic() < self._hold_time:
+                    while self._is_busy():
                         await asyncio.sleep(_POLL_INTERVAL_S)
-                if standby in self._standbys:
-                    self._send_announcement(standby)
+                if standby in self._standbys and (image_ids := self._take_due_ids(standby)):
+                    self._send_status(standby, image_ids)
 
-    def _send_announcement(self, standby: _Standby) -> None:
-        if standby.transport.get_write_buffer_size():  # The subscriber does not read.
-            standby.transport.abort()
-            return
+    def _is_busy(self) -> bool:
+        return self._scheduler.has_urgent_work() or time.monotonic() < self._hold_time
+
+    def _send_status(self, standby: _Standby, image_ids: tuple[str, ...] = ()) -> None:
         try:
             self._check_claims(standby.claims)
         except AuthenticationError:
             standby.transport.abort()
-            return
+        if standby.transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:  # The subscriber does not read.
+            standby.transport.abort()
+        standby.transport.write(_encode_announcement(self._status, image_ids, standby.activation_count))
+
+    def _take_due_ids(self, standby: _Standby) -> tuple[str, ...]:
         now, cursor = time.monotonic(), standby.cursor
         image_ids = tuple(
             batch.image_id
@@ -150,4 +177,4 @@ class Announcer:
             and is_selected(batch.instrument, standby.instruments)
         )
         standby.announced_time = now
-        standby.transport.write(_encode_announcement(self._is_current, image_ids, self._delay_s))
+        return image_ids

@@ -1,6 +1,7 @@
 """Admission control for the TLS handshakes of one stream worker."""
 
 import asyncio
+import math
 import time
 from collections import Counter, deque
 from collections.abc import Callable
@@ -8,6 +9,7 @@ from typing import Protocol
 
 _TIME_SLICE_S = 0.02
 MAX_WAITING_HANDSHAKES = 4096
+_BACKLOG_COUNT = 64
 
 
 class Handshake(Protocol):
@@ -31,6 +33,8 @@ class HandshakeQueue:
 
     def __init__(self, has_urgent_work: Callable[[], bool], counters: Counter[str]) -> None:
         self.counters = counters
+        self.backlog_time = -math.inf
+        """When more than _BACKLOG_COUNT handshakes last waited."""
         self._has_urgent_work = has_urgent_work
         self._started: deque[Handshake] = deque()
         self._waiting: deque[Handshake] = deque()
@@ -39,6 +43,8 @@ class HandshakeQueue:
         if not (self._started or self._waiting):
             asyncio.get_running_loop().call_soon(self._run_steps)
         (self._started if has_started else self._waiting).append(handshake)
+        if len(self._waiting) > _BACKLOG_COUNT:
+            self.backlog_time = time.monotonic()
         if len(self._waiting) > MAX_WAITING_HANDSHAKES:
             self._waiting.popleft().abort()
             self.counters["refused_handshakes"] += 1

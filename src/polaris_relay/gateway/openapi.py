@@ -10,6 +10,7 @@ from polaris_relay.gateway_api import alert_search, stream
 from polaris_relay.gateway_api.image_selection import ProblemKind
 from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, MAX_PARAMETER_LENGTH
 from polaris_relay.gateway_api.sky_selections import SelectionKind, UploadReply
+from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER, Announcement
 from polaris_relay.gateway_api.stream_codec import StreamSchema, define_stream_schema
 from polaris_relay.model.alert_fields import MIN_SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, define_alert_schema, define_packet_schema
@@ -29,7 +30,7 @@ _Json = dict[str, Any]
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 _BODY_TYPES = (
     Alert,
-    stream.Announcement,
+    Announcement,
     stream.BatchEnvelope,
     stream.Heartbeat,
     stream.ImageListing,
@@ -141,8 +142,9 @@ _PATHS = {
         standby_path: _describe_get(
             f"standBy{name}",
             f"A WebSocket with announcements of fresh batches. A cursor turns it into {path}.",
-            _describe_json(_refer_to_type(stream.Announcement)),
+            _describe_json(_refer_to_type(Announcement)),
             _describe_format("avro"),
+            _describe_parameter("query", ACTIVE_PARAMETER, "Begin with the stream.", enum=("false", "true")),
             *_STREAM_PARAMETERS,
             status="101",
         )

@@ -1,5 +1,6 @@
 """The subscriber HTTP API of a stream worker."""
 
+import asyncio
 import contextlib
 import os
 import time
@@ -7,7 +8,7 @@ from collections.abc import Collection
 from functools import partial
 from typing import NamedTuple
 
-from aiohttp import WSMsgType, web
+from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import allow_cross_origin_requests
@@ -23,6 +24,7 @@ from polaris_relay.gateway.openapi import (
 from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
+from polaris_relay.gateway.stream_socket import StreamSocket
 from polaris_relay.gateway.subscription import Subscription, get_transport
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api import stream
@@ -30,6 +32,7 @@ from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, CONE
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
 from polaris_relay.gateway_api.instruments import parse_instruments
 from polaris_relay.gateway_api.sky_selections import SelectionKind
+from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER
 from polaris_relay.gateway_api.stream_codec import StreamSchema
 from polaris_relay.model.alert_fields import MIN_SCHEMA_VERSION
 from polaris_relay.model.avro import Codec
@@ -50,6 +53,8 @@ from polaris_relay.security.tokens import REVOCATION_AUDIENCE, TokenClaims, veri
 
 _MAX_BODY_BYTES = 4096
 _MAX_REQUESTED_VERSION = 999
+_START_TIMEOUT_S = 8.0
+"""A WebSocket request waits for a starting gateway, because a client closes a refused connection."""
 _DEFAULT_ERROR_STATUS = 503
 """A corrupt record is a fault of this gateway, so the subscriber tries another."""
 _STREAM_HEADERS = {"Cache-Control": "no-store", "X-Accel-Buffering": "no"}
@@ -80,7 +85,9 @@ class _Admission(NamedTuple):
         return self.worker.scheduler.get_account(self.claims, is_bulk=is_bulk)
 
 
-async def _admit_request(request: web.Request, path: str, *, checks_query: bool = True) -> _Admission:
+async def _admit_request(
+    request: web.Request, path: str, *, checks_query: bool = True, waits_for_start: bool = False
+) -> _Admission:
     """Check the token and its rate, and check the query against the description of the route `path`."""
     worker = request.app[_WORKER]
     schemas = get_query_schemas(path)
@@ -91,6 +98,10 @@ async def _admit_request(request: web.Request, path: str, *, checks_query: bool 
         worker.check_claims(claims := worker.tickets.verify_ticket(request.query["ticket"]))
     else:
         raise AuthenticationError("expected the header 'Authorization: Bearer TOKEN'")
+    if waits_for_start and not worker.state.is_ready:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(worker.has_started.wait(), _START_TIMEOUT_S)
+        worker.check_claims(claims)  # The revocations have arrived meanwhile.
     if not worker.state.is_ready:
         raise RetryableError("the gateway is starting")
     await worker.backend.call_method(GatewayBackend.admit_request, claims)
@@ -187,31 +198,36 @@ def _require_broker(claims: TokenClaims) -> None:
 @_routes.get(stream.STANDBY_PATHS[stream.PACKET_STREAM_PATH], allow_head=False)
 async def _handle_standby(request: web.Request) -> web.StreamResponse:
     """Everything that a stream needs is prepared here, so that its activation costs one message."""
-    worker, claims, query = admission = await _admit_request(request, request.path)
+    worker, claims, query = admission = await _admit_request(request, request.path, waits_for_start=True)
     avro_format, packet_format = _choose_avro_format(request, query), None
     if request.path == stream.STANDBY_PATHS[stream.PACKET_STREAM_PATH]:
         _require_broker(claims)
         packet_format = avro_format
     start_cursor = await _find_start_cursor(request, admission)
     selector = await _create_selector(admission)
-    worker.announcer.check_limit(claims)
-    transport = get_transport(request)
-    socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_CURSOR_LENGTH + 1)
+    if not (is_active := query.get(ACTIVE_PARAMETER) == "true"):
+        worker.announcer.check_limit(claims)
+    socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_CURSOR_LENGTH + _MAX_BODY_BYTES)
+    connection = StreamSocket(
+        socket=socket,
+        transport=get_transport(request),
+        announcer=worker.announcer,
+        claims=claims,
+        instruments=selector.instruments,
+        parse_cursor=partial(_parse_cursor, admission),
+        create_subscription=lambda cursor: Subscription(
+            worker, request, claims, cursor, selector, avro_format, packet_format, is_websocket=True
+        ),
+        run_subscription=partial(_run_subscription, request, admission, response=socket),
+        on_activation=partial(worker.counters.update, ["standby_activations"]),
+    )
     try:
         await socket.prepare(request)
     except ConnectionError:
         return web.Response()
-    # After any failure the client opens an ordinary stream, whose response names the cause.
-    with contextlib.suppress(ConnectionError, PolarisError), contextlib.closing(transport):
-        with worker.announcer.serve_standby(transport, claims, start_cursor.value, selector.instruments):
-            message = await socket.receive()
-        if message.type is WSMsgType.TEXT:
-            cursor = await _parse_cursor(admission, message.data)
-            subscription = Subscription(
-                worker, request, claims, cursor, selector, avro_format, packet_format, is_websocket=True
-            )
-            worker.counters["standby_activations"] += 1
-            await _run_subscription(request, admission, subscription, socket)
+    # After any failure the client makes a new request, whose response names the cause.
+    with contextlib.suppress(ConnectionError, PolarisError), contextlib.closing(connection.transport):
+        await connection.serve_commands(start_cursor, is_active)
     return socket
 
 

@@ -126,7 +126,8 @@ class Subscription:
     def close(self, failure: StreamFailure) -> None:
         """End the stream without the final chunk, so that every HTTP client reports a failure."""
         if not self._is_inside_batch:
-            self._write_chunk(self._format.encode_event(failure))
+            preamble = b"" if self._write_time else self._format.preamble
+            self._write_chunk(preamble + self._format.encode_event(failure))
         self._transport.close()
 
     def handle_change(self) -> None:

@@ -19,6 +19,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
+from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.scheduler import Account, Computation, Steps, WorkScheduler
 from polaris_relay.gateway.shared_ring import SharedRing
@@ -78,6 +79,8 @@ class WorkerState:
         self.selections = SelectionStore(data_directory, self.scheduler)
         self.listeners: set[StateListener] = set()
         self.counters: Counter[str] = Counter()
+        self.handshakes = HandshakeQueue(self.scheduler.has_urgent_work, self.counters)
+        self.has_started = asyncio.Event()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name
         self._get_deadline_s = config.get_deadline_s
@@ -120,6 +123,8 @@ class WorkerState:
 
     def _set_state(self, state: GatewayState) -> None:
         previous, self.state = self.state, state
+        if state.is_ready:
+            self.has_started.set()
         if _get_cursor_inputs(state) != _get_cursor_inputs(previous):
             self.cursors.set_state(state)
         if retired_ids := self._keys_by_id.keys() & state.revoked_token_ids:
@@ -140,7 +145,8 @@ class WorkerState:
     def _tick_listeners(self) -> None:
         now = time.monotonic()
         self._reported_is_current = self.state.is_receiving
-        self.announcer.set_status(self._reported_is_current, round(max(self._delivery_delays_s), 2))
+        delay_s = round(max(self._delivery_delays_s), 2)
+        self.announcer.set_status(self._reported_is_current, delay_s, self.handshakes.backlog_time)
         for listener in self.listeners:
             listener.handle_tick(now)
 

@@ -24,10 +24,7 @@ STREAM_PATH = "/v1/batches/stream"
 PACKET_STREAM_PATH = "/v1/packets/stream"
 """The Avro form of STREAM_PATH, with the Packet of each alert ahead of its batch. For broker tokens."""
 STANDBY_PATHS = {STREAM_PATH: "/v1/batches/standby", PACKET_STREAM_PATH: "/v1/packets/standby"}
-"""By stream, a WebSocket with the same request. The gateway sends each Announcement as JSON text.
-
-When the client sends a cursor as text, the Avro stream from that cursor follows in binary messages.
-"""
+"""By stream, a WebSocket with the same request. gateway_api.socket_messages has its text messages."""
 BATCH_PATH = "/v1/images/{image_id}/batch"
 """Query: filter, codec, format=json|avro|record. `avro` is a stream of one batch, with an empty cursor."""
 IMAGES_PATH = "/v1/images"
@@ -62,8 +59,6 @@ HEARTBEAT_INTERVAL_S = 1.0
 """An idle stream carries a Heartbeat this often, and at once when `is_current` changes."""
 SILENCE_TIMEOUT_S = 2.0
 """Time without a byte after which a client tries another gateway."""
-STANDBY_INTERVAL_S = 5.0
-"""An idle standby connection carries an Announcement this often."""
 OVERLOAD_DELAY_S = 2.0
 """A `Heartbeat.delivery_delay_s` that a stream reports. A client does not return to such a gateway."""
 
@@ -190,14 +185,6 @@ class Heartbeat(msgspec.Struct, frozen=True, omit_defaults=True):
     """This gateway's open streams for each stream worker."""
     gateway_loads: list[int | None] | None = None
     """For each of `gateway_urls`, its `load`, or None unless it is known to be current."""
-
-
-class Announcement(msgspec.Struct, frozen=True):
-    is_current: bool
-    image_ids: list[str]
-    """Fresh batches that this gateway has held for some time, and that a working gateway has delivered."""
-    delivery_delay_s: float = 0.0
-    """As in the reply of STATUS_PATH."""
 
 
 class StreamFailure(msgspec.Struct, frozen=True):

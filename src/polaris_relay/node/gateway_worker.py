@@ -14,7 +14,6 @@ from aiohttp import web
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
-from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
@@ -73,11 +72,10 @@ async def serve_subscribers(
         max_line_size=MAX_CURSOR_LENGTH,
         max_field_size=MAX_CURSOR_LENGTH,
     )
-    handshakes = HandshakeQueue(worker.scheduler.has_urgent_work, worker.counters)
     start_periodic_collection()
     async with asyncio.TaskGroup() as tasks:
         acceptor = tasks.create_task(
-            accept_connections(socket.socket(fileno=listener_fd), context, create_handler, handshakes)
+            accept_connections(socket.socket(fileno=listener_fd), context, create_handler, worker.handshakes)
         )
         announcer = tasks.create_task(worker.announcer.run_rounds())
         ticker = tasks.create_task(worker.run_ticks())
