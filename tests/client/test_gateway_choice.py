@@ -186,3 +186,22 @@ async def test_restarted_standby_overrides_the_last_report_of_a_silent_gateway(m
     assert connection.is_current and connection.url == BASE_URLS[0]
     await connection.close()
     await pool.close()
+
+
+def test_subscriber_of_an_edge_site_returns_there_and_others_do_not_choose_it():
+    edge_url, main_url, base_url = "https://edge.invalid", MAIN_URLS[0], BASE_URLS[0]
+
+    def connect_to(ranking, url):
+        others = [other for other in (edge_url, main_url, base_url) if other != url]
+        loads = [None if other == edge_url else 500 for other in others]
+        ranking.set_active_url(url)
+        ranking.record_heartbeat(Heartbeat("", 0, url, True, others, others, load=500, gateway_loads=loads))
+        return ranking
+
+    ranking = connect_to(GatewayRanking([edge_url]), edge_url)
+    assert ranking.choose_balancing_url() is None
+    assert connect_to(ranking, main_url).choose_balancing_url() == edge_url
+    for _ in range(20):
+        ranking = connect_to(GatewayRanking([main_url]), main_url)
+        assert ranking.list_standby_urls() == [base_url, edge_url]
+        assert connect_to(ranking, base_url).choose_balancing_url() == main_url

@@ -61,6 +61,19 @@ def test_site_with_three_hosts_gets_a_ledger_on_each(tmp_path):
         assert f'["{bundle.name}:8400"]\n        labels: {{site: "main", node: "{name}"' in scrape_config
 
 
+def test_edge_site_gets_one_gateway_on_each_host_and_links_to_both_processing_sites(tmp_path):
+    options = "--edge=asia=e0.test,e1.test", "--link-address=e0.test/asia-base=x.test"
+    run_polaris("init", "--directory", tmp_path, *HOST_OPTIONS, *options)
+    assert '[sites.asia]\nrole = "edge"' in (tmp_path / "polaris.toml").read_text()
+    config = load_config(tmp_path / "hosts/e1.test/polaris.toml")
+    assert list(config.edge_sites) == ["asia"] and "asia" not in config.sites
+    assert config.list_upstream_gateways("asia") == ["main-gateway-0", "base-gateway-0"]
+    assert config.list_upstream_gateways("main") == ["base-gateway-0"]
+    assert get_link_address(config, "asia-gateway-0", "asia-base")[0] == "x.test"
+    assert list_key_names(tmp_path / "hosts/e1.test") == ["asia-gateway-1"]
+    assert 'site_role: "edge"' in (tmp_path / "clients/monitor/prometheus.yml").read_text()
+
+
 def test_node_counts_and_link_addresses_reach_the_bundles(tmp_path):
     options = [
         "--relays-per-site=4",

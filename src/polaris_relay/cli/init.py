@@ -23,6 +23,9 @@ _HOST_OPTION = typer.Option(
     metavar="SITE=HOST[,HOST...]",
     help="Hosts of summit, base, main or archive. Repeat for each site.",
 )
+_EDGE_OPTION = typer.Option(
+    "--edge", metavar="SITE=HOST[,HOST...]", help="An edge site, with a gateway on each host. Repeatable."
+)
 _LINK_ADDRESS_OPTION = typer.Option(
     "--link-address", metavar="HOST/LINK=ADDRESS", help="A host's address on one link. Repeatable."
 )
@@ -38,6 +41,7 @@ _DATA_ROOT_OPTION = typer.Option(
 def initialize_deployment(
     directory: Annotated[Path, typer.Option(help="Output directory.")] = Path("polaris-deployment"),
     hosts: Annotated[list[str] | None, _HOST_OPTION] = None,
+    edges: Annotated[list[str] | None, _EDGE_OPTION] = None,
     link_addresses: Annotated[list[str] | None, _LINK_ADDRESS_OPTION] = None,
     public_hosts: Annotated[list[str] | None, _PUBLIC_HOST_OPTION] = None,
     relays_per_site: Annotated[
@@ -60,7 +64,8 @@ def initialize_deployment(
     if not config_path.exists():
         default_data_root = DEFAULT_DATA_ROOT if hosts else directory / "data"
         layout = HostLayout(
-            hosts_by_site=_parse_hosts(hosts) or {site: [LOOPBACK_HOST] for site in STANDARD_SITES},
+            hosts_by_site=_parse_hosts(hosts, "--host") or {site: [LOOPBACK_HOST] for site in STANDARD_SITES},
+            hosts_by_edge_site=_parse_hosts(edges, "--edge"),
             relays_per_site=relays_per_site,
             gateways_per_site=gateways_per_site or 1,
             ledgers_per_site=ledgers_per_site,
@@ -71,7 +76,7 @@ def initialize_deployment(
         new_config = create_config(layout)
         directory.mkdir(parents=True, exist_ok=True)
         write_config(new_config, config_path)
-    elif any(
+    elif edges or any(
         (hosts, link_addresses, public_hosts, relays_per_site, gateways_per_site, ledgers_per_site, data_root)
     ):
         raise ConflictError(f"{config_path} exists; edit it and run `polaris init` with only --directory")
@@ -99,9 +104,9 @@ def _split_assignments(assignments: list[str] | None, usage: str) -> list[tuple[
     return pairs
 
 
-def _parse_hosts(assignments: list[str] | None) -> dict[str, list[str]]:
+def _parse_hosts(assignments: list[str] | None, option: str) -> dict[str, list[str]]:
     hosts_by_site: dict[str, list[str]] = {}
-    for site, hosts in _split_assignments(assignments, "--host SITE=HOST[,HOST...]"):
+    for site, hosts in _split_assignments(assignments, f"{option} SITE=HOST[,HOST...]"):
         hosts_by_site.setdefault(site, []).extend(hosts.replace(",", " ").split())
     return hosts_by_site
 

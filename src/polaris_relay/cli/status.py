@@ -18,6 +18,7 @@ from polaris_relay.health.cluster import ClusterHealth, LinkHealth
 from polaris_relay.health.problems import format_names
 from polaris_relay.health.sites import Backlog, SiteHealth, describe_unprocessed
 from polaris_relay.health.timeliness import AlertState, describe_detectors, describe_timeliness
+from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 
@@ -31,13 +32,17 @@ def _format_backlog(backlog: Backlog) -> str:
     return f"{prefix}{backlog.image_count:,} ({format_bytes(backlog.size_bytes)})"
 
 
+def _count_live_nodes(nodes: list[NodeStatus]) -> str:
+    return f"{sum(node.is_up for node in nodes)}/{len(nodes)}"
+
+
 def _describe_site(name: str, site: SiteHealth) -> list[object]:
     status = site.status
     free_sizes = [node.free_bytes for node in site.nodes if node.free_bytes is not None]
     return [
         name,
         f"{site.state}, {site.limitation}" if site.limitation else site.state,
-        f"{sum(node.is_up for node in site.nodes)}/{len(site.nodes)}",
+        _count_live_nodes(site.nodes),
         status and f"{status.held_count:,}/{status.image_count:,}",
         status and f"{status.second_copy_count:,}",
         None if not status or status.object_store_count is None else f"{status.object_store_count:,}",
@@ -113,6 +118,10 @@ def _print_health(health: ClusterHealth) -> None:
         (_describe_site(name, site) for name, site in health.sites.items()),
     )
     typer.echo()
+    if health.edge_sites:
+        rows = ((name, site.state, _count_live_nodes(site.nodes)) for name, site in health.edge_sites.items())
+        print_table(["EDGE SITE", "STATE", "GATEWAYS"], rows)
+        typer.echo()
     print_table(["LINK", "STATE", "RTT", "MEASURED RATE", "SENT"], map(_describe_link, health.links))
     for action, problems in itertools.groupby(health.problems, lambda problem: problem.action):
         typer.echo()
@@ -146,6 +155,7 @@ def _show_cluster(config: ClusterConfig, as_json: bool) -> None:
                 }
                 for name, site in sites.items()
             },
+            "edge_sites": health.edge_sites,
             "sites": statuses,
             "unreachable_sites": {
                 name: error for name, error in errors.items() if not sites[name].state.is_visible

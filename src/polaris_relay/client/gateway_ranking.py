@@ -37,6 +37,8 @@ class GatewayRanking:
         self._urls = [self.preferred_url]
         self.add_urls(urls)
         self._home_urls = {self.preferred_url}
+        self._knows_home = False
+        """Until a gateway of the home site has named its siblings, every other site counts as home."""
         self._advertised_urls: set[str] = set()
         self._status = Heartbeat(None, 0, "", True, [], [])
         self._loads: dict[str, int] = {}
@@ -74,9 +76,10 @@ class GatewayRanking:
             self.add_urls(status.gateway_urls)
             self._advertised_urls.update(status.gateway_urls)
             local_urls = {url, *status.gateway_urls}.difference(status.standby_urls)
-            if not self._home_urls.isdisjoint(local_urls):
-                self._home_urls |= local_urls
-            elif not self._home_urls.isdisjoint(status.standby_urls):
+            if self.preferred_url in local_urls or (self._knows_home and self._home_urls & local_urls):
+                self._home_urls = local_urls | (self._home_urls if self._knows_home else set())
+                self._knows_home = True
+            elif self.preferred_url in status.standby_urls and not self._knows_home:
                 self._home_urls.update(status.standby_urls)
         pairs = zip(status.gateway_urls, status.gateway_loads or (), strict=False)
         loads = {other_url: load for other_url, load in pairs if load is not None}

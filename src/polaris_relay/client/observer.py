@@ -7,13 +7,13 @@ import time
 
 import msgspec
 
-from polaris_relay.client.connections import UnreachableError, UntrustedNodeError
+from polaris_relay.client.connections import Request, UnreachableError, UntrustedNodeError
 from polaris_relay.client.listing import list_site_objects, merge_listings
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import CA_NAME, CLIENT_NAMES
 from polaris_relay.health.cluster import TIMELINESS_RANGE_S, ClusterHealth, evaluate_health
 from polaris_relay.health.sites import Observation, select_ledgers
-from polaris_relay.model.api import ObjectSummary
+from polaris_relay.model.api import Liveness, ObjectSummary
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
 from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
@@ -70,6 +70,10 @@ class HealthObserver:
         try:
             if self._client.config.nodes[name].role is NodeRole.LEDGER:
                 observation.ledger_statuses[name] = await self._client.get_ledger_status(name)
+            elif self._client.config.nodes[name].site in self._client.config.edge_sites:
+                request = Request("GET", "/healthz", timeout_s=self._client.config.settings.link_timeout_s)
+                if (await self._client.connections.request_json(name, request, Liveness)).is_cut_off:
+                    observation.cut_off_gateways.add(name)
             else:
                 await self._client.connections.check_health(name)
         except PolarisError as error:

@@ -103,7 +103,7 @@ def read_token_file(path: Path) -> FileToken:
 def get_gateway_access(config: ClusterConfig, token: str | None = None) -> GatewayAccess:
     """Return every gateway, the primary site's first. `token` defaults to the file subscriber.token."""
     gateways = [node for node in config.nodes.values() if node.role is NodeRole.GATEWAY]
-    gateways.sort(key=lambda node: config.sites[node.site].role is not SiteRole.PRIMARY)
+    gateways.sort(key=lambda node: node.site != config.get_site(SiteRole.PRIMARY))
     token = token or read_token_file(get_credential_path(config, SUBSCRIBER_TOKEN_FILE))
     return GatewayAccess([node.url for node in gateways], token, get_ca_path(config))
 

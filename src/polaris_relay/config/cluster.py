@@ -24,6 +24,8 @@ class SiteRole(enum.StrEnum):
     STANDBY = "standby"
     PRIMARY = "primary"
     ARCHIVE = "archive"
+    EDGE = "edge"
+    """Has only gateways, which follow the gateways of other sites."""
 
 
 class _Table(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -150,6 +152,7 @@ class ClusterConfig(_Table, frozen=True, dict=True):
     """After loading, every path is absolute."""
 
     sites: dict[str, SiteConfig]
+    """The sites that store images. An edge site that is passed here moves to `edge_sites`."""
     nodes: dict[str, NodeConfig]
     links: dict[str, LinkConfig]
     settings: Settings = msgspec.field(default=Settings(), name="cluster")
@@ -158,6 +161,17 @@ class ClusterConfig(_Table, frozen=True, dict=True):
     keywords: KeywordMap = COMMON_KEYWORDS
     instruments: dict[str, InstrumentConfig] = {}
     format_version: Literal[1] = 1
+    edge_sites: dict[str, SiteConfig] = {}
+
+    def __post_init__(self) -> None:
+        sites = self.all_sites
+        for field, is_edge in (("sites", False), ("edge_sites", True)):
+            selected = {name: site for name, site in sites.items() if (site.role is SiteRole.EDGE) == is_edge}
+            msgspec.structs.force_setattr(self, field, selected)
+
+    @property
+    def all_sites(self) -> dict[str, SiteConfig]:
+        return self.sites | self.edge_sites
 
     @property
     def source_path(self) -> Path | None:
@@ -186,6 +200,13 @@ class ClusterConfig(_Table, frozen=True, dict=True):
 
     def list_ledgers(self, site: str) -> list[str]:
         return self.list_nodes(site, NodeRole.LEDGER)
+
+    def list_upstream_gateways(self, site: str) -> list[str]:
+        """Return the gateways across the gateway links of `site`, cheapest link first, except edge sites'."""
+        links = [link for link in self.links.values() if link.role == "gateway" and site in link.sites]
+        ends = (end for link in sorted(links, key=lambda link: link.cost) for end in link.sites)
+        sites = dict.fromkeys(end for end in ends if end != site and end in self.sites)
+        return [name for other_site in sites for name in self.list_nodes(other_site, NodeRole.GATEWAY)]
 
     @property
     def processing_sites(self) -> tuple[str, str]:

@@ -70,7 +70,9 @@ class ReloadingConfig:
 
 def format_config(config: ClusterConfig) -> str:
     """Return the TOML text of `config`, without the keys that have their default value."""
-    return tomli_w.dumps(msgspec.to_builtins(config))
+    tables = msgspec.to_builtins(config)
+    tables["sites"] |= tables.pop("edge_sites", {})
+    return tomli_w.dumps(tables)
 
 
 def write_config(config: ClusterConfig, path: Path | str) -> None:
@@ -120,7 +122,7 @@ def validate_ledger_count(count: int, parameter: str) -> None:
 
 def validate_config(config: ClusterConfig) -> None:
     """Check the rules that span several keys. Raises ConfigError for the first violation."""
-    for table, names in (("sites", config.sites), ("links", config.links), ("nodes", config.nodes)):
+    for table, names in (("sites", config.all_sites), ("links", config.links), ("nodes", config.nodes)):
         for name in names:
             if not _NAME_PATTERN.fullmatch(name):
                 raise ConfigError(
@@ -132,6 +134,8 @@ def validate_config(config: ClusterConfig) -> None:
         _validate_node(config, node_name)
         _validate_link_addresses(config, node_name)
     _validate_sites(config)
+    for site in config.edge_sites:
+        _validate_edge_site(config, site)
     _validate_object_stores(config)
     _validate_exclusive_resources(config)
     _validate_connectivity(config)
@@ -180,8 +184,8 @@ def _validate_path(path: str, key: str) -> None:
 
 
 def _validate_site_name(config: ClusterConfig, site: str, key: str) -> None:
-    if site not in config.sites:
-        raise ConfigError(f"{key}: unknown site {site!r}; {suggest_choice(site, config.sites)}")
+    if site not in config.all_sites:
+        raise ConfigError(f"{key}: unknown site {site!r}; {suggest_choice(site, config.all_sites)}")
 
 
 def _validate_link(config: ClusterConfig, name: str) -> None:
@@ -236,6 +240,23 @@ def _validate_sites(config: ClusterConfig) -> None:
             raise ConfigError(f'nodes: expected one or three ledgers with site = "{site}", found {ledgers}')
         if all(config.nodes[relay].draining for relay in config.list_nodes(site, NodeRole.RELAY)):
             raise ConfigError(f'nodes: expected a relay with site = "{site}" that is not draining; add one')
+
+
+def _validate_edge_site(config: ClusterConfig, site: str) -> None:
+    if config.edge_sites[site].object_store is not None:
+        raise ConfigError(f"sites.{site}.object_store: an edge site stores no images; remove the table")
+    for name, node in config.nodes.items():
+        if node.site == site and node.role is not NodeRole.GATEWAY:
+            raise ConfigError(f"nodes.{name}.role: edge site {site!r} can have only gateways")
+    if not config.list_nodes(site, NodeRole.GATEWAY):
+        raise ConfigError(f'nodes: expected a gateway with site = "{site}"; add one')
+    for name, link in config.links.items():
+        if site in link.sites and link.role != "gateway":
+            raise ConfigError(f'links.{name}.role: edge site {site!r} has no relays; set role = "gateway"')
+        if site in link.sites and config.edge_sites.keys() >= set(link.sites):
+            raise ConfigError(f"links.{name}.sites: an edge site cannot follow another edge site")
+    if not config.list_upstream_gateways(site):
+        raise ConfigError(f"links: no link leads from edge site {site!r} to a site with gateways; add one")
 
 
 def _validate_object_stores(config: ClusterConfig) -> None:

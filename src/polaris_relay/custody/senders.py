@@ -69,7 +69,7 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     publication.BatchRequest: Sender.LEDGER | Sender.GATEWAY,
     publication.BatchTransfer: Sender.LEDGER | Sender.GATEWAY,
     gateway.CutoutRequest: Sender.GATEWAY,
-    gateway.CutoutReply: Sender.RELAY,
+    gateway.CutoutReply: Sender.RELAY | Sender.GATEWAY,
     gateway.RevocationQuery: Sender.GATEWAY,
     gateway.RevocationUpdate: Sender.LEDGER | Sender.GATEWAY | Sender.RELAY,
 }

@@ -4,10 +4,17 @@ import math
 from collections import Counter
 from dataclasses import dataclass, field
 
-from polaris_relay.config.cluster import ClusterConfig, NodeConfig
+from polaris_relay.config.cluster import ClusterConfig, LinkConfig, NodeConfig, SiteConfig, SiteRole
 from polaris_relay.config.file import validate_config, validate_ledger_count
 from polaris_relay.config.toml_tables import suggest_choice
-from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, PlannedNode, plan_nodes
+from polaris_relay.deployment.topology import (
+    STANDARD_LINKS,
+    STANDARD_SITES,
+    PlannedNode,
+    plan_edge_links,
+    plan_nodes,
+    plan_site_nodes,
+)
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import NodeRole
 
@@ -32,6 +39,13 @@ class HostLayout:
     public_hosts: dict[str, str] = field(default_factory=dict)
     """Address at which subscribers reach the gateways of a host."""
     data_root: str = DEFAULT_DATA_ROOT
+    hosts_by_edge_site: dict[str, list[str]] = field(default_factory=dict)
+    """Each of these hosts gets one gateway."""
+
+    @property
+    def links(self) -> dict[str, LinkConfig]:
+        edge_links = (item for site in self.hosts_by_edge_site for item in plan_edge_links(site).items())
+        return STANDARD_LINKS | dict(edge_links)
 
 
 def create_config(layout: HostLayout) -> ClusterConfig:
@@ -55,7 +69,13 @@ def create_config(layout: HostLayout) -> ClusterConfig:
             nodes[node.name] = _create_node(layout, node, host, node_counts[host])
             role_counts[node.role] += 1
             node_counts[host] += 1
-    config = ClusterConfig(sites=STANDARD_SITES, nodes=nodes, links=STANDARD_LINKS)
+    for site, edge_hosts in layout.hosts_by_edge_site.items():
+        hosts = list(dict.fromkeys(edge_hosts))
+        for node, host in zip(plan_site_nodes(site, 0, len(hosts), 0), hosts, strict=True):
+            nodes[node.name] = _create_node(layout, node, host, node_counts[host])
+            node_counts[host] += 1
+    sites = STANDARD_SITES | dict.fromkeys(layout.hosts_by_edge_site, SiteConfig(SiteRole.EDGE))
+    config = ClusterConfig(sites=sites, nodes=nodes, links=layout.links)
     validate_config(config)
     return config
 
@@ -72,7 +92,7 @@ def select_listen_host(host: str) -> str:
 def _create_node(layout: HostLayout, node: PlannedNode, host: str, port_offset: int) -> NodeConfig:
     link_addresses = {
         name: layout.link_addresses[host, name]
-        for name, link in STANDARD_LINKS.items()
+        for name, link in layout.links.items()
         if (host, name) in layout.link_addresses and link.role == node.role and node.site in link.sites
     }
     return NodeConfig(
@@ -96,15 +116,18 @@ def _validate_layout(layout: HostLayout) -> None:
     for site in STANDARD_SITES:
         if not layout.hosts_by_site.get(site):
             raise InvalidInputError(f"site {site!r} has no host; add --host {site}=ADDRESS")
-    hosts = [host for site_hosts in layout.hosts_by_site.values() for host in site_hosts]
+    for site in layout.hosts_by_edge_site.keys() & STANDARD_SITES.keys():
+        raise InvalidInputError(f"--edge: {site!r} is a standard site; choose another name")
+    hosts_by_site = layout.hosts_by_site | layout.hosts_by_edge_site
+    hosts = [host for site_hosts in hosts_by_site.values() for host in site_hosts]
     for host in layout.public_hosts:
         _validate_choice("--public-host", "host", host, hosts)
     for host, link_name in layout.link_addresses:
         _validate_choice("--link-address", "host", host, hosts)
         host_links = [
             name
-            for name, link in STANDARD_LINKS.items()
-            if any(host in layout.hosts_by_site[site] for site in link.sites)
+            for name, link in layout.links.items()
+            if any(host in hosts_by_site[site] for site in link.sites)
         ]
         _validate_choice(f"--link-address {host}", "link", link_name, host_links)
 

@@ -74,7 +74,7 @@ def format_scrape_config(config: ClusterConfig) -> str:
         targets.append(
             f'      - targets: ["{host}:{node.http_port}"]\n'
             f'        labels: {{site: "{node.site}", node: "{name}", role: "{node.role}", '
-            f'site_role: "{config.sites[node.site].role}"}}\n'
+            f'site_role: "{config.all_sites[node.site].role}"}}\n'
         )
     return _HEADER + "".join(targets)
 

@@ -31,12 +31,18 @@ class PlannedNode(NamedTuple):
     role: NodeRole
 
 
+def plan_edge_links(site: str) -> dict[str, LinkConfig]:
+    """Return the links of an edge site, which follows `main` and otherwise `base`. The edge site dials."""
+    costs = {"main": 1, "base": 2}
+    return {f"{site}-{end}": LinkConfig((site, end), cost, "gateway") for end, cost in costs.items()}
+
+
 def plan_site_nodes(
     site: str, relay_count: int, gateway_count: int, ledger_count: int = 1
 ) -> list[PlannedNode]:
     """Return SITE-ledger, SITE-ledger-N from N=1, then SITE-relay-N and SITE-gateway-N from N=0."""
     ledger_names = [f"{site}-ledger", *(f"{site}-ledger-{index}" for index in range(1, ledger_count))]
-    nodes = [PlannedNode(name, site, NodeRole.LEDGER) for name in ledger_names]
+    nodes = [PlannedNode(name, site, NodeRole.LEDGER) for name in ledger_names[:ledger_count]]
     for role, count in ((NodeRole.RELAY, relay_count), (NodeRole.GATEWAY, gateway_count)):
         nodes += [PlannedNode(f"{site}-{role}-{index}", site, role) for index in range(count)]
     return nodes

@@ -19,6 +19,7 @@ from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.protocol.gateway_messages import AlertPosition, CutoutFiles, CutoutReply, CutoutRequest
 from polaris_relay.protocol.network import Envelope, Message, Priority
 from polaris_relay.runtime.shared_memory import create_memory_file
+from polaris_relay.runtime.tasks import TaskSet
 
 _INDEX_BYTES = 16 * 1024**2
 _INDEX_BYTES_PER_ALERT = 1024
@@ -26,6 +27,8 @@ _LOCATE_TIMEOUT_S = 2.0
 _COMPUTE_TIMEOUT_S = 30.0
 _SILENCE_EXPIRY_S = 5.0
 """For this long, no request waits for a relay that has timed out. A batch needs hundreds of requests."""
+_MAX_EDGE_REQUESTS = 256
+_UNUSABLE_PREFIX = "the alert has no cutouts: "
 
 CutoutSpans = list[RingSpan]
 """The files of one alert, in the order of CUTOUT_KINDS."""
@@ -37,7 +40,11 @@ class CutoutFetcher:
     ) -> None:
         sites = sorted(config.processing_sites, key=lambda site: site != config.nodes[node_name].site)
         self._relays_by_site = [config.list_nodes(site, NodeRole.RELAY) for site in sites]
-        """This gateway's site first."""
+        """This gateway's site first. An edge gateway asks the gateways that it follows instead."""
+        if (site := config.nodes[node_name].site) in config.edge_sites:
+            self._relays_by_site = [[name] for name in config.list_upstream_gateways(site)]
+        self._edge_gateways = {name for name, node in config.nodes.items() if node.site in config.edge_sites}
+        self._edge_requests = TaskSet()
         self._send = send
         self._replies: dict[int, asyncio.Queue[tuple[str, CutoutReply]]] = {}
         self._silent_relays = TTLCache[str, bool](len(config.nodes), _SILENCE_EXPIRY_S)
@@ -47,11 +54,28 @@ class CutoutFetcher:
         )
 
     def handle_message(self, envelope: Envelope) -> None:
-        reply = envelope.message
-        if isinstance(reply, CutoutReply):
+        message = envelope.message
+        if isinstance(message, CutoutReply):
             self._silent_relays.pop(envelope.source, None)
-            if reply.request_id in self._replies:
-                self._replies[reply.request_id].put_nowait((envelope.source, reply))
+            if message.request_id in self._replies:
+                self._replies[message.request_id].put_nowait((envelope.source, message))
+        elif isinstance(message, CutoutRequest) and envelope.source in self._edge_gateways:
+            if len(self._edge_requests) < _MAX_EDGE_REQUESTS:
+                self._edge_requests.start_task(self._answer_edge_gateway(envelope.source, message))
+            else:
+                self._send(envelope.source, CutoutReply(message.request_id, None), Priority.CONTROL)
+
+    async def _answer_edge_gateway(self, gateway: str, request: CutoutRequest) -> None:
+        read = self.ring.read_value
+        try:
+            alerts = await self.locate_cutouts(request.task, request.positions) if request.positions else []
+            cutouts = [(read(first), read(second), read(third)) for first, second, third in alerts]
+            reply = CutoutReply(request.request_id, cutouts)
+        except NotFoundError as error:
+            reply = CutoutReply(request.request_id, None, str(error).removeprefix(_UNUSABLE_PREFIX))
+        except RetryableError:
+            reply = CutoutReply(request.request_id, None)
+        self._send(gateway, reply, Priority.BULK if reply.cutouts else Priority.CONTROL)
 
     async def locate_cutouts(
         self, task: DetectorTask, positions: tuple[AlertPosition, ...]
@@ -100,7 +124,7 @@ async def _receive_first_success(
         relay, reply = await replies.get()
         awaited_relays.discard(relay)
         if reply.error is not None:
-            raise NotFoundError(f"the alert has no cutouts: {reply.error}")
+            raise NotFoundError(_UNUSABLE_PREFIX + reply.error)
         if reply.cutouts is not None:
             return relay, reply.cutouts
     return None, []

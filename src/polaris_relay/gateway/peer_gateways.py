@@ -2,6 +2,8 @@
 
 Invariant: a silent gateway is left out only if this one is current and has a route to its site.
 Across a partition nothing is known, and subscribers may well reach the other side.
+The load of another edge site's gateway is withheld, so that it gets only the subscribers that name it, and
+those that find no other gateway.
 """
 
 import math
@@ -51,5 +53,7 @@ class PeerGateways:
         )
 
     def _get_load(self, name: str, now: float) -> int | None:
+        if (site := self._config.nodes[name].site) != self._site and site in self._config.edge_sites:
+            return None
         receive_time, status = self._statuses.get(name, (-math.inf, GatewayStatus(0, False)))
         return status.load if status.is_current and now - receive_time < self._timeout_s else None

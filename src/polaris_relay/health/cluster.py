@@ -8,6 +8,7 @@ import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.certificate_problems import find_certificate_problems
+from polaris_relay.health.edge_sites import EdgeHealth, evaluate_edge_sites, find_edge_problems
 from polaris_relay.health.node_problems import find_outage_problems, has_live_relay
 from polaris_relay.health.problems import HealthProblem, ProblemKind, Severity, create_problem
 from polaris_relay.health.publishing import Publishing, find_publishing_site
@@ -71,6 +72,7 @@ class ClusterHealth(msgspec.Struct, kw_only=True):
     """Ledgers report the links of their relays only, so gateway links are omitted."""
     images: list[ImageHealth]
     """Oldest readout first, without supplementary images."""
+    edge_sites: dict[str, EdgeHealth] = {}
 
 
 def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterHealth:
@@ -95,6 +97,7 @@ def evaluate_health(config: ClusterConfig, observation: Observation) -> ClusterH
         sites=sites,
         links=[_evaluate_link(config, name, sites) for name in relay_links],
         images=[image for image in images if not image.is_supplement],
+        edge_sites=evaluate_edge_sites(config, observation),
     )
 
 
@@ -160,6 +163,7 @@ def _list_candidate_problems(
     message = "Alerts are not being delivered: no gateway is up"
     yield create_problem(ProblemKind.ALERTS_NOT_DELIVERED, "every gateway", message)
     yield from find_certificate_problems(observation)
+    yield from find_edge_problems(config, observation)
     for name, site in sites.items():
         yield from _find_observed_problems(config, name, site, config.nodes.keys() - observation.node_errors)
     statuses = [site.status for site in sites.values() if site.status]

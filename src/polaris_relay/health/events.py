@@ -67,7 +67,9 @@ def _is_observable(problem: HealthProblem, health: ClusterHealth) -> bool:
             site := sites.get(problem.reporting_site or "")
         ) and site.status:
             return set(problem.subject.split(", ")).isdisjoint(site.status.unreachable_sites)
+    nodes = [node for site in sites.values() for node in site.nodes]
+    nodes += [node for site in health.edge_sites.values() for node in site.nodes]
     silent_names = {name for name, site in sites.items() if site.status is None} | {
-        node.name for site in sites.values() for node in site.nodes if not node.is_up
+        node.name for node in nodes if not node.is_up
     }
     return silent_names.isdisjoint((problem.subject, problem.reporting_site))

@@ -35,6 +35,7 @@ class ProblemKind(enum.StrEnum):
     LEDGER_NOT_RECOVERED = "ledger_not_recovered"
     NODE_DOWN = "node_down"
     NODE_WAITING = "node_waiting"
+    EDGE_CUT_OFF = "edge_cut_off"
     FILES_UNAVAILABLE = "files_unavailable"
     DISK_REFILLING = "disk_refilling"
     LINK_DOWN = "link_down"
@@ -127,6 +128,10 @@ PROBLEM_DEFINITIONS = {
         Severity.WARNING, "Restore contact among the sites, and replace no disk elsewhere until it ends.", 300
     ),
     ProblemKind.NODE_DOWN: ProblemDefinition(Severity.WARNING, _NODE_ACTION),
+    ProblemKind.EDGE_CUT_OFF: ProblemDefinition(
+        Severity.WARNING,
+        "Repair the site's links, or start a gateway that it follows. It catches up by itself.",
+    ),
     ProblemKind.LINK_DOWN: ProblemDefinition(
         Severity.WARNING, "Repair the link. Transfers resume by themselves."
     ),

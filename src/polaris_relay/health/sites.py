@@ -22,6 +22,8 @@ class Observation(msgspec.Struct, kw_only=True):
     """Those of `node_errors` whose host has refused the connection. The others may be running."""
     untrusted_nodes: set[str] = set()
     """Those of `node_errors` whose certificate fails verification."""
+    cut_off_gateways: set[str] = set()
+    """The edge gateways that answer, and get no new batches."""
     certificate_expiry_times: dict[str, float] = {}
     """By the holder's name."""
     waiting_reasons: dict[str, str] = {}

@@ -299,6 +299,14 @@ class DiskHistory(msgspec.Struct, omit_defaults=True):
     """Set if the file system that held the directory is not mounted."""
 
 
+class Liveness(msgspec.Struct, omit_defaults=True):
+    """The reply of /healthz."""
+
+    status: str
+    is_cut_off: bool = False
+    """True at an edge gateway that gets no new batches. No ledger can report that."""
+
+
 class NodeStatus(msgspec.Struct):
     name: str
     role: NodeRole

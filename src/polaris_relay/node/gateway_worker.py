@@ -21,6 +21,7 @@ from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH
+from polaris_relay.health.edge_sites import create_cut_off_problem
 from polaris_relay.model.api import NodeStatus
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.garbage_collection import start_periodic_collection
@@ -56,8 +57,17 @@ async def serve_subscribers(
         totals.metrics = await backend.call_method(GatewayBackend.collect_process_metrics)
         return NodeStatus(node_name, NodeRole.GATEWAY, is_up=True, counters=counters)
 
+    def is_cut_off() -> bool:
+        return config.nodes[node_name].site in config.edge_sites and not worker.state.is_receiving
+
     app = create_application(worker)
-    add_monitoring_routes(app, is_ready=lambda: worker.state.is_ready, collect=collect_status)
+    add_monitoring_routes(
+        app,
+        is_ready=lambda: worker.state.is_ready,
+        collect=collect_status,
+        is_cut_off=is_cut_off,
+        find_problems=lambda status: [create_cut_off_problem(node_name)] if is_cut_off() else [],
+    )
     refuse_replaced_nodes(app, lambda: GenerationTable(config))  # The supervisor updates the records.
     refuse_revoked_readers(app, lambda: worker.state.revoked_token_ids)
     runner = web.AppRunner(app, handler_cancellation=True)

@@ -80,6 +80,7 @@ class _StatusCollector:
         yield from _collect_channels(self._channels)
         if isinstance(self._status, NodeStatus):
             yield from _collect_node(self._status)
+            yield from _collect_problems(self._problems) if self._problems else ()
             return
         yield from _collect_site(self._status)
         yield from _collect_problems(self._problems)
@@ -140,7 +141,7 @@ def _collect_site(site: SiteStatus) -> Iterator[Metric]:
 
 
 def _collect_problems(problems: Sequence[HealthProblem]) -> Iterator[Metric]:
-    family = GaugeMetricFamily("polaris_problems", "Problems that this ledger sees now.", labels=["kind"])
+    family = GaugeMetricFamily("polaris_problems", "Problems that this node sees now.", labels=["kind"])
     for kind in ProblemKind:
         family.add_metric([kind], sum(problem.kind is kind for problem in problems))
     yield family

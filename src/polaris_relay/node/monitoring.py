@@ -3,10 +3,11 @@
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
+import msgspec
 from aiohttp import web
 
 from polaris_relay.health.problems import HealthProblem
-from polaris_relay.model.api import NodeStatus, SiteStatus
+from polaris_relay.model.api import Liveness, NodeStatus, SiteStatus
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.node.metrics import render_metrics
 from polaris_relay.security.credentials import get_peer_identity
@@ -22,6 +23,7 @@ def add_monitoring_routes(
     *,
     is_ready: Callable[[], bool],
     collect: Callable[[], Awaitable[Status]],
+    is_cut_off: Callable[[], bool] = bool,
     list_channels: Callable[[], list[ChannelStatus]] = list,
     find_problems: Callable[[Status], list[HealthProblem]] = lambda status: [],
     find_contacts: Callable[[Status], dict[str, bool]] = lambda status: {},
@@ -33,7 +35,7 @@ def add_monitoring_routes(
     """
 
     async def handle_liveness(request: web.Request) -> web.Response:
-        return web.json_response({"status": "alive"})
+        return web.json_response(msgspec.to_builtins(Liveness("alive", is_cut_off())))
 
     async def handle_readiness(request: web.Request) -> web.Response:
         if not is_ready():

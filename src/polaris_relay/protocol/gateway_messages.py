@@ -15,7 +15,10 @@ AlertPosition = tuple[int, float, float]
 
 
 class CutoutRequest(Message, frozen=True):
-    """Gateway to relay. With no positions, it only asks whether the relay holds both files of `task`."""
+    """Gateway to relay. With no positions, it only asks whether the relay holds both files of `task`.
+
+    An edge gateway sends it to a gateway, which answers as a relay does.
+    """
 
     request_id: int
     task: DetectorTask

@@ -3,6 +3,7 @@
 Invariants:
 - Only committed batches enter the store, and a stored batch is never replaced by a different one.
 - A ledger takes batches only from ledgers, so a gateway, which faces the internet, cannot inject one.
+  No node takes batches from an edge site.
 - Anti-entropy compares range sets, so its cost follows the difference and not the number of batches.
 - A node is current only while `committed_sequences` has every batch that was committed before a recent time.
   The evidence is an advertisement between two voting sites, if neither may have lost a batch that only the
@@ -165,6 +166,7 @@ class BatchReplicator:
         self._ledgers = [name for site in sites for name in config.list_ledgers(site) if name != node_name]
         self._local_ledgers = list(filter(self._is_local, self._ledgers))
         self._other_sites = [site for site in sites if site != self._site]
+        self._upstream_gateways = config.list_upstream_gateways(self._site)
         self._peers: dict[str, _Peer] = {}
         self._sources: list[str] = []
         self._followed: str | None = None
@@ -220,7 +222,7 @@ class BatchReplicator:
             self._handle_advertisement(source, message, envelope.sent_time, now)
         elif isinstance(message, BatchRequest):
             self._handle_request(source, message, now)
-        elif self._is_gateway or source in self._ledgers:
+        elif source in self._ledgers or (self._is_gateway and source in self._upstream_gateways):
             readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
             self.add_batch(message.batch, readout_monotonic, now, message.commit_time, message.delivery)
             self._fetch_missing(now)
@@ -480,7 +482,8 @@ class BatchReplicator:
             self._fingerprint = _compute_fingerprint(self._advertised)
             self._advertised_sets[self._fingerprint] = self._advertised
         sequences, fingerprint = self._advertised, self._fingerprint
-        if self._is_gateway and peer_name in self._ledgers:
+        is_edge = self._site in self._config.edge_sites
+        if offers_nothing := is_edge or (self._is_gateway and peer_name in self._ledgers):
             sequences, fingerprint = EMPTY_SEQUENCES, b""
         peer = self._peers.get(peer_name)
         acknowledged = peer.advertisement.acknowledged if peer else _UNKNOWN_FINGERPRINT
@@ -496,7 +499,7 @@ class BatchReplicator:
             is_current=self._has_current_ledger,
             is_following=self._is_gateway and peer_name in (*self._local_ledgers, self._followed),
             clock_sample=self.camera_clock.create_sample(now),
-            unfetched=EMPTY_SEQUENCES if self._is_gateway and peer_name in self._ledgers else unfetched,
+            unfetched=EMPTY_SEQUENCES if offers_nothing else unfetched,
             evidence_age_s=now - evidence_time,
             sender_time=now,
             receiver_time=None if peer is None or peer.clock_offset_s is None else now + peer.clock_offset_s,
@@ -531,8 +534,7 @@ class BatchReplicator:
         sources.sort(key=lambda name: self.monitor.estimate_transfer_s(name, size_bytes) or 0.0)
         if self._is_gateway:
             sources.sort(key=self.monitor.is_stalled_local_peer)
-            gateways = sorted(self._peers.keys() - self._ledgers)
-            sources += [name for name in gateways if self.monitor.is_live(name, now)]
+            sources += [name for name in self._upstream_gateways if self.monitor.is_live(name, now)]
             followed = next((name for name in sources if self._peers[name].advertisement.is_current), None)
             if followed is not None:
                 # The site's other ledgers remain sources, because the followed one may have an empty disk.

@@ -130,7 +130,7 @@ class LocalCluster:
     def list_nodes(self, target: str | None = None) -> list[str]:
         names = [name for name, node in self.config.nodes.items() if target in (None, name, node.site)]
         if not names:
-            suggestion = suggest_choice(str(target), [*self.config.sites, *self.config.nodes])
+            suggestion = suggest_choice(str(target), [*self.config.all_sites, *self.config.nodes])
             raise InvalidInputError(f"unknown site or node {target!r}; {suggestion}")
         return names
 
@@ -250,7 +250,7 @@ class LocalCluster:
                     "data_directories": list(map(str, self.list_data_directories(site))),
                     "gateway_urls": self.list_gateway_urls(site),
                 }
-                for site in self.config.sites
+                for site in self.config.all_sites
             },
         }
         write_private_file(self.description_path, json.dumps(description, indent=2).encode())

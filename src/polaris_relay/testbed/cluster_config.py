@@ -23,7 +23,7 @@ from polaris_relay.config.cluster import (
 from polaris_relay.config.file import validate_ledger_count
 from polaris_relay.config.toml_tables import load_toml, suggest_choice
 from polaris_relay.deployment.layout import MIN_RELAYS_PER_SITE
-from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_site_nodes
+from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, plan_edge_links, plan_site_nodes
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.identifiers import NodeRole
@@ -148,10 +148,16 @@ def _load_topology(path: Path | None) -> Topology:
     topology = Topology() if path is None else load_toml(path, Topology)
     if topology.nodes:
         return topology
+    links = dict.fromkeys(STANDARD_LINKS, TopologyLink()) | topology.links
+    for name, site in topology.sites.items():
+        if site.role is SiteRole.EDGE and not any(name in (link.sites or ()) for link in links.values()):
+            for link_name, default in plan_edge_links(name).items():
+                link = links.get(link_name, TopologyLink())
+                links[link_name] = replace(
+                    link, sites=default.sites, cost=link.cost or default.cost, role=link.role or default.role
+                )
     return replace(
-        topology,
-        sites=dict.fromkeys(STANDARD_SITES, TopologySite()) | topology.sites,
-        links=dict.fromkeys(STANDARD_LINKS, TopologyLink()) | topology.links,
+        topology, sites=dict.fromkeys(STANDARD_SITES, TopologySite()) | topology.sites, links=links
     )
 
 
@@ -203,12 +209,14 @@ def _count_default_relays(profile: str) -> int:
 def _plan_nodes(topology: Topology, options: ClusterOptions) -> dict[str, NodeConfig]:
     nodes = {}
     for site_name, site in topology.sites.items():
-        gateway_count = site.gateway_count
+        gateway_count, role = site.gateway_count, _get_site_role(site_name, site)
         if gateway_count is None:
-            is_processing = _get_site_role(site_name, site) in (SiteRole.PRIMARY, SiteRole.STANDBY)
-            gateway_count = options.gateways_per_site if is_processing else 0
+            is_processing = role in (SiteRole.PRIMARY, SiteRole.STANDBY)
+            gateway_count = options.gateways_per_site if is_processing else int(role is SiteRole.EDGE)
         relay_count = site.relay_count or options.relays_per_site or _count_default_relays(options.profile)
         ledger_count = site.ledger_count or options.ledgers_per_site
+        if role is SiteRole.EDGE:  # The validation refuses a count that the file states.
+            relay_count, ledger_count = site.relay_count or 0, site.ledger_count or 0
         for node in plan_site_nodes(site_name, relay_count, gateway_count, ledger_count):
             capacity_gb = site.capacity_gb if node.role is NodeRole.RELAY else None
             nodes[node.name] = NodeConfig(

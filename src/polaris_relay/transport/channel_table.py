@@ -48,7 +48,7 @@ class ChannelTable:
         self.archival_links = {
             spec.link
             for spec in specs
-            if [config.sites[config.nodes[end].site].role for end in (node_name, spec.peer)]
+            if [config.all_sites[config.nodes[end].site].role for end in (node_name, spec.peer)]
             == [SiteRole.PRIMARY, SiteRole.ARCHIVE]
         }
         """Links on which no alert waits for the files that this node sends."""

@@ -66,7 +66,7 @@ class NetnsEmulator(NetworkEmulator):
     name = "netns"
 
     def __init__(self, config: ClusterConfig, addresses: AddressBlock) -> None:
-        self._site_indexes = {site: index for index, site in enumerate(config.sites)}
+        self._site_indexes = {site: index for index, site in enumerate(config.all_sites)}
         self._link_indexes = {link_name: index for index, link_name in enumerate(config.links)}
         self._namespaces: dict[str, NetworkNamespace] = {}
         super().__init__(config, addresses)
@@ -106,7 +106,7 @@ class NetnsEmulator(NetworkEmulator):
 
     async def _create_sites(self) -> None:
         self._executable = await compile_packet_link()
-        for site in self.config.sites:
+        for site in self.config.all_sites:
             self._namespaces[site] = await NetworkNamespace.create()
             self._exit_stack.push_async_callback(self._namespaces[site].close)
             await self._connect_host(site)
