@@ -49,6 +49,9 @@ The last column is the rms pull in K466's test, over 100 to 200 frames.
 - 2,048 x 2,048 pixels with 1,500 stars, two frames: one amplifier of 16 at +10% gave 88 unflagged false alerts and gives 0 (92 flagged). Cloud gave 36 and gives 0.
 - 400 `tiny` exposures: 23,716 alerts instead of 23,729. Two more detectors name a change that has no alert.
 - Under 12% cloud, half of the changes of 30 to 100% of bright stars are below the threshold. They were indistinguishable from the false alerts before.
+- Seeds 100,000 to 100,999, run once after the last change, meet every target; `docs/benchmarks.md` has them. K466's test gives 1.03 on 200 new frames.
+- CPU time, alternating in one process on 256 x 256 pixels: -2 to +4% by kind of field, after caching the stencils. A later run that includes the fixes of K465 and K467
+  gave +1 to +11%. The cross-validation adds 8 ms to a frame that has a transparency surface. The target of no growth is missed.
 
 ## K480: What remains at a gain step
 
