@@ -6,7 +6,10 @@ import pytest
 
 from polaris_relay.ledger.readout_records import ReadoutRecords
 from polaris_relay.ledger.timeline import Timeline
+from polaris_relay.model.api import ClockComparison, Declaration, DeclaredFile, SummitIdentity
 from polaris_relay.model.camera_clock import CameraClock
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 from tests.references.test_simulated_references import seal_image
@@ -46,3 +49,17 @@ def test_records_of_published_images_are_deleted():
         cluster.publish_image()
         cluster.scheduler.advance_clock(1.0)
     assert sum(key.startswith("readout/") for key in cluster.ledgers[SUMMIT].disk.state) == 1
+
+
+@pytest.mark.parametrize("clock_error_s", [-3600, 3600])
+def test_age_of_a_declaration_without_a_sample_ignores_the_clock_of_another_instrument(clock_error_s):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    cluster.wait_for_convergence()
+    summit, now = cluster.ledgers[SUMMIT], cluster.scheduler.now
+    token, wall_time = summit.machine.publisher.issue_token(now), summit.get_wall_time()
+    clocks = ClockComparison(SummitIdentity(token, now), wall_time + clock_error_s)
+    for name, error_s, sample in (("wrong", clock_error_s, clocks), ("right", 0, None)):
+        key, exposure = ObjectKey(ObjectKind.IMAGE, name), Exposure(wall_time + error_s - 3, instrument=name)
+        declaration = Declaration(key, exposure, [DeclaredFile("a.fits")], token=token, clocks=sample)
+        summit.machine.ingest.declare_object(declaration, now)
+        assert summit.machine.context.timeline.estimate_age(key, exposure, now) == pytest.approx(3)

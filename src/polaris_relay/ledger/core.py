@@ -310,10 +310,10 @@ class LedgerCore:
         return RetirementReply(reference_id, True, sorted(accepted_ids), sorted(pending_ids))
 
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
-        was_clock_known = self.publisher.camera_clock.is_known
+        instrument_count = self.publisher.camera_clock.instrument_count
         self.publisher.handle_message(envelope, now)
         self._restorer.handle_message(envelope.message, now)
-        if self.publisher.camera_clock.is_known and not was_clock_known:
+        if self.publisher.camera_clock.instrument_count > instrument_count:
             # The ages of the images opened so far may come from this host's wall clock.
             for image in self.images.open_images.values():
                 self._publish_image(image, image.resolved, now)
@@ -398,11 +398,11 @@ class LedgerCore:
         header = self.batches.find_listed_header(key.object_id)
         if header is None or header.sequence in self.batches.decided:
             return
-        age_s = self.context.timeline.get_monotonic_age(key, header.readout_time, now)
+        instrument = header.summary.exposure.instrument if header.summary.exposure else None
+        age_s = self.context.timeline.get_monotonic_age(key, instrument, header.readout_time, now)
         if header.summary.commit_time and (age_s is not None or self.images.is_open(header.sequence)):
             if age_s is None:
-                camera_clock, wall_time = self.context.timeline.camera_clock, self.context.get_wall_time()
-                age_s = camera_clock.estimate_age(header.readout_time, wall_time, now)
+                age_s = self.context.timeline.estimate_camera_age(instrument, header.readout_time, now)
             latency_s = header.summary.commit_time - header.readout_time
             age_s = latency_s if now - age_s + latency_s >= self.context.start_time else None
         if age_s is not None:

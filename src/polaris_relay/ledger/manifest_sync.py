@@ -97,7 +97,7 @@ class ManifestSync:
 
     def _send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
         age_s = self._context.timeline.get_monotonic_age(
-            manifest.object_key, manifest.exposure.readout_time, now
+            manifest.object_key, manifest.exposure.instrument, manifest.exposure.readout_time, now
         )
         priority = Priority.ALERT if self._context.is_fresh(manifest, now) else Priority.BULK
         self._context.outbox.send(ledger, ManifestDelivery(manifest, age_s), priority)

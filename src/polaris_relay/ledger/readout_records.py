@@ -49,7 +49,7 @@ class ReadoutRecords:
         for sequence in self._sequences & finished:
             context.catalog.delete_state(f"{_KEY_PREFIX}{sequence}")
         self._sequences -= finished
-        age_s = context.timeline.get_monotonic_age(key, exposure.readout_time, now)
+        age_s = context.timeline.get_monotonic_age(key, exposure.instrument, exposure.readout_time, now)
         if age_s is not None and manifest.sequence not in finished:
             record = _Record(manifest.sequence, key, exposure, now - age_s, context.get_wall_time() - now)
             context.catalog.put_state(f"{_KEY_PREFIX}{manifest.sequence}", encode_record(record))

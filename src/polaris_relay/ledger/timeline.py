@@ -47,18 +47,27 @@ class Timeline:
         """Record an upper bound, which applies only if the camera's clock gives a later time."""
         self._latest_readouts.record_readout((key, exposure.readout_time), readout)
 
-    def get_monotonic_age(self, key: ObjectKey, readout_time: float, now: float) -> float | None:
+    def estimate_camera_age(self, instrument: str | None, readout_time: float, now: float) -> float:
+        return max(
+            0.0, self.camera_clock.estimate_time(instrument, self._get_wall_time(), now) - readout_time
+        )
+
+    def get_monotonic_age(
+        self, key: ObjectKey, instrument: str | None, readout_time: float, now: float
+    ) -> float | None:
         age_s = self._readouts.get_age_s((key, readout_time), now)
         if age_s is None and (min_age_s := self._latest_readouts.get_age_s((key, readout_time), now)):
-            camera_age_s = self.camera_clock.estimate_age(readout_time, self._get_wall_time(), now)
+            camera_age_s = self.estimate_camera_age(instrument, readout_time, now)
             return min_age_s if min_age_s > camera_age_s else None
         return age_s
 
     def estimate_age(self, key: ObjectKey, exposure: Exposure, now: float) -> float:
         """Return the monotonic age if it is known, else the age by the camera's clock."""
-        if (age_s := self.get_monotonic_age(key, exposure.readout_time, now)) is not None:
+        if (
+            age_s := self.get_monotonic_age(key, exposure.instrument, exposure.readout_time, now)
+        ) is not None:
             return age_s
-        return self.camera_clock.estimate_age(exposure.readout_time, self._get_wall_time(), now)
+        return self.estimate_camera_age(exposure.instrument, exposure.readout_time, now)
 
     def estimate_manifest_age(self, manifest: Manifest, now: float) -> float:
         return self.estimate_age(manifest.object_key, manifest.exposure, now)

@@ -1,16 +1,18 @@
-"""The camera's clock, as an offset from this host's monotonic clock.
+"""The clock of each instrument's camera, as an offset from this host's monotonic clock.
 
-A readout time is a reading of the camera's clock, so no node's wall clock can give its age. Each declaration
-carries a sample to the summit ledger, and ledgers and gateways pass the newest sample on. A node that has
-restarted therefore knows the age of every image after one message of a peer.
+A readout time is a reading of its camera's clock, so neither a node's wall clock nor another camera's can
+give its age. Each declaration carries a sample to the summit ledger, and ledgers and gateways pass the newest
+sample on. A node uses its wall clock for an instrument of which it has no sample.
 """
 
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
+from cachetools import LRUCache
 
 _MIN_SAMPLE_INTERVAL_S = 1.0
 """A peer's sample must be newer by this much, so that one which returns over a cycle is not adopted."""
+_MAX_INSTRUMENT_COUNT = 4096
 
 UnixTime = Annotated[float, msgspec.Meta(ge=0, le=1e11)]
 
@@ -19,35 +21,44 @@ class ClockSample(msgspec.Struct, frozen=True, array_like=True):
     camera_time: UnixTime
     age_s: float
     """Time since the camera's clock showed `camera_time`, when the message was sent."""
+    instrument: Annotated[str, msgspec.Meta(max_length=200)] | None = None
+
+
+class _Reading(NamedTuple):
+    instrument: str | None
+    camera_time: float
+    monotonic_time: float
+
+
+def _get_priority(reading: _Reading) -> tuple[bool, float]:
+    """A camera's attachments have no instrument, and must not displace the sample of its images."""
+    return reading.instrument is not None, reading.monotonic_time
 
 
 class CameraClock:
     def __init__(self) -> None:
-        self._camera_time: float | None = None
-        self._monotonic_time = 0.0
+        self._readings: LRUCache[str | None, _Reading] = LRUCache(_MAX_INSTRUMENT_COUNT)
+        self._advertised: _Reading | None = None
 
     @property
-    def is_known(self) -> bool:
-        return self._camera_time is not None
+    def instrument_count(self) -> int:
+        return len(self._readings)
 
-    def set_time(self, camera_time: float, monotonic_time: float) -> None:
-        self._camera_time, self._monotonic_time = camera_time, monotonic_time
+    def set_time(self, camera_time: float, monotonic_time: float, instrument: str | None = None) -> None:
+        reading = self._readings[instrument] = _Reading(instrument, camera_time, monotonic_time)
+        self._advertised = max(reading, self._advertised or reading, key=_get_priority)
 
     def create_sample(self, now: float) -> ClockSample | None:
-        return (
-            None if self._camera_time is None else ClockSample(self._camera_time, now - self._monotonic_time)
-        )
+        if (reading := self._advertised) is None:
+            return None
+        return ClockSample(reading.camera_time, now - reading.monotonic_time, reading.instrument)
 
     def merge_sample(self, sample: ClockSample, sent_time: float) -> None:
-        monotonic_time = sent_time - sample.age_s
-        if not self.is_known or monotonic_time > self._monotonic_time + _MIN_SAMPLE_INTERVAL_S:
-            self.set_time(sample.camera_time, monotonic_time)
+        monotonic_time, known = sent_time - sample.age_s, self._readings.get(sample.instrument)
+        if known is None or monotonic_time > known.monotonic_time + _MIN_SAMPLE_INTERVAL_S:
+            self.set_time(sample.camera_time, monotonic_time, sample.instrument)
 
-    def convert_time(self, camera_time: float) -> float | None:
-        """Return `camera_time` on the monotonic clock, or None without a sample."""
-        return None if self._camera_time is None else self._monotonic_time + camera_time - self._camera_time
-
-    def estimate_age(self, readout_time: float, wall_time: float, now: float) -> float:
-        """Return the time since `readout_time`. This host's `wall_time` is used only without a sample."""
-        readout = self.convert_time(readout_time)
-        return max(0.0, wall_time - readout_time if readout is None else now - readout)
+    def estimate_time(self, instrument: str | None, wall_time: float, now: float) -> float:
+        """Return what the clock of `instrument` shows at `now`, or `wall_time` without a sample."""
+        reading = self._readings.get(instrument)
+        return wall_time if reading is None else reading.camera_time + (now - reading.monotonic_time)

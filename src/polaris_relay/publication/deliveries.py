@@ -12,6 +12,7 @@ from collections.abc import Callable
 from cachetools import FIFOCache
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery, select_first_delivery
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.publication_messages import BatchAdvertisement, DeliveryRecords
@@ -58,20 +59,21 @@ class DeliveryLog:
     def record_served_batches(
         self,
         get_readout_monotonic: Callable[[SequenceNumber], float | None],
-        camera_time: float,
+        camera_clock: CameraClock,
+        wall_time: float,
         now: float,
     ) -> None:
         """A gateway calls this while it accepts subscribers."""
         sequences, self._unserved = self._unserved, []
         for header in filter(None, map(self._batches.get_listed_header, sequences)):
             summary, readout = header.summary, get_readout_monotonic(header.sequence)
-            deadline_s = self._config.get_deadline_s(
-                summary.exposure.instrument if summary.exposure else None
-            )
+            instrument = summary.exposure.instrument if summary.exposure else None
+            deadline_s = self._config.get_deadline_s(instrument)
             if readout is not None and now - readout < deadline_s:
                 self._merge_record(header.sequence, Delivery(max(now - readout, 0.0), is_on_time=True), None)
             elif summary.delivery is not None:  # Otherwise an earlier release may have delivered it.
                 # The monotonic age of a late batch is a lower bound.
+                camera_time = camera_clock.estimate_time(instrument, wall_time, now)
                 latency_s = max(camera_time, summary.commit_time or 0.0) - header.readout_time
                 age_s = 0.0 if readout is None else now - readout
                 self._merge_record(header.sequence, Delivery(max(latency_s, age_s)), None)

@@ -262,8 +262,7 @@ class BatchReplicator:
 
     def record_served_batches(self, wall_time: float, now: float) -> None:
         """A gateway calls this after each step in which it accepts subscribers."""
-        camera_time = self.camera_clock.estimate_age(0.0, wall_time, now)
-        self._deliveries.record_served_batches(self.get_readout_monotonic, camera_time, now)
+        self._deliveries.record_served_batches(self.get_readout_monotonic, self.camera_clock, wall_time, now)
 
     def get_age_s(self, sequence: SequenceNumber, now: float) -> float | None:
         """Return the age, capped at the longest deadline, which lets the transport deduplicate transfers."""
