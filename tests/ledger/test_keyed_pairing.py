@@ -71,3 +71,16 @@ def test_detectors_keep_their_names_and_one_takes_the_only_reference_file(refere
     assignments = assign_in_order(create_reference(reference_cards), {"DETECTOR": "D3"}, {"DETECTOR": "D0"})
     assert [item.detector for item in assignments] == ["D3", "D0"]
     assert [bool(item.reference) for item in assignments] == expected
+
+
+def test_reference_of_release_0_6_pairs_only_with_the_detector_that_has_its_value():
+    reference = create_reference({"DETECTOR": "D0"})
+    reference = replace(reference, entries=tuple(replace(e, header_keywords=()) for e in reference.entries))
+    assignments = assign_in_order(reference, {"DETECTOR": "D3"}, {"DETECTOR": "D0", "CCDNAME": "7"})
+    assert [bool(item.reference) for item in assignments] == [False, True]
+
+
+def test_reference_without_a_card_pairs_with_no_detector_of_a_stated_mosaic():
+    declaration = replace(declare_file("0.fits", {"DETECTOR": "D3"}), file_count=2)
+    (assignment,) = assign_keyed_files(declaration, EXPOSURE, create_reference({}), {}, ()).values()
+    assert assignment.reference is None

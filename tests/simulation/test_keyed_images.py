@@ -12,7 +12,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.submissions import Wait, WaitState
 from polaris_relay.model.supplements import Comparison, ReprocessRequest, WithheldAction
-from polaris_relay.protocol.custody_messages import ComparisonReply
+from polaris_relay.protocol.custody_messages import ComparisonReply, ManifestDelivery
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 from tests.simulation.test_rival_sidecar import NAMES, empty_isolated_summit, wait_for_batch
@@ -124,7 +124,16 @@ def test_file_that_the_reference_lacks_does_not_replace_a_missing_detector(guide
     wait_until_saved(cluster, image)
 
 
-@pytest.mark.parametrize(("file_count", "names"), [(None, NAMES), (4, NAMES[:3])])
+def test_guider_file_does_not_replace_a_detector_of_a_stated_count():
+    cluster, image = create_image()
+    for name in ("guider.fits", *NAMES[:3]):
+        image.deliver_file(name, file_count=len(NAMES))
+    wait_for_batch(cluster, image)
+    cluster.scheduler.advance_clock(2.0)
+    assert NAMES[3] in get_status(cluster, image, MAIN).detector_problems
+
+
+@pytest.mark.parametrize(("file_count", "names"), [(None, NAMES), (3, NAMES[:3]), (5, NAMES)])
 def test_image_with_a_file_that_the_reference_lacks_is_sealed_at_its_count(file_count, names):
     cluster, image = create_image()
     files = [image.deliver_file(name, file_count=file_count) for name in ("guider.fits", *names)]
@@ -211,9 +220,9 @@ def test_partial_keyed_image_that_loses_its_id_keeps_its_saved_files():
     loser.wait_until_saved(file, loser.deliver_file(NAMES[1]))
 
 
-def create_rival():
+def create_rival(**winner_labels):
     """Return the cluster, an image that is about to lose its ID, and its file."""
-    cluster, winner = create_image()
+    cluster, winner = create_image(**winner_labels)
     winner.deliver_file(NAMES[0], file_count=1)
     wait_for_batch(cluster, winner)
     empty_isolated_summit(cluster)
@@ -224,8 +233,17 @@ def create_rival():
     return cluster, loser, file
 
 
-def test_saved_file_of_a_rival_names_the_rival_image():
-    _, loser, file = create_rival()
+@pytest.mark.parametrize("manifest_delay_s", [0.0, 20.0])
+def test_saved_file_of_a_rival_names_the_rival_image(manifest_delay_s):
+    cluster, loser, file = create_rival()
+    end_time, send_message = cluster.scheduler.now + manifest_delay_s, cluster.network.send_message
+
+    def drop_early_manifests(source, outgoing):
+        is_dropped = isinstance(outgoing.message, ManifestDelivery) and outgoing.destination == SUMMIT
+        if not (is_dropped and cluster.scheduler.now < end_time):
+            send_message(source, outgoing)
+
+    cluster.network.send_message = drop_early_manifests
     loser.wait_until_saved(file)
     assert loser.get_update(file).rival_id == "keyed+rival1"
 
@@ -248,8 +266,9 @@ def test_release_publishes_a_file_that_reuses_the_key_of_a_rival(image_id):
     assert sorted(name for name in cluster.checker.published if "supp" in name) == ["keyed+rival1+supp1"]
 
 
-def test_later_file_of_a_rivals_detector_is_compared_with_the_first():
-    cluster, loser, file = create_rival()
+@pytest.mark.parametrize("winner_labels", [{}, {"is_calibration": True}, {"exposure_key": None}])
+def test_later_file_of_a_rivals_detector_is_compared_with_the_first(winner_labels):
+    cluster, loser, file = create_rival(**winner_labels)
     loser.wait_until_saved(file)
     cluster.scheduler.advance_clock(3.0)
     main, later = cluster.ledgers[MAIN].machine, loser.deliver_file(f"{NAMES[0]}.fz")

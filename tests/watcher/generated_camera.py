@@ -247,14 +247,10 @@ class GeneratedCamera:
         await self._observatory.start_watcher(**self.habits.watch_options)
 
     async def _set_link_state(self, is_up):
-        cluster = self._observatory.cluster
-        cluster.network.cuts = [] if is_up else [("summit-base", site) for site in ("summit", "base")]
-        cluster.update_topology()
+        self._observatory.set_link_state(is_up)
 
     async def _erase_summit(self):
-        for process in self._observatory.cluster.list_site_processes("summit"):
-            process.replace_disk(None)
-            process.start_process()
+        self._observatory.erase_summit()
 
     async def _handle_notices(self):
         notices, self._notice_count = (

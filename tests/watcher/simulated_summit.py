@@ -134,6 +134,15 @@ class WatchedCluster:
     def now(self):
         return self.cluster.scheduler.now
 
+    def set_link_state(self, is_up):
+        self.cluster.network.cuts = [] if is_up else [("summit-base", site) for site in ("summit", "base")]
+        self.cluster.update_topology()
+
+    def erase_summit(self):
+        for process in self.cluster.list_site_processes("summit"):
+            process.replace_disk(None)
+            process.start_process()
+
     def get_stored_path(self, file):
         return self.root / "stored" / file.digest.hex()
 

@@ -61,11 +61,13 @@ async def test_corrected_time_is_withheld_also_after_compression(observatory):
     for name, content in (
         ("a.fits", encode_exposure(1)),
         ("b.fits", corrected := encode_exposure(2, pixel_index=1)),
-        ("b.fits.fz", encode_exposure(2, pixel_index=1, is_tiled=True)),
+        ("b.fits.fz", compressed := encode_exposure(2, pixel_index=1, is_tiled=True)),
     ):
         await wait_for_notices(observatory, write_file(observatory.directory / name, content))
     assert list_published_ids(observatory) == [format_image_id(1)]
-    assert observatory.list_withheld_files() == {blake3(corrected).digest(): "repeated_pixels"}
+    assert observatory.list_withheld_files() == {
+        blake3(content).digest(): "repeated_pixels" for content in (corrected, compressed)
+    }
 
 
 @pytest.mark.parametrize("delay_s", [0, 10])
@@ -272,20 +274,15 @@ async def test_journal_without_keys_needs_a_choice_and_nothing_in_it_is_publishe
     await observatory.start_watcher()
 
 
-@pytest.mark.parametrize(
-    "old_name",
-    [
-        pytest.param("E1/ccd.fits", id="subdirectory"),
-        pytest.param(
-            "in/E1/ccd.fits",
-            id="sibling",
-            marks=pytest.mark.xfail(strict=True, reason="K417: no alias survives both changes"),
-        ),
-    ],
-)
-async def test_undated_file_of_a_journal_without_keys_is_withheld_in_a_new_directory(observatory, old_name):
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("old_name", ["E1/ccd.fits", "in/E1/ccd.fits"])
+async def test_undated_file_of_a_journal_without_keys_is_withheld_in_a_new_directory(
+    observatory, old_name, is_deleted
+):
     content = encode_exposure(1, is_dated=False)
-    write_unkeyed_journal(observatory, "0.6", write_file(observatory.directory / old_name, content))
+    write_unkeyed_journal(observatory, "0.6", path := write_file(observatory.directory / old_name, content))
+    if is_deleted:
+        path.unlink()
     await observatory.start_watcher(image_id_pattern=re.compile(r"E\d"))
     version = encode_exposure(1, is_dated=False, is_tiled=True)
     contents = {"E2/ccd.fits": encode_exposure(2, is_dated=False), "done/E1/ccd.fits.fz": version}
@@ -295,14 +292,15 @@ async def test_undated_file_of_a_journal_without_keys_is_withheld_in_a_new_direc
     assert observatory.list_withheld_files() == {blake3(version).digest(): "predates_keys"}
 
 
-async def test_old_file_that_appears_later_is_withheld_by_its_modification_time(observatory):
-    path = write_file(observatory.root / "moved.fits", encode_exposure(1))
-    key, old_time = ObjectKey(ObjectKind.IMAGE, "old"), 1_700_000_000.0
-    observatory.readout_times[key] = old_time
-    await observatory.submit_object(key, [path], camera_id="host;lookup=1")
-    os.utime(path, (old_time, old_time))
-    await observatory.start_watcher()
-    await observatory.advance_clock(3)
-    await wait_for_notices(observatory, path.rename(observatory.directory / path.name))
-    assert list_published_ids(observatory) == ["old"]
+async def test_undated_file_of_a_journal_without_keys_is_withheld_by_its_card(observatory):
+    def write_exposure(name, index, **options):
+        content = encode_fits(draw_pixels(index), {"SEQNUM": index}, **options)
+        return write_file(observatory.directory / name, content)
+
+    write_unkeyed_journal(observatory, "0.6", write_exposure("in/a.fits", 1))
+    await observatory.start_watcher(exposure_cards=("SEQNUM",))
+    await wait_for_notices(
+        observatory, write_exposure("done/b.fits.fz", 1, is_tiled=True), write_exposure("c.fits", 2)
+    )
+    assert list_published_ids(observatory) == ["2"]
     assert list(observatory.list_withheld_files().values()) == ["predates_keys"]

@@ -13,7 +13,9 @@ is no evidence, because a mosaic may lack its first extension. `polaris ingest` 
 
 **Rejected.** An exception for `--file-count 1`: no manifest records that option, so the proposer and the summit would pair differently.
 
-**Left.** A reference of release 0.6.0 has no keyword for a name from `DETECTOR`, so nothing contradicts it. The first detector to arrive takes it,
-and the others are `no_reference` under their own names. Registering the reference again ends that.
+**Second fix.** A reference of release 0.6.0 has a value without its keyword, which contradicted nothing. That value must now be among the file's cards.
+
+**Contract.** A one-file reference without any card states that the camera has one detector, and the first file equals that of such a camera. A mosaic states
+`--file-count`, and then no file takes it.
 
 **Test.** `tests/ledger/test_keyed_pairing.py`.

@@ -12,7 +12,8 @@ that arrives after the image was sealed, or closed.
 **Rejected.** Counting only paired files wherever manifests are merged: a withheld file has no `reference` in its entry, and a camera that states
 `--file-count` with a smaller reference would never be complete.
 
-**Left.** A stated `--file-count` counts every detector, so it must include the guiders, or they must be `ignored_detectors`. An unpaired file also fills
-an abandoned placeholder, which the batch has already named.
+**Second fix.** A stated `--file-count` counted guiders too. A count of 4 with a reference of 4 can mean "the four detectors" or "three and the guider". The first reading
+costs the second camera a wait and a named missing detector, and the second hides a dead detector. So only a count above the reference's includes unpaired files.
+An unpaired file still fills an abandoned placeholder, which the batch has already named.
 
 **Test.** `tests/simulation/test_keyed_images.py::test_file_that_the_reference_lacks_does_not_replace_a_missing_detector`.

@@ -1,4 +1,4 @@
-# K417: Moved files of release 0.6.0 were published again (fixed in part)
+# K417: Moved files of release 0.6.0 were published again (fixed)
 
 **Found by.** An independent tester, in two ways.
 
@@ -8,7 +8,8 @@
 
 **Rejected.** The file name alone as an alias: a camera that writes `E1/ccd.fits` and `E2/ccd.fits` would have its first new exposure withheld.
 
-**Left.** An undated file of the old journal that is both tile-compressed and moved to a path that does not end with its old one is published again.
-That journal has no key and no digest that survives both changes.
+**Second fix.** An undated file that was both compressed and moved to an unrelated path was still published, on the wrong belief that nothing survives both changes.
+The key does. The import now applies the chosen key rule to each recorded path, and to the header of each saved file that is still there. K26 has the summit's present rule.
+A file with a key from a card that had left the directory before the import is recognized only by its time, its data digest or its path.
 
-**Tests.** The last two of `tests/watcher/test_watcher.py`.
+**Tests.** The last three of `tests/watcher/test_watcher.py`.

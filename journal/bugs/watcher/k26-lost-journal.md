@@ -1,4 +1,4 @@
-# K26: A watcher without its journal published changed files again (partly open)
+# K26: A watcher without its journal published changed files again (fixed; the rest is outside the fault model)
 
 Found by a review of the manual. If all files of an exposure had been renamed or edited, it got a second batch under
 another ID.
@@ -42,3 +42,22 @@ is cut off, and after an upgrade until the summit has indexed 8 manifests in eac
 - `tests/client/test_watch_signatures.py`
 - `tests/deployment/test_watcher_journal_loss.py`
 - `tests/end_to_end/test_ingest_commands.py::test_watcher_without_its_journal_recognizes_renamed_and_edited_files`
+
+## With exposure keys
+
+The lookups and their tests are gone, because the ID follows from the file. Files of an earlier release remained, if its journal was lost before the import. The summit withheld
+those whose modification time was within 120 s of an old image. A later edit, or an emptied and isolated summit, defeated that.
+
+**Fix.** The burden of proof is reversed. The watcher states `predates_journal`, which the summit had inferred from a missing token. Such a file is withheld if any
+earlier release's image is not older than its exposure, so an undated one always is on an upgraded cluster. The summit refuses it until it has read a processing
+site's manifests; it could not have been saved before that anyway. A file that is copied in later is found by its header time. A version that arrived before
+the manifest was sealed also took the slot of its withheld original, which `classify_entries` now prevents.
+
+**Rejected.** The same rule for files newer than the journal: a camera with a wrong date, or none, would be withheld for good.
+
+**Cost.** On an upgraded cluster, the undated backlog of a watcher without a journal needs one release.
+
+**Left.** An undated old file with a key from a card, which is written again after the new journal's creation. Only the header of the stored file tells it from a new exposure,
+and no reachable site need have that file. `--image-id-pattern` with the old IDs closes this, because the ID is taken.
+
+**Tests.** `tests/watcher/test_changed_identity.py`.

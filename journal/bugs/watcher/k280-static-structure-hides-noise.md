@@ -1,4 +1,4 @@
-# K280: Quantized exposures of one field got no alerts under a reused path (partly open)
+# K280: Quantized exposures of one field got no alerts under a reused path (fixed; the rest is outside the fault model)
 
 **Found by.** An independent tester.
 
@@ -25,3 +25,28 @@ match the previous one, and none do with half a step. Taking tiles with another 
 `test_undated_file_that_is_quantized_twice_is_only_archived`. `tests/client/test_pixel_samples.py` compares the dither with astropy's.
 `test_undated_tiles_that_are_quantized_twice_between_two_scans_are_only_archived` and
 `test_exposure_whose_noise_is_far_below_the_quantization_step_is_processed` are expected to fail.
+
+## With exposure keys
+
+Keys ended the dropped alerts, and the tests above went with the old watcher. One trigger remained: a corrected time changes the key, and fpack changes the
+data digest, so nothing connected the two files. Lossless tile compression had the same effect.
+
+**No rule gives both histories their outcome.** `encode_twins` builds two exposures that differ in over 1,000 pixels and quantize to equal bytes. One history
+needs alerts and the other none, so the file is withheld as `repeated_pixels`, and an operator decides.
+
+**Fix.** The journal keeps 64 pixels of each file's first image. A new data digest inherits the first image of a sample that agrees within half the larger step.
+The sample only withholds; it never assigns a file, which was the cause of the old watcher's bugs. The decoder is that of release 0.6.0, because the client has no numpy.
+
+| Option | Result |
+| --- | --- |
+| Same path, or equal other header cards | Withholds every exposure of a camera that reuses paths, or has a minimal header. |
+| Overlapping exposure intervals | Misses a correction by more than one exposure, such as TAI to UTC. |
+| A lossy file may not open a key | Withholds a camera that writes fpack itself. |
+| The sum of both half steps as the tolerance | 13% of exposures match their predecessor at 32 pixels, as measured above. |
+| The last N samples of each detector | A limit that users must know, and a linear scan. |
+| SQLite's R*Tree over five pixels' intervals | Chosen. No limit on the history. |
+
+**Left.** The journal is lost as well, which is at the edge of the fault model: the twins then differ in nothing that the watcher has, and withholding both would withhold every
+first file. Also a key change together with two unseen quantizations, tiles other than Rice or gzip rows, or under eight distinct values in the sample. Each needs a camera that breaks its promise of a constant key.
+
+**Tests.** `tests/watcher/test_changed_identity.py`.

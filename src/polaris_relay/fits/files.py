@@ -87,7 +87,7 @@ def _announces_extension(path: Path) -> bool:
     return ".fz" in map(str.lower, path.suffixes) or bool(header and header.get_number("NEXTEND"))
 
 
-def _iterate_images(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
+def iterate_images(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
     """Yield the header of each image that has data, and the file at that data."""
     with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
         while True:
@@ -100,14 +100,14 @@ def _iterate_images(path: Path) -> Iterator[tuple[Header, BufferedIOBase]]:
 
 
 def count_images(path: Path) -> int:
-    return sum(1 for _ in _iterate_images(path))
+    return sum(1 for _ in iterate_images(path))
 
 
 def hash_image_data(path: Path) -> bytes | None:
     """Return the digest of the stored data of the images in `path`, or None if it has none."""
     hasher = None
     with contextlib.suppress(*_FORMAT_ERRORS):
-        for header, file in _iterate_images(path):
+        for header, file in iterate_images(path):
             hasher, data_bytes = hasher or blake3(), header.data_bytes
             for offset in range(0, data_bytes, _READ_BYTES):
                 if not (block := file.read(min(_READ_BYTES, data_bytes - offset))):

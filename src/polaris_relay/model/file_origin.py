@@ -19,13 +19,13 @@ class WithheldReason(enum.StrEnum):
     KEY_REUSED = "key_reused"
     """The file has the image's key, but evidence shows that it is of another exposure."""
     REPEATED_PIXELS = "repeated_pixels"
-    """An image with another key has the same pixels."""
+    """An image with another key has the same pixels, in any encoding."""
     PREDATES_KEYS = "predates_keys"
     """A watcher without keys may have published the file's exposure."""
 
 
 class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The client derives it from the file alone, except for `withheld`."""
+    """The client derives it from the file alone, except for `withheld` and `predates_journal`."""
 
     withheld: WithheldReason | None = None
     header_time_s: float | None = None
@@ -39,8 +39,8 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     readout_time: UnixTime | None = None
     path: Annotated[str, msgspec.Meta(max_length=4096)] = ""
     """Relative to the watched directory."""
-    modification_time: float | None = None
-    """In Unix seconds. It precedes `readout_time` if the file was moved into that directory."""
+    predates_journal: bool = False
+    """The file was modified before its watcher's journal was created, so another journal may have had it."""
 
 
 def is_other_exposure(origin: FileOrigin | None, first: FileOrigin | None) -> bool:

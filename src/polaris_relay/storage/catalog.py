@@ -83,9 +83,15 @@ class Catalog(Protocol):
         """Return the sequence numbers of the object's manifests, oldest first."""
 
     def list_objects(
-        self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
+        self,
+        kind: ObjectKind,
+        since: float | None,
+        until: float | None,
+        limit: int | None,
+        *,
+        is_oldest_first: bool = False,
     ) -> list[CatalogRow]:
-        """Return rows with `since <= readout_time < until`, newest readout first."""
+        """Return rows with `since <= readout_time < until`, by default newest readout first."""
 
     def find_references(
         self, field: str | None, band: str | None, instrument: str | None
@@ -148,11 +154,17 @@ class SqliteCatalog:
         return sorted(row.sequence for row in rows)
 
     def list_objects(
-        self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
+        self,
+        kind: ObjectKind,
+        since: float | None,
+        until: float | None,
+        limit: int | None,
+        *,
+        is_oldest_first: bool = False,
     ) -> list[CatalogRow]:
         return self._select_rows(
             "manifests WHERE kind = ? AND readout_time >= ? AND readout_time < ?"
-            " ORDER BY readout_time DESC LIMIT ?",
+            f" ORDER BY readout_time {'ASC' if is_oldest_first else 'DESC'} LIMIT ?",
             kind.value,
             float("-inf") if since is None else since,
             float("inf") if until is None else until,

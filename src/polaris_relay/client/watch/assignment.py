@@ -106,7 +106,11 @@ class FileAssigner:
         # Of two files with equal pixels, the older one keeps its alerts.
         ordered = sorted(files.items(), key=lambda item: item[0].modification_time_ns)
         first_images = self._journal.record_images(
-            [(item.key, exposures[file], item.origin.data_digest) for file, item in ordered if item.key]
+            [
+                (item.key, exposures[file], item.origin.data_digest, item.pixel_sample)
+                for file, item in ordered
+                if item.key
+            ]
         )
         assignments = {}
         file_count: int | None

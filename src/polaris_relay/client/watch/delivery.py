@@ -21,7 +21,7 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.client.watch.inspection import WatchOptions
 from polaris_relay.client.watch.intake import PendingFile
-from polaris_relay.model.api import Declaration, Milestone, ObjectStatus
+from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, ObjectStatus
 from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, UploadRequiredError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT
@@ -52,9 +52,18 @@ def _select_files(files: list[PendingFile]) -> dict[str, PendingFile]:
     return selected
 
 
-def create_declaration(files: Collection[PendingFile], reference_id: str | None) -> Declaration:
+def _declare_file(item: PendingFile, journal_start_time: float) -> DeclaredFile:
+    declared, is_older = item.assignment.declared, item.file.predates(journal_start_time)
+    return replace(declared, origin=declared.origin and replace(declared.origin, predates_journal=is_older))
+
+
+def create_declaration(
+    files: Collection[PendingFile], reference_id: str | None, journal_start_time: float
+) -> Declaration:
     """Declare files of one image, with the labels that most of its science files have."""
-    assignments = [item.assignment for item in files]
+    assignments = [
+        replace(item.assignment, declared=_declare_file(item, journal_start_time)) for item in files
+    ]
     labels = [replace(item.exposure, readout_time=0.0) for item in assignments]
     counts = Counter(label for label, item in zip(labels, assignments, strict=True) if item.declared.is_image)
     ordered = [
@@ -209,7 +218,7 @@ class DeliveryQueue:
     async def _upload_files(self, image_id: str, files: dict[str, PendingFile]) -> SubmissionHandle | None:
         """Return None after a failure, when `files` are queued again."""
         declaration, start_monotonic = (
-            create_declaration(files.values(), self._options.reference_id),
+            create_declaration(files.values(), self._options.reference_id, self._journal_start_time),
             self._now,
         )
         # Another journal may have given the image a commit token, and an image must never have two.

@@ -6,7 +6,7 @@ import re
 import tempfile
 import urllib.parse
 from collections.abc import Iterator
-from pathlib import Path
+from pathlib import Path, PurePath
 
 import msgspec
 from msgspec.structs import replace
@@ -24,6 +24,7 @@ from polaris_relay.fits.exposure_key import (
 from polaris_relay.fits.files import hash_image_data, read_fits_header
 from polaris_relay.fits.header import CardError, Header
 from polaris_relay.fits.keywords import find_instrument
+from polaris_relay.fits.pixel_samples import PixelSample, read_pixel_sample
 from polaris_relay.fits.time_cards import read_duration_s, read_header_time_s
 from polaris_relay.model.api import DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
@@ -67,6 +68,7 @@ class Inspection(msgspec.Struct, frozen=True):
     exposure: Exposure
     key: ExposureKey | None
     header: Header | None
+    pixel_sample: PixelSample | None = None
 
 
 def encode_file_name(name: str) -> str:
@@ -89,6 +91,19 @@ def _link_file(path: Path, name: str) -> Iterator[Path]:
         yield Path(directory, name)
 
 
+def _find_instrument(header: Header, options: WatchOptions) -> str | None:
+    return find_instrument(header).value if options.instrument is None else options.instrument.strip()
+
+
+def find_file_key(
+    relative_path: PurePath, header: Header, options: WatchOptions, config: ClusterConfig
+) -> ExposureKey | None:
+    instrument = _find_instrument(header, options) or None
+    cards = options.exposure_cards or config.get_instrument(instrument).exposure_cards
+    rule = KeyRule(() if cards == AUTOMATIC_CARDS else cards, options.image_id_pattern)
+    return find_exposure_key(rule, relative_path, header, instrument, config.get_keywords(instrument))
+
+
 def inspect_file(file: WatchedFile, options: WatchOptions, config: ClusterConfig) -> Inspection:
     """Raises OSError or InvalidInputError if the file cannot be read."""
     if file.size > MAX_FILE_BYTES:
@@ -100,7 +115,7 @@ def inspect_file(file: WatchedFile, options: WatchOptions, config: ClusterConfig
     if header is None:
         sidecar = DeclaredFile(name, is_image=False, digest=digest)
         return Inspection(sidecar, origin, Exposure(file.readout_time), None, None)
-    instrument = find_instrument(header).value if options.instrument is None else options.instrument.strip()
+    instrument = _find_instrument(header, options)
     keywords, duration_s = config.get_keywords(instrument), 0.0
     with _link_file(path, name) as named_path:
         declaration = create_declaration(
@@ -126,10 +141,7 @@ def inspect_file(file: WatchedFile, options: WatchOptions, config: ClusterConfig
         data_digest=data_digest or b"",
         field=exposure.field,
         band=exposure.band,
-        modification_time=file.modification_time_ns / 1e9,
     )
     declared = replace(declared, is_image=bool(data_digest), digest=digest)
-    cards = options.exposure_cards or config.get_instrument(instrument).exposure_cards
-    rule = KeyRule(() if cards == AUTOMATIC_CARDS else cards, options.image_id_pattern)
-    key = find_exposure_key(rule, file.relative_path, header, exposure.instrument, keywords)
-    return Inspection(declared, origin, exposure, key, header)
+    key = find_file_key(file.relative_path, header, options, config)
+    return Inspection(declared, origin, exposure, key, header, read_pixel_sample(path))

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from polaris_relay.client.watch.assignment import Assignment, FileAssigner, assign_attachment
 from polaris_relay.client.watch.completion import find_delay, read_sample
@@ -40,7 +41,7 @@ class PendingFile(msgspec.Struct, eq=False):
 
     file: WatchedFile
     inspection: Inspection
-    """Without its header, because a backlog can have 100,000 files."""
+    """Without its header and pixel sample, because a backlog can have 100,000 files."""
     inspection_monotonic: float
     assignment: Assignment
     copy_path: Path | None = None
@@ -212,7 +213,9 @@ class FileIntake:
             default = assignments.get(file) or assign_attachment(file, inspection)
             earlier = assigner.find_earlier_assignment(file, inspection, default)
             (ready if earlier or file in science else sidecars).append(
-                PendingFile(file, msgspec.structs.replace(inspection, header=None), now, earlier or default)
+                PendingFile(
+                    file, replace(inspection, header=None, pixel_sample=None), now, earlier or default
+                )
             )
         for item in sidecars:
             may_join = bool(science) or item.file in inspections

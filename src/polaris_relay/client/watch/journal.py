@@ -7,6 +7,7 @@ pixels repeat those of an earlier key, and attaches no late sidecar to an image 
 import contextlib
 import fcntl
 import os
+import sqlite3
 import time
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
@@ -17,6 +18,7 @@ import msgspec
 from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile
 from polaris_relay.fits.exposure_key import ExposureKey
+from polaris_relay.fits.pixel_samples import PixelSample
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.manifest import Exposure
 
@@ -29,8 +31,31 @@ _SCHEMA = (
     "unkeyed_aliases (alias BLOB PRIMARY KEY, image_id TEXT) WITHOUT ROWID",
     "link_targets (link BLOB, target BLOB, UNIQUE (link, target))",
 )
+_INDEXED_PIXELS = range(5)
+"""The dimensions of an R*Tree, which finds the samples whose bounds overlap in five pixels."""
+_SAMPLE_COLUMNS = "id, " + ", ".join(f"low{index}, high{index}" for index in _INDEXED_PIXELS)
+_SAMPLE_CONDITION = " AND ".join(f"high{index} >= ? AND low{index} <= ?" for index in _INDEXED_PIXELS)
+_MAX_COMPARED_SAMPLES = 1024
+"""The newest of those. There are more only if the quantization step exceeds the noise."""
 _MAX_QUERY_PARAMETERS = 999
 """The limit of SQLite before version 3.32."""
+
+
+def _record_sample(database: sqlite3.Connection, sample: PixelSample, image_id: str) -> str:
+    """Return the first image that has had these pixels in any encoding, which may be `image_id`."""
+    bounds = sample.list_bounds(len(_INDEXED_PIXELS))
+    rows = database.execute(
+        "SELECT sample, image_id FROM pixel_samples WHERE id IN "
+        f"(SELECT id FROM pixel_samples WHERE {_SAMPLE_CONDITION} ORDER BY id DESC LIMIT ?)",
+        (*bounds, _MAX_COMPARED_SAMPLES),
+    ).fetchall()
+    matches = (
+        row[1] for row in rows if sample.is_other_encoding(msgspec.msgpack.decode(row[0], type=PixelSample))
+    )
+    first_id: str = next(matches, image_id)
+    statement = f"INSERT INTO pixel_samples VALUES (NULL, {'?, ' * len(bounds)}?, ?)"
+    database.execute(statement, (*bounds, msgspec.msgpack.encode(sample), first_id))
+    return first_id
 
 
 class WatchJournal(IngestJournal):
@@ -79,6 +104,9 @@ class WatchJournal(IngestJournal):
                 database.execute("BEGIN IMMEDIATE")
                 for table in _SCHEMA:
                     database.execute(f"CREATE TABLE IF NOT EXISTS {table}")
+                database.execute(
+                    f"CREATE VIRTUAL TABLE pixel_samples USING rtree ({_SAMPLE_COLUMNS}, +sample, +image_id)"
+                )
                 row = time.time(), aliases is not None
                 database.execute("INSERT INTO keyed_watch_start VALUES (?, ?)", row)
                 database.executemany("REPLACE INTO unkeyed_aliases VALUES (?, NULL)", zip(aliases or ()))
@@ -107,15 +135,21 @@ class WatchJournal(IngestJournal):
             database.executemany("REPLACE INTO saved_files VALUES (?)", [(f.fingerprint,) for f in files])
             database.executemany("REPLACE INTO saved_samples VALUES (?)", [(f.sample,) for f in files])
 
-    def record_images(self, files: list[tuple[ExposureKey, Exposure, bytes]]) -> dict[bytes, str]:
+    def record_images(
+        self, files: list[tuple[ExposureKey, Exposure, bytes, PixelSample | None]]
+    ) -> dict[bytes, str]:
         """Record each file's image. Return, by data digest, the first image that has had those pixels."""
+        first_ids = {}
         with self._open_transaction() as database:
-            for key, exposure, data_digest in files:
+            for key, exposure, data_digest, sample in files:
                 row = key.key, key.image_id, msgspec.msgpack.encode(exposure)
                 database.execute("INSERT OR IGNORE INTO keyed_images VALUES (?, ?, ?)", row)
-                database.execute("INSERT OR IGNORE INTO pixel_images VALUES (?, ?)", (data_digest, row[1]))
-        digests = {data_digest for _, _, data_digest in files}
-        return dict(self._select_matches("pixel_images", "data_digest, image_id", "data_digest", digests))
+                query = "SELECT image_id FROM pixel_images WHERE data_digest = ?"
+                if (known := database.execute(query, (data_digest,)).fetchone()) is None:
+                    known = (_record_sample(database, sample, key.image_id) if sample else key.image_id,)
+                    database.execute("INSERT INTO pixel_images VALUES (?, ?)", (data_digest, *known))
+                first_ids[data_digest] = known[0]
+        return first_ids
 
     def find_images(self, keys: Collection[str]) -> list[tuple[str, Exposure]]:
         """Return the ID and the exposure of each recorded image that has one of `keys`."""

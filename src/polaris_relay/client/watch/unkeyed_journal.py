@@ -12,9 +12,11 @@ from pathlib import Path
 
 import msgspec
 
-from polaris_relay.client.watch.inspection import Inspection
+from polaris_relay.client.watch.inspection import Inspection, WatchOptions, find_file_key
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, DirectoryScanner, WatchedFile
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.fits.exposure_key import ExposureKey
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, read_fits_header
 from polaris_relay.fits.header import Header
 from polaris_relay.fits.keywords import KeywordMap, list_keywords
@@ -79,25 +81,34 @@ def _list_earlier_paths(file: WatchedFile) -> list[Path]:
     return [directory.joinpath(*parts[index:]) for index in range(len(parts))]
 
 
-def iterate_aliases(journal: WatchJournal, directory: Path, keywords: KeywordMap) -> Iterator[bytes]:
-    """Yield the aliases of the journal's records, and of the saved files that release 0.3 kept none of."""
-    recorded = set()
+def _list_key_aliases(key: ExposureKey | None) -> list[bytes]:
+    return [os.fsencode(f"key/{key.image_id}")] if key else []
+
+
+def iterate_aliases(
+    journal: WatchJournal, directory: Path, options: WatchOptions, config: ClusterConfig
+) -> Iterator[bytes]:
+    """Yield the aliases of the journal's records, and of the saved files that are still in `directory`."""
     for table in ("fits_records", "watched_fits_files"):
-        for fingerprint, encoded in journal.select_rows(table, "fingerprint, record"):
-            recorded.add(fingerprint[:FINGERPRINT_PREFIX_BYTES])
+        for (encoded,) in journal.select_rows(table, "record"):
             record = msgspec.msgpack.decode(encoded, type=_StoredRecord)
             yield from _list_time_aliases(record.header) or [_format_path_alias(record.path, record.header)]
             yield record.pixels.digest
+            if (path := Path(os.fsdecode(record.path))).is_relative_to(directory):
+                # Without the header, only a pattern gives a key.
+                yield from _list_key_aliases(
+                    find_file_key(path.relative_to(directory), Header({}), options, config)
+                )
 
     def find_ignored_files(fingerprints: Collection[bytes]) -> set[bytes]:
-        saved = journal.find_saved_fingerprints(fingerprints)
-        return {key for key in fingerprints if key not in saved or key[:FINGERPRINT_PREFIX_BYTES] in recorded}
+        return set(fingerprints) - journal.find_saved_fingerprints(fingerprints)
 
     for file in DirectoryScanner(directory, 0.0, find_ignored_files).list_unsaved_files(0.0):
         with contextlib.suppress(OSError):
             if header := read_fits_header(file.path):
-                times = _read_times(header, keywords)
+                times = _read_times(header, config.keywords)
                 yield from _list_time_aliases(times) or [_format_path_alias(file.path, times)]
+                yield from _list_key_aliases(find_file_key(file.relative_path, header, options, config))
 
 
 class UnkeyedHistory:
@@ -138,7 +149,13 @@ class UnkeyedHistory:
         )
         return (
             file.predates(self._import_time)
-            or self._journal.has_alias([*_list_time_aliases(times), inspection.origin.data_digest])
+            or self._journal.has_alias(
+                [
+                    *_list_time_aliases(times),
+                    *_list_key_aliases(inspection.key),
+                    inspection.origin.data_digest,
+                ]
+            )
             or any(
                 self._journal.claim_alias(_format_path_alias(path, times), image_id or "")
                 for path in _list_earlier_paths(file)

@@ -154,7 +154,7 @@ def _start_journal(
                 "--image-id-pattern REGEX to keep those IDs, --exposure-card auto for IDs from OBSID or the "
                 "header time, or --exposure-card CARD (docs/watching.md)"
             )
-        aliases = set(iterate_aliases(journal, directory.resolve(), config.keywords))
+        aliases = set(iterate_aliases(journal, directory.resolve(), options, config))
     start_time, is_imported = journal.start_watching(aliases)
     return start_time, UnkeyedHistory(journal, start_time, config.keywords) if is_imported else None
 

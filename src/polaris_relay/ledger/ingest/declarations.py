@@ -6,7 +6,7 @@ it uploads. Any other declaration is another exposure. It competes for an unseal
 submission wins. If two replicas have each sealed one, the batch decides, and the other becomes a rival image.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from msgspec.structs import replace
 
@@ -24,7 +24,7 @@ from polaris_relay.ledger.references.selection import ReferenceIndex
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure, Provenance
+from polaris_relay.model.manifest import Exposure, Provenance, ReferenceManifest
 from polaris_relay.model.rival_ids import create_rival_error, is_rival_id
 from polaris_relay.model.submissions import create_provenance, is_same_submission
 from polaris_relay.model.unnamed_files import fit_placeholders
@@ -47,6 +47,11 @@ def _validate_declaration(declaration: Declaration) -> None:
 
 def _list_names(declaration: Declaration) -> frozenset[str]:
     return frozenset(file.name for file in declaration.files)
+
+
+def _count_detectors(reference: ReferenceManifest, ignored_detectors: Sequence[str]) -> int:
+    science = (entry for entry in reference.entries if entry.detector)
+    return sum(not is_ignored(entry.file.name, entry.detector, ignored_detectors) for entry in science)
 
 
 def _list_declared_names(submission: Submission, contents: ObjectContents) -> frozenset[str]:
@@ -135,7 +140,9 @@ class DeclarationResolver:
         _validate_declaration(declaration)
         self._pinner.validate_declaration(declaration)
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
-            self._context.timeline.camera_clock.set_time(clocks.camera_time, clocks.summit.monotonic_time)
+            self._context.timeline.camera_clock.set_time(
+                clocks.camera_time, clocks.summit.monotonic_time, declaration.exposure.instrument
+            )
         key, provenance = declaration.object_key, create_provenance(declaration)
         contents = self._contents.get_contents(key)
         own = _find_sealed_exposure(provenance, contents)
@@ -161,10 +168,11 @@ class DeclarationResolver:
         exposure, earlier = submission.exposure, submission.assignments
         ignored = self._context.config.get_instrument(exposure.instrument).ignored_detectors
         if submission.is_keyed:
-            submission.counts_only_paired_files &= reference is not None and not declaration.file_count
+            submission.counts_only_paired_files &= reference is not None and (
+                (declaration.file_count or 0) <= _count_detectors(reference, ignored)
+            )
             file_count = declaration.file_count or submission.file_count or None
             declaration = replace(declaration, file_count=file_count)
-            declaration = withhold_earlier_files(declaration, self._context, self._contents)
             submission.assignments = assign_keyed_files(declaration, exposure, reference, earlier, ignored)
         else:
             submission.assignments = assign_files(declaration, reference, earlier, ignored)
@@ -270,9 +278,9 @@ class DeclarationResolver:
         pin = self._pinner.pin_declaration(declaration, self._open_objects.objects.keys())
         config, file_count = self._context.config, declaration.file_count or 0
         if exposure.key is not None and not file_count and pin.reference:
-            ignored = config.get_instrument(exposure.instrument).ignored_detectors
-            science = (entry for entry in pin.reference.entries if entry.detector)
-            file_count = sum(not is_ignored(entry.file.name, entry.detector, ignored) for entry in science)
+            file_count = _count_detectors(
+                pin.reference, config.get_instrument(exposure.instrument).ignored_detectors
+            )
         age_s = self._context.timeline.estimate_age(key, exposure, now)
         return Submission(
             object_key=key,
@@ -306,6 +314,7 @@ class DeclarationResolver:
         ):
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         if has_new_files:
+            declaration = withhold_earlier_files(declaration, self._context, self._contents, self._readiness)
             self.assign_new_files(submission, declaration)
         if is_open and submission.is_keyed:
             # Its record is written and sent once for many files. A client repeats a lost declaration.

@@ -1,7 +1,8 @@
 """The files of a keyed image, which grows file by file.
 
-A file is identified by its name and digest. Of a detector's files, the first that is not withheld is
-processed, and each later one is a version, which is only archived. Sidecars never count toward completeness.
+A file is identified by its name and digest. Of a detector's files, the first that does not reuse the key is
+processed or withheld, and each later one is a version, which is only archived. Sidecars never count toward
+completeness.
 """
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -60,8 +61,9 @@ def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
         if entry.detector is None or detector in processed or _get_withheld_reason(origin):
             yield replace(entry, detector=None, reference=None, origin=origin, archived_detector=detector)
         else:
-            processed.add(detector)
             yield entry
+        if _get_withheld_reason(origin) is not WithheldReason.KEY_REUSED:
+            processed.add(detector)
 
 
 def list_counted_labels(entries: Iterable[FileEntry]) -> set[str]:

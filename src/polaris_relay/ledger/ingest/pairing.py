@@ -182,8 +182,13 @@ def _pair_files(files: Sequence[_File], others: Sequence[_File], index: _Referen
 
 
 def _has_differing_card(cards: Mapping[str, str], other_cards: Mapping[str, str]) -> bool:
-    """A range of CCDs names no detector, because a mosaic may lack some of its extensions."""
-    values = ((value, other_cards.get(keyword, value)) for keyword, value in cards.items())
+    """A range of CCDs names no detector, because a mosaic may lack some of its extensions.
+
+    A value that was stored without its keyword must be one of `cards`.
+    """
+    unknown = other_cards.get(_UNKNOWN_KEYWORD)
+    default = None if unknown in cards.values() else unknown
+    values = ((value, other_cards.get(keyword, default or value)) for keyword, value in cards.items())
     return any(one != other and DETECTOR_RANGE_SEPARATOR not in one + other for one, other in values)
 
 

@@ -30,6 +30,8 @@ class Readiness:
         self._unready_time = context.start_time
         self._has_synchronized = False
         self.has_read_declarations = False
+        self.has_merged_history = False
+        """Whether this process has had every manifest of a processing site. An emptied summit has not."""
 
     def is_ready(self, now: float) -> bool:
         """Whether this ledger has its relays' declarations, and its peers' state or a timeout for that."""
@@ -45,6 +47,9 @@ class Readiness:
             self._unready_time = now
         if self._open_objects.has_recovered(now) or self._has_waited_for_peers(now):
             self.has_read_declarations = True
+        if not self.has_merged_history:
+            sites = set(self._inventories.list_other_voting_sites()) & set(self._inventories.reachable_sites)
+            self.has_merged_history = bool(sites) and not self._offers.find_unknown_manifests()
         if not self._has_synchronized and self._inventories.has_reached_all_voters():
             self._has_synchronized = not self._offers.find_unknown_manifests()
 

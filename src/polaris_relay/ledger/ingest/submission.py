@@ -42,7 +42,7 @@ class Submission(msgspec.Struct):
     is_single_host: bool = False
     """Whether each client that got tickets of this submission has every file."""
     counts_only_paired_files: bool = True
-    """Whether a keyed image expects the detectors of its reference, because the camera states no count."""
+    """Whether a keyed image counts only the detectors of its reference, because no larger count is stated."""
 
     @property
     def storage_key(self) -> ObjectKey:

@@ -305,37 +305,28 @@ class SupplementSealer:
         if self._batches.find_sequence(image_id) is None or (chain := self._load_chain(image_id)).is_pending:
             return
         self._check_preconditions()
-        rival_pairs: set[FilePair] = set()
-        if chain.parent.exposure.key:
-            if not self._seal_rival_images(chain, rival_pairs):
-                self._publish_owed_slots(sequence, chain, rival_pairs)
+        awaited_pairs: set[FilePair] = set()
+        lost_files: Collection[FileKey] = ()
+        if not chain.parent.exposure.key:
+            coverage = Coverage(chain.batches)
+            if self._seal_owed_files(chain, coverage):
+                return
+            lost_files = coverage.lost_files.values()
+        if self._seal_rival_images(chain, awaited_pairs):
             return
-        coverage = Coverage(chain.batches)
-        if self._seal_owed_files(chain, coverage) or self._seal_rival_images(chain, rival_pairs):
-            return
-        if coverage.lost_files:
-            self._lost_files[sequence] = list(coverage.lost_files.values())
-        else:
-            self._mark_examined(sequence)
-
-    def _publish_owed_slots(
-        self, sequence: SequenceNumber, chain: SupplementChain, rival_pairs: set[FilePair]
-    ) -> None:
-        if not chain.parent.exposure.is_science:
-            self._mark_examined(sequence)
-            return
-        if (coverage := self._seal_owed_slots(chain)) is None:
-            return
-        coverage.awaited_pairs |= rival_pairs
+        if chain.parent.exposure.key and chain.parent.exposure.is_science:
+            if (slots := self._seal_owed_slots(chain)) is None:
+                return
+            awaited_pairs, lost_files = awaited_pairs | slots.awaited_pairs, slots.lost_files.values()
         primary = self._context.config.get_site(SiteRole.PRIMARY)
         # The standby site evicts files, so it compares only those that the primary site cannot be sent.
-        if coverage.awaited_pairs and (
+        if awaited_pairs and (
             self._context.site == primary or primary not in self._inventories.reachable_sites
         ):
-            self.comparer.request_comparisons(sorted(coverage.awaited_pairs))
-            self._awaited_pairs[sequence] = coverage.awaited_pairs
-        elif coverage.lost_files:
-            self._lost_files[sequence] = list(coverage.lost_files.values())
+            self.comparer.request_comparisons(sorted(awaited_pairs))
+            self._awaited_pairs[sequence] = awaited_pairs
+        elif lost_files:
+            self._lost_files[sequence] = list(lost_files)
         else:
             self._mark_examined(sequence)
 

@@ -74,14 +74,20 @@ class MemoryCatalog:
         return sorted(key for key, manifest in self._manifests.items() if manifest.object_key == object_key)
 
     def list_objects(
-        self, kind: ObjectKind, since: float | None, until: float | None, limit: int | None
+        self,
+        kind: ObjectKind,
+        since: float | None,
+        until: float | None,
+        limit: int | None,
+        *,
+        is_oldest_first: bool = False,
     ) -> list[CatalogRow]:
         rows = [
             CatalogRow(sequence, manifest.object_key, manifest.exposure, manifest.total_bytes)
             for sequence, manifest in self._manifests.items()
             if manifest.object_key.kind is kind and _is_between(manifest.exposure.readout_time, since, until)
         ]
-        return sorted(rows, key=lambda row: -row.exposure.readout_time)[:limit]
+        return sorted(rows, key=lambda row: row.exposure.readout_time, reverse=not is_oldest_first)[:limit]
 
     def find_references(
         self, field: str | None, band: str | None, instrument: str | None

@@ -1,0 +1,216 @@
+"""Files that have lost what identified them, and the pairs of histories that no rule can tell apart."""
+
+import io
+import shutil
+from datetime import UTC, datetime
+
+import numpy as np
+import pytest
+from astropy.io import fits
+from blake3 import blake3
+
+from polaris_relay.fits.pixel_samples import read_pixel_sample
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
+from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
+from tests.watcher.test_watcher import format_image_id, list_published_ids, wait_for_notices
+
+OLD_READOUT_TIME = WALL_CLOCK_ORIGIN - 3600
+
+
+def encode_tiles(pixels, cards, **options):
+    stream = io.BytesIO()
+    fits.CompImageHDU(pixels, fits.Header(cards), **{"dither_seed": 1} | options).writeto(stream)
+    return stream.getvalue()
+
+
+def decode_tiles(content):
+    return fits.getdata(io.BytesIO(content))
+
+
+def list_time_cards(index):
+    return {"DATE-OBS": f"2027-01-08T03:{index:02}:00"}
+
+
+def encode_twins(cards):
+    """Return an exposure's pixels, and by history the quantized file of it or of a new exposure.
+
+    The exposures differ by less than the step, so the two files are equal.
+    """
+    pixels, options = draw_pixels(1), {"quantize_level": -16.0, "quantize_method": 1}
+    content = encode_tiles(pixels, cards, **options)
+    is_extreme = (pixels < pixels.min(1, keepdims=True) + 16) | (pixels > pixels.max(1, keepdims=True) - 16)
+    other_pixels = np.where(is_extreme, pixels, decode_tiles(content))
+    assert (other_pixels != pixels).sum() > 1000
+    contents = {"version": content, "new": encode_tiles(other_pixels, cards, **options)}
+    assert contents["version"] == contents["new"]
+    return pixels, contents
+
+
+async def add_reference(observatory, *names):
+    paths = [
+        write_file(observatory.root / name, encode_fits(draw_pixels(59, index), {}))
+        for index, name in enumerate(names or ["reference.fits"])
+    ]
+    await observatory.submit_object(ObjectKey(ObjectKind.REFERENCE, "reference"), paths)
+
+
+async def submit_files(observatory, contents):
+    for name, content in contents.items():
+        await wait_for_notices(observatory, path := write_file(observatory.directory / name, content))
+        path.unlink()
+
+
+async def submit_unkeyed_image(observatory, content):
+    """Submit `content` as a watcher of release 0.6 did."""
+    key = ObjectKey(ObjectKind.IMAGE, "old")
+    observatory.readout_times[key] = OLD_READOUT_TIME
+    await observatory.submit_object(
+        key, [write_file(observatory.root / "old.fits", content)], "host;lookup=1"
+    )
+
+
+def list_old_cards(delay_s=0):
+    return {"DATE-OBS": datetime.fromtimestamp(OLD_READOUT_TIME + delay_s, UTC).isoformat()[:19]}
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.uint16])
+@pytest.mark.parametrize("codec", ["RICE_1", "GZIP_1", "GZIP_2"])
+@pytest.mark.parametrize("quantize_method", [-1, 1, 2])
+def test_sample_has_the_pixels_that_astropy_decodes(tmp_path, dtype, codec, quantize_method):
+    pixels = np.tile(draw_pixels(1), 5).astype(dtype)
+    content = encode_tiles(
+        pixels, {}, compression_type=codec, quantize_method=quantize_method, dither_seed=9999
+    )
+    sample = read_pixel_sample(write_file(tmp_path / "a.fits.fz", content))
+    assert sample.values == pytest.approx(decode_tiles(content)[24, 96:160].tolist(), rel=1e-7)
+    assert sample.is_other_encoding(
+        read_pixel_sample(write_file(tmp_path / "a.fits", encode_fits(pixels, {})))
+    )
+
+
+@pytest.mark.parametrize("noise", [10.0, 1.0])
+def test_exposures_with_one_static_structure_are_no_encodings_of_each_other(tmp_path, noise):
+    """The structure sets a step of about 4, so the lower `noise` is a quarter of it."""
+    rng, samples = np.random.default_rng(1), []
+    for index in range(60):
+        pixels = (1.6 * draw_pixels(1) + rng.normal(0, noise, (48, 64))).astype(np.float32)
+        tiles = encode_tiles(pixels, {}, quantize_level=4.0, quantize_method=1, dither_seed=1 + index % 3)
+        samples.append(
+            read_pixel_sample(
+                write_file(tmp_path / "a.fits", tiles if index % 4 else encode_fits(pixels, {}))
+            )
+        )
+    assert not any(
+        one.is_other_encoding(other) for index, one in enumerate(samples) for other in samples[:index]
+    )
+
+
+def test_constant_pixels_have_no_sample(tmp_path):
+    assert read_pixel_sample(write_file(tmp_path / "a.fits", encode_fits(np.zeros((48, 64)), {}))) is None
+
+
+@pytest.mark.parametrize("change", ["quantized", "quantized_again", "unpacked", "lossless", "twin"])
+async def test_file_whose_key_and_encoding_change_is_withheld(observatory, change):
+    """The bytes of "twin" can also be a new exposure, which only an operator can know."""
+    pixels, cards, corrected_cards = draw_pixels(1), list_time_cards(1), list_time_cards(2)
+    pixels = pixels.astype(np.uint16) if change == "lossless" else pixels
+    is_tiled = change in ("quantized_again", "unpacked")
+    original = encode_tiles(pixels, cards) if is_tiled else encode_fits(pixels, cards)
+    if change == "twin":
+        version = encode_twins(corrected_cards)[1]["new"]
+    elif change == "unpacked":
+        version = encode_fits(decode_tiles(original), corrected_cards)
+    else:
+        version = encode_tiles(decode_tiles(original), corrected_cards, quantize_level=2.0, quantize_method=1)
+    await add_reference(observatory)
+    await observatory.start_watcher()
+    await submit_files(observatory, {"a.fits": original})
+    await observatory.start_watcher()
+    await submit_files(
+        observatory, {"b.fits": version, "c.fits": encode_tiles(draw_pixels(3), list_time_cards(3))}
+    )
+    assert list_published_ids(observatory) == [format_image_id(1), format_image_id(3)]
+    assert observatory.list_withheld_files() == {blake3(version).digest(): "repeated_pixels"}
+
+
+@pytest.mark.parametrize("trigger", ["moved", "edited", "undated", "copied", "emptied_summit"])
+async def test_file_of_release_0_6_is_withheld_without_its_journal(observatory, trigger):
+    cards = {"OBSID": "1"} | ({} if trigger == "undated" else list_old_cards())
+    await add_reference(observatory)
+    await submit_unkeyed_image(observatory, encode_fits(draw_pixels(1), cards))
+    observatory.cluster.wait_for_convergence()
+    path = write_file(observatory.root / "a.fits.fz", version := encode_tiles(draw_pixels(1), cards))
+    if trigger == "emptied_summit":
+        observatory.set_link_state(False)
+        observatory.erase_summit()
+    if trigger not in ("moved", "copied"):
+        shutil.move(path, observatory.directory)
+    await observatory.start_watcher()
+    await observatory.advance_clock(3)
+    if trigger == "moved":
+        shutil.move(path, observatory.directory)
+    elif trigger == "copied":
+        write_file(observatory.directory / path.name, version)
+    elif trigger == "emptied_summit":
+        await observatory.advance_clock(45)
+        assert "has not read the images" in observatory.watcher.get_problems(observatory.now).error
+        observatory.set_link_state(True)
+    await wait_for_notices(observatory, observatory.directory / path.name)
+    assert list_published_ids(observatory) == ["old"]
+    assert observatory.list_withheld_files() == {blake3(version).digest(): "predates_keys"}
+
+
+async def test_exposure_after_the_last_image_of_release_0_6_is_published_without_a_journal(observatory):
+    await add_reference(observatory)
+    await submit_unkeyed_image(observatory, encode_fits(draw_pixels(1), list_old_cards()))
+    content = encode_fits(draw_pixels(2), {"OBSID": "2"} | list_old_cards(delay_s=130))
+    path = write_file(observatory.directory / "a.fits", content)
+    await observatory.start_watcher()
+    await wait_for_notices(observatory, path)
+    assert list_published_ids(observatory) == ["2", "old"]
+
+
+async def test_version_of_a_withheld_file_is_not_published_with_the_other_detectors(observatory):
+    await add_reference(observatory, "a.fits", "b.fits")
+    await submit_unkeyed_image(observatory, encode_fits(draw_pixels(1), {"OBSID": "1"}))
+    path = write_file(observatory.directory / "a.fits", encode_fits(draw_pixels(1), {"OBSID": "1"}))
+    await observatory.start_watcher()
+    await observatory.advance_clock(3)
+    await submit_files(observatory, {"a.fits.fz": encode_tiles(draw_pixels(1), {"OBSID": "1"})})
+    await wait_for_notices(observatory, path)
+    assert not observatory.list_batches().get("1")
+
+
+def list_histories(possible, impossible, reason):
+    """Both histories give the watcher the same bytes at the same time, and need different outcomes."""
+    return [possible, pytest.param(impossible, marks=pytest.mark.xfail(strict=True, reason=reason))]
+
+
+@pytest.mark.parametrize("release", ["0.6", "present"])
+@pytest.mark.parametrize("history", list_histories("new", "version", "K26, K280: equal to a new exposure"))
+async def test_quantized_file_with_an_unknown_key_after_a_lost_journal(observatory, history, release):
+    """The key of a "version" has changed, or is only in the stored file of release 0.6."""
+    pixels, contents = encode_twins({"OBSID": "2"})
+    await add_reference(observatory)
+    if release == "0.6":
+        cards = {"OBSID": "1" if history == "new" else "2"}
+        await submit_unkeyed_image(observatory, encode_fits(pixels, cards))
+    else:
+        await observatory.start_watcher()
+        await submit_files(observatory, {"a.fits": encode_fits(pixels, {"OBSID": "1"})})
+        await observatory.kill_watcher()
+        shutil.rmtree(observatory.journal_path.parent)
+    await observatory.start_watcher()
+    await submit_files(observatory, {"b.fits.fz": contents[history]})
+    assert ("2" in list_published_ids(observatory)) == (history == "new")
+
+
+@pytest.mark.parametrize("history", list_histories("late", "next_exposure", "K475: equal to a late detector"))
+async def test_detector_that_arrives_later_with_an_equal_key_and_no_time(observatory, history):
+    await add_reference(observatory, "a.fits", "b.fits")
+    await observatory.start_watcher()
+    contents = {f"{name}.fits": encode_fits(draw_pixels(ord(name)), {"OBSID": "1"}) for name in "ab"}
+    await submit_files(observatory, contents)
+    is_joined = observatory.list_batches().get("1+supp1") == [blake3(contents["b.fits"]).digest()]
+    assert is_joined == (history == "late")
