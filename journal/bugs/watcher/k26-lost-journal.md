@@ -53,6 +53,9 @@ earlier release's image is not older than its exposure, so an undated one always
 site's manifests; it could not have been saved before that anyway. A file that is copied in later is found by its header time. A version that arrived before
 the manifest was sealed also took the slot of its withheld original, which `classify_entries` now prevents.
 
+**A failure.** That refusal first applied to every declaration, so an emptied summit did not take back the backlog that it had held
+(`test_watcher_uploads_every_unsaved_image_to_an_emptied_summit`). The watcher now drops the statement once a manifest has the file with alerts.
+
 **Rejected.** The same rule for files newer than the journal: a camera with a wrong date, or none, would be withheld for good.
 
 **Cost.** On an upgraded cluster, the undated backlog of a watcher without a journal needs one release.
