@@ -351,3 +351,28 @@ def test_summit_that_forgets_an_accepted_value_makes_no_gateway_current(fault):
     cluster.network.filters.clear()
     start_sites(cluster, "base")
     assert not list_false_claims(cluster, MAIN_GATEWAY, 12.0)
+
+
+def test_proposer_that_crashed_before_it_stored_its_batch_makes_no_gateway_current(monkeypatch):
+    """K495. Its next process has only the accepted value, and cannot commit that without the summit."""
+    cluster = RecordingCluster(has_bypass=True)
+    monkeypatch.setattr(cluster.ledgers[BASE].batches, "commit", lambda: None)
+    announcements = [
+        cluster.network.add_filter(
+            *COMMIT_ANNOUNCEMENTS, BatchAdvertisement, source=BASE, destination=destination
+        )
+        for destination in (SUMMIT, MAIN, "archive-ledger", MAIN_GATEWAY)
+    ]
+    cluster.submit_image_once(Partner.STANDBY)
+    cluster.wait_until(lambda: cluster.gateways[BASE_GATEWAY].batches.sequences, "the batch")
+    votes = cluster.network.add_filter(AcceptReply, source=SUMMIT)
+    stop_sites(cluster, "base")
+    cluster.restart_ledger(SUMMIT)
+    cluster.scheduler.advance_clock(5.0)
+    for announcement in announcements:
+        cluster.network.filters.remove(announcement)
+    cluster.network.add_filter(BatchAdvertisement, source=BASE_GATEWAY, destination=MAIN_GATEWAY)
+    start_sites(cluster, "base")
+    assert_never_current(cluster, MAIN_GATEWAY)
+    cluster.network.filters.remove(votes)
+    assert not list_false_claims(cluster, MAIN_GATEWAY, 20.0)

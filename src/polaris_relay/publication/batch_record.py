@@ -100,11 +100,15 @@ class BatchRecord:
         return (self._sequences | SequenceSet.from_numbers(accepted)) - self._batches.sequences
 
     def find_unreported_batches(self, site: str) -> SequenceSet:
-        """Return the accepted values whose commit only a site other than this one and `site` may know."""
+        """Return the accepted values whose commit neither this process nor `site` need know.
+
+        An earlier process may have published its own proposal, and crashed before it stored the batch.
+        """
         return SequenceSet.from_numbers(
-            sequence
-            for _, proposing_site, sequence in self._acceptances
-            if proposing_site not in (self._site, site)
+            item.sequence
+            for item in self._acceptances
+            if item.proposing_site != site
+            and (item.proposing_site != self._site or item in self._inherited_acceptances)
         )
 
     def handle_tick(self, now: float) -> None:
