@@ -89,8 +89,10 @@ def test_burst_of_changes_is_sent_at_once_and_a_stream_of_them_at_a_limited_rate
         exchange.publish_inventory(inventory, ["main-ledger"], count * 0.01)
         updates += [outgoing.message for outgoing in outbox.take_messages()]
     assert [update.version for update in updates[:4]] == [1, 2, 3, 4]
-    assert len(updates) <= 14
-    exchange.publish_inventory(inventory, ["main-ledger"], 2.25)
+    assert len(updates) <= 10
+    exchange.publish_inventory(inventory := Inventory(), ["main-ledger"], 2.01)
+    assert not outbox.take_messages()
+    exchange.publish_inventory(inventory, ["main-ledger"], 2.5)
     assert outbox.take_messages()[-1].message.inventory == inventory
 
 

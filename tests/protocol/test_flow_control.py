@@ -3,7 +3,13 @@ from collections import Counter
 
 from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig
 from polaris_relay.protocol.custody_messages import Urgency
-from polaris_relay.protocol.flow_control import MAX_WINDOW_FILES, MAX_WINDOW_IMAGES, FairQueue, ImageWindow
+from polaris_relay.protocol.flow_control import (
+    MAX_WINDOW_FILES,
+    MAX_WINDOW_IMAGES,
+    USUAL_WINDOW_IMAGES,
+    FairQueue,
+    ImageWindow,
+)
 from polaris_relay.protocol.scheduling import SchedulingKey
 
 CONFIG = ClusterConfig({}, {}, {}, instruments={"heavy": InstrumentConfig(weight=4.0)})
@@ -68,12 +74,21 @@ def fill_window(window, instruments, file_count=1):
 
 def test_window_keeps_room_for_other_instruments_and_is_bounded_for_any_number_of_them():
     window = ImageWindow()
-    assert fill_window(window, itertools.repeat("burst")) == MAX_WINDOW_IMAGES
-    assert fill_window(window, map(str, itertools.count())) == MAX_WINDOW_IMAGES
+    assert fill_window(window, itertools.repeat("burst")) == USUAL_WINDOW_IMAGES
+    assert fill_window(window, map(str, itertools.count())) == USUAL_WINDOW_IMAGES
 
 
 def test_window_admits_one_image_of_any_size_and_the_next_after_it():
     window = ImageWindow()
     assert fill_window(window, itertools.repeat("mosaic"), 20 * MAX_WINDOW_FILES) == 1
     window.remove_image(("mosaic", 0))
-    assert window.load == 0 and window.has_room("mosaic") and not window.has_instrument("mosaic")
+    assert window.load == 0 and window.has_room("mosaic")
+
+
+def test_window_grows_with_prompt_batches_and_shrinks_with_slow_ones():
+    window = ImageWindow()
+    window.add_files("image", "camera", 1)
+    for deadline_share, expected_count in ((0.01, MAX_WINDOW_IMAGES), (0.5, USUAL_WINDOW_IMAGES)):
+        for _ in range(2 * MAX_WINDOW_IMAGES):
+            window.record_batch("image", deadline_share)
+        assert window.max_image_count == expected_count

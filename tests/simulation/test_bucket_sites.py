@@ -105,7 +105,7 @@ def test_late_files_are_released_with_the_first_files(create_bucket_cluster):
 
 def test_future_readout_time_does_not_retain_later_images(create_bucket_cluster, monkeypatch):
     # The restarted ledger has no stored readout time, as for any older image.
-    monkeypatch.setattr("polaris_relay.ledger.readout_records.ReadoutRecords.store_readout", lambda *_: None)
+    monkeypatch.setattr("polaris_relay.ledger.readout_records.ReadoutRecords.store_readouts", lambda *_: None)
     cluster = create_bucket_cluster("archive", retention_s=20.0)
     future = cluster.camera.create_submission()
     declaration = cluster.camera._prepare_declaration(future)

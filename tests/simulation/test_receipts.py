@@ -190,7 +190,9 @@ def test_ledger_rollback_across_rebalancing_withdraws_the_receipt():
 )
 def test_receipt_matches_the_files_after_a_rollback_of_both_disks(ledger_stage, relay_stage):
     site = SiteScript(ARCHIVE)
+    site.core.pushed.handle_disruption(site.cluster.scheduler.now)  # The first query precedes the files.
     site.submit_image()
+    assert not site.has_files()
     snapshots = {"arriving": site.take_snapshots()}
     site.cluster.wait_for_convergence()
     snapshots["complete"] = site.take_snapshots()

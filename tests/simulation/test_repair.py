@@ -349,6 +349,7 @@ def test_verification_reports_a_lost_second_copy_until_it_is_made_again(
 ):
     cluster = create_cluster()
     files = save_images(cluster, file_sizes={f"D{index}.fits": 1000 for index in range(file_count)})
+    cluster.wait_until(lambda: cluster.ledgers["summit-ledger"].disk.batches, "the batch at the summit")
     assert not list_verify_problems(cluster, "summit", files[0])
     wait_for_second_copies(cluster, files, "archive")
     cluster.scheduler.advance_clock(1.0)

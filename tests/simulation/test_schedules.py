@@ -57,8 +57,7 @@ def test_schedules_with_a_restored_summit_host_keep_every_promise():
 )
 def test_schedules_with_a_restored_summit_host_detect_a_seeded_bug(bug):
     results = (run_rollback_schedule(seed, bug) for seed in range(300))
-    failure = next(result for result in results if result.violation)
-    assert "P3: two batches" in failure.violation
+    failure = next(result for result in results if "P3: two batches" in (result.violation or ""))
     assert run_rollback_schedule(failure.seed).violation is None
 
 

@@ -10,7 +10,7 @@ import pytest
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
 from polaris_relay.storage.files.chunk_store import ChunkStore
-from polaris_relay.storage.files.shares import confirm_share
+from polaris_relay.storage.files.shares import confirm_shares
 from polaris_relay.storage.files.staging import StagedFile, WholeFile, WholeFileWriter
 from tests.storage.samples import SampleFile, create_manifest, read_content
 
@@ -98,7 +98,7 @@ def run_workload(recorder):
     files = [WholeFile(sample.key, sample.content) for sample in BATCH]
     assert WholeFileWriter(store).write_files(files) == [None] * len(BATCH)
     recorder.acknowledged |= {sample.key: sample.key.all_blocks for sample in BATCH}
-    recorder.acknowledged[MANIFEST.sequence] = confirm_share(store, MANIFEST, False, {})
+    recorder.acknowledged[MANIFEST.sequence] = confirm_shares([(MANIFEST, {})], store, False)[0]
     recorder.take_snapshot()
     store.close()
 

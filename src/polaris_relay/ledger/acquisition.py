@@ -1,7 +1,8 @@
 """Obtains the files that a site lacks: the backlog after an outage, repairs, and the refill of a disk.
 
 Each object in a window repeats one cycle until the site holds it: query the relays, then request the
-missing files from a neighbor. Windows bound the memory and the work per tick, whatever the backlog.
+missing files from a neighbor. `pushed_images` spares most fresh images the whole cycle, and the others its
+first query. Windows bound the memory and the work per tick, whatever the backlog.
 
 Invariants:
 - Only a copy that a reachable site reports now counts, and objects with the fewest copies go first.
@@ -12,9 +13,9 @@ Invariants:
 """
 
 import itertools
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Mapping
 from dataclasses import dataclass, field
-from functools import partial, reduce
+from functools import reduce
 from operator import and_
 
 from polaris_relay.config.cluster import SiteRole
@@ -26,7 +27,8 @@ from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.losses import LossDetector
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
-from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
+from polaris_relay.ledger.pushed_images import MIN_FILES_PER_OBJECT, PushedImages
+from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.source_selection import SourceSelector, TransitRoute
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
@@ -35,6 +37,7 @@ from polaris_relay.model.shares import group_by_count, join_sequences
 from polaris_relay.protocol.custody_messages import FileRequest, Urgency
 from polaris_relay.protocol.network import NetworkView
 from polaris_relay.protocol.object_store_messages import RestoreRequest
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.storage.space import BULK_SPACE_MULTIPLE, EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE
 
 WINDOW_OBJECTS = 128
@@ -46,15 +49,9 @@ MIN_SITES_TO_WAIT = 3
 """A site waits for an absent relay only while this many other sites report the object."""
 WINDOW_UPDATE_S_PER_OBJECT = 0.003
 """Long windows follow the inventories this much later, so that they cost a fixed share of a core."""
-PUSH_GRACE_S = 1.0
-"""A fresh image's files are pushed. Requests for them start this long after its manifest arrives."""
-DISRUPTION_WINDOW_S = 3.0
-"""No grace applies for this long after a relay or link has changed, because pushed files may be gone."""
 FRESH_RETRY_S = 1.0
 _MAX_BATCH_INTERVAL_S = 10.0
 """After this long without a batch, fetching no longer waits for batches, so that images are still saved."""
-_MIN_FILES_PER_CYCLE = 48
-"""The messages of a cycle cost as much as this many files, so small objects repeat no faster."""
 MIN_RETRY_S = 2.0
 MAX_RETRY_S = 16.0
 MAX_FAILURE_COUNT = 4
@@ -71,10 +68,10 @@ MAX_TRANSIT_BYTES = 256 * 10**6
 class Acquisition:
     manifest: Manifest
     urgency: Urgency
-    request_time: float
-    """No request is sent before this time."""
     query_time: float | None = 0.0
     """When the next cycle starts. None while a share query runs."""
+    is_new: bool = True
+    """No cycle has started."""
     missing: dict[FileKey, FileEntry] = field(default_factory=dict)
     arrived: set[FileKey] = field(default_factory=set)
     """Files stored since the last share query started."""
@@ -102,7 +99,9 @@ class Acquirer:
         inventories: InventoryExchange,
         losses: LossDetector,
         bucket: BucketContents,
+        pushed: PushedImages,
     ) -> None:
+        self._pushed = pushed
         self._context = context
         self._manifests = manifests
         self._images = images
@@ -113,7 +112,7 @@ class Acquirer:
         self._losses = losses
         self._bucket = bucket
         self._sources = SourceSelector(context, inventories)
-        self._is_active = False
+        self._is_active = self._is_throttled = False
         self._follows_batches = False
         """Whether the relays lack CPU time, and so fetch images no faster than those get their batches."""
         self._acquisitions_by_key: dict[ObjectKey, list[Acquisition]] = {}
@@ -126,7 +125,6 @@ class Acquirer:
         """Those of `_exhausted` that the current pass has searched."""
         self._next_pass_time = 0.0
         self._topology: object = None
-        self._disruption_time = context.start_time
         self._window_inputs: object = None
         self._window_topology: object = None
         self._window_fresh = EMPTY_SEQUENCES
@@ -153,10 +151,7 @@ class Acquirer:
             return [entry.file for entry in self._holdings.list_unclaimed_entries(manifest)]
         return []
 
-    def handle_files_stored(self, files: list[FileKey], now: float) -> None:
-        object_keys: dict[ObjectKey, list[FileKey]] = {}
-        for file in files:
-            object_keys.setdefault(file.object_key, []).append(file)
+    def handle_files_stored(self, object_keys: Mapping[ObjectKey, list[FileKey]], now: float) -> None:
         if self._is_active:
             self._stored_keys |= dict.fromkeys(object_keys)
         for key in object_keys if self._incomplete else ():
@@ -169,7 +164,10 @@ class Acquirer:
 
     def handle_tick(self, view: NetworkView, now: float, *, is_active: bool, is_throttled: bool) -> None:
         """A replica that is not active keeps its windows current, so that it can take over at once."""
-        self._is_active = is_active
+        if is_active and not self._is_active:
+            self._pushed.handle_disruption(now)  # Its predecessor's last claims may be missing.
+            self._next_window_time = now
+        self._is_active, self._is_throttled = is_active, is_throttled
         is_publishing = now < self._images.batch_time + _MAX_BATCH_INTERVAL_S
         self._follows_batches = is_throttled and is_publishing and self._context.role is not SiteRole.SOURCE
         startup_deadline = self._context.start_time + self._context.config.settings.link_timeout_s
@@ -178,6 +176,7 @@ class Acquirer:
         if now >= self._next_pass_time:
             self._start_next_pass(now)
         self._follow_topology(view, now)
+        self._pushed.handle_tick(now)
         self._update_window(now)
         if self._context.role in EVICTING_ROLES:
             self._holdings.next_file_bytes = self._find_next_file_bytes()
@@ -186,7 +185,7 @@ class Acquirer:
             self._confirm_stored_objects(now)
         for acquisition in self.acquisitions.values() if is_active else ():
             if acquisition.query_time is not None and acquisition.query_time <= now:
-                self._start_cycle(acquisition)
+                self._start_cycle(acquisition, now)
 
     def _find_next_file_bytes(self) -> int:
         """A refill is left out, because it must not cause an eviction."""
@@ -224,13 +223,16 @@ class Acquirer:
 
     def _record_arrivals(self, acquisition: Acquisition, files: list[FileKey], now: float) -> None:
         acquisition.arrived.update(files)
-        acquisition.failure_count = 0
+        acquisition.failure_count, had_missing = 0, bool(acquisition.missing)
         for file in files:
             acquisition.missing.pop(file, None)
         if acquisition.query_time is None:
             return
-        if not acquisition.missing:
-            self._start_cycle(acquisition)
+        if had_missing and not acquisition.missing:
+            self._share_queries.request_claim(acquisition.manifest)
+            acquisition.query_time = self._compute_retry_time(acquisition, FRESH_RETRY_S, now)
+        elif not acquisition.missing:
+            self._start_cycle(acquisition, now)
         elif acquisition.urgency is Urgency.FRESH:
             if acquisition.window_index:  # It shares the link with an earlier image, and is not lost.
                 acquisition.query_time = max(acquisition.query_time, now + FRESH_RETRY_S)
@@ -241,22 +243,29 @@ class Acquirer:
         reports = self._holdings.reports
         topology = (set(view.live_links), {report.incarnation for report in reports.values()})
         if topology != self._topology:
-            self._topology, self._disruption_time = topology, now
+            self._topology = topology
+            self._pushed.handle_disruption(now)
             self._sources.update_routes(view)
             self._deferred = EMPTY_SEQUENCES
             for acquisition in self.acquisitions.values():
-                acquisition.request_time = now
                 self._reset_backoff(acquisition, now)
 
     def _reset_backoff(self, acquisition: Acquisition, now: float) -> None:
         acquisition.failure_count = 0
         if acquisition.query_time is not None:
-            acquisition.query_time = min(acquisition.query_time, max(now, acquisition.request_time))
+            acquisition.query_time = min(acquisition.query_time, now)
 
     def _update_window(self, now: float) -> None:
         images, holdings = self._images, self._holdings
+        if not self._manifests.sequences - holdings.receipts - self._pushed.awaited:
+            self.acquisitions, self._acquisitions_by_key, self._window_inputs = {}, {}, None
+            self._incomplete = self._exhausted = self._deferred = EMPTY_SEQUENCES
+            return
+        is_recent = now < self._next_window_time and self._topology == self._window_topology
+        if is_recent and not self._is_active:
+            return
         fresh = self._find_fresh()
-        if now < self._next_window_time and self._topology == self._window_topology:
+        if is_recent:
             if added := fresh - self._window_fresh - holdings.receipts:
                 self._fill_window(
                     Urgency.FRESH, fresh & self._find_needed(EMPTY_SEQUENCES), self.acquisitions, now
@@ -275,7 +284,7 @@ class Acquirer:
                 holdings.evicted,
                 holdings.unclaimed,
                 holdings.awaiting_object_store,
-                self._manifests.sequences,
+                self._manifests.sequences - self._pushed.awaited,
             ),
         )
         if inputs == self._window_inputs:
@@ -285,6 +294,8 @@ class Acquirer:
         for urgency, sequences in self._list_fitting_windows(self._find_needed(refills), previous):
             self._fill_window(urgency, sequences, previous, now)
         self._next_window_time = now + WINDOW_UPDATE_S_PER_OBJECT * len(self.acquisitions)
+        if not self._is_active:
+            self._next_window_time = get_next_period_time(self._next_window_time, self._context.period_s)
 
     def _select_refills(self) -> SequenceSet:
         """Return the oldest evicted objects that fit, so that a refill never causes the next eviction."""
@@ -317,6 +328,7 @@ class Acquirer:
     def _find_needed(self, refills: SequenceSet) -> SequenceSet:
         needed = self._manifests.sequences - self._holdings.receipts
         self._incomplete &= needed
+        needed -= self._pushed.awaited
         needed -= (self._holdings.evicted | self._holdings.unclaimed) - self._images.required - refills
         needed -= self._holdings.awaiting_object_store  # The disks could not hold what the bucket does.
         if self._follows_batches:
@@ -331,9 +343,11 @@ class Acquirer:
 
     def _find_fresh(self) -> SequenceSet:
         """Return the fresh images, and the references that they wait for."""
-        fresh = self._images.fresh_manifests
-        inputs = join_sequences(self._images.open_images[sequence].inputs for sequence in fresh)
-        return SequenceSet.from_numbers(fresh) | (inputs & self._manifests.references)
+        fresh, images = self._images.fresh_manifests, self._images.open_images
+        references = (self._images.required & self._manifests.references) - self._holdings.receipts
+        if references:
+            references &= join_sequences(images[sequence].inputs for sequence in fresh)
+        return (SequenceSet.from_numbers(fresh) | references) - self._pushed.awaited
 
     def _split_by_alert_urgency(self, sequences: SequenceSet) -> dict[Urgency, SequenceSet]:
         """Partition `sequences`. BACKLOG has all those that no batch depends on."""
@@ -431,13 +445,7 @@ class Acquirer:
             if acquisition is None:
                 if (manifest := self._manifests.get_manifest(sequence)) is None:
                     continue
-                grace_s = scale_retry_interval(
-                    PUSH_GRACE_S, max(file_count, _MIN_FILES_PER_CYCLE * object_count)
-                )
-                is_pushed = urgency is Urgency.FRESH and self._is_pushed(sequence, now)
-                acquisition = Acquisition(
-                    manifest, urgency, now + (grace_s + self._context.lags.reply_lag_s) * is_pushed
-                )
+                acquisition = Acquisition(manifest, urgency)
             holders = self._sources.list_holders(sequence)
             if holders != acquisition.holders:
                 acquisition.is_stalled = False
@@ -459,11 +467,6 @@ class Acquirer:
                 if holders and not acquisition.transit_route and self._update_transit_route(acquisition):
                     self._reset_backoff(acquisition, now)
 
-    def _is_pushed(self, sequence: SequenceNumber, now: float) -> bool:
-        """Whether a fresh image comes unasked. The standby site's request starts the push of a queued one."""
-        is_withheld = self._context.role is SiteRole.STANDBY and sequence in self._images.dequeued
-        return not is_withheld and now > self._disruption_time + DISRUPTION_WINDOW_S
-
     def _update_transit_route(self, acquisition: Acquisition) -> TransitRoute | None:
         route = None
         if acquisition.window_index < PIPELINED_OBJECTS:
@@ -474,20 +477,23 @@ class Acquirer:
         acquisition.transit_route = route if route and (is_due or not route.uses_reserve) else None
         return acquisition.transit_route
 
-    def _start_cycle(self, acquisition: Acquisition) -> None:
-        acquisition.query_time = None
+    def _start_cycle(self, acquisition: Acquisition, now: float) -> None:
         acquisition.arrived.clear()
-        callback = partial(self._finish_cycle, acquisition)
+        is_first, acquisition.is_new = acquisition.is_new, False
+        may_skip_query = is_first and (acquisition.urgency is Urgency.FRESH or not self._is_throttled)
+        if may_skip_query and (entries := self._pushed.list_missing_entries(acquisition.manifest)):
+            self._finish_cycle(acquisition, entries, now)
+            return
+        acquisition.query_time = None
         self._share_queries.start_query(
             acquisition.manifest,
-            callback,
+            lambda result, now: self._finish_cycle(acquisition, result.missing_entries, now),
             urgency=acquisition.urgency,
             is_needed=lambda: self.acquisitions.get(acquisition.manifest.sequence) is acquisition,
         )
 
-    def _finish_cycle(self, acquisition: Acquisition, result: ShareQueryResult, now: float) -> None:
+    def _finish_cycle(self, acquisition: Acquisition, missing_entries: list[FileEntry], now: float) -> None:
         manifest = acquisition.manifest
-        missing_entries = result.missing_entries
         acquisition.missing = {e.file: e for e in missing_entries if e.file not in acquisition.arrived}
         if acquisition.missing and not any(
             manifest.sequence in peer.receipts for peer in self._inventories.list_reachable_inventories()
@@ -495,8 +501,6 @@ class Acquirer:
             self._incomplete = self._incomplete.with_number(manifest.sequence)
         if not acquisition.missing:
             acquisition.query_time = now if missing_entries else now + FRESH_RETRY_S
-        elif now < acquisition.request_time:
-            acquisition.query_time = acquisition.request_time
         elif self.acquisitions.get(manifest.sequence) is acquisition:
             self._request_missing(acquisition, now)
             self._schedule_retry(acquisition, now)
@@ -510,16 +514,17 @@ class Acquirer:
         if acquisition.failure_count >= STALL_FAILURE_COUNT and not acquisition.window_index:
             acquisition.is_stalled = True
         interval_s = FRESH_RETRY_S if is_fresh or not acquisition.holders else backoff_s
-        file_count = max(acquisition.queued_file_count, _MIN_FILES_PER_CYCLE * acquisition.window_index)
-        acquisition.query_time = (
-            now + scale_retry_interval(interval_s, file_count) + self._context.lags.reply_lag_s
-        )
+        acquisition.query_time = self._compute_retry_time(acquisition, interval_s, now)
         if not acquisition.holders and acquisition.failure_count >= MAX_FAILURE_COUNT:
             if acquisition.source is not None:
                 self._losses.record_failed_search(acquisition.manifest, list(acquisition.missing), now)
             if not is_fresh:
                 self._exhausted = self._exhausted.with_number(acquisition.manifest.sequence)
                 self._deferred = self._deferred.with_number(acquisition.manifest.sequence)
+
+    def _compute_retry_time(self, acquisition: Acquisition, min_interval_s: float, now: float) -> float:
+        file_count = max(acquisition.queued_file_count, MIN_FILES_PER_OBJECT * acquisition.window_index)
+        return now + scale_retry_interval(min_interval_s, file_count) + self._context.lags.reply_lag_s
 
     def _estimate_age(self, acquisition: Acquisition, now: float) -> float:
         return self._timeline.estimate_age(

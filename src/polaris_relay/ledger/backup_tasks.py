@@ -29,6 +29,7 @@ from polaris_relay.transport.routing import list_neighbors
 logger = logging.getLogger(__name__)
 
 _CHECK_INTERVAL_S = 0.25
+_SCAN_S_PER_IMAGE = 0.01
 _REQUEST_INTERVAL_S = 1.0
 _MAX_GRACE_DEADLINE_SHARE = 1 / 3
 _MAX_FAILURE_BYTES = 256 * 10**6
@@ -61,6 +62,7 @@ class BackupScheduler:
         self._publisher = publisher
         self._summit_site = context.config.get_site(SiteRole.SOURCE)
         self._images: dict[SequenceNumber, _ImageProgress] = {}
+        self._next_scan_time = context.start_time
         self._responsive_relays: set[str] = set()
         self._incarnations: dict[str, bytes] = {}
         self._failure_times: dict[str, float] = {}
@@ -68,13 +70,20 @@ class BackupScheduler:
 
     def handle_tick(self, view: NetworkView, now: float) -> None:
         context, manifests = self._context, self._tracker.fresh_manifests
+        failure_times = self._failure_times.copy()
         self._update_failure_times(view, now)
+        if not manifests or not context.replicas.is_active:
+            self._images = {}
+            return
+        if now < self._next_scan_time and failure_times == self._failure_times:
+            return
+        self._next_scan_time = now + min(_SCAN_S_PER_IMAGE * len(manifests), _CHECK_INTERVAL_S)
         # A link outage delays relays unequally, so their progress is compared anew after it.
         is_connected = self._summit_site in list_neighbors(context.config, view.live_links, context.site)
         self._images = {
             sequence: self._images.get(sequence) or _ImageProgress(now + _CHECK_INTERVAL_S)
             for sequence in manifests
-            if is_connected and self._publisher.replicas.is_active
+            if is_connected
         }
         for sequence, progress in self._images.items():
             results = self._publisher.get_results(manifests[sequence].object_id)

@@ -11,8 +11,11 @@ from polaris_relay.ledger.lag import LagMonitor
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.protocol.network import NetworkView, Outbox
+from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.storage.catalog import Catalog
+
+MAX_PERIOD_S = 0.5
 
 
 @dataclass
@@ -35,6 +38,8 @@ class LedgerContext:
         self.placement = Placement(self.config)
         self.sets = DurableSets(self.catalog)
         self.lags = LagMonitor()
+        self.period_s = min(MAX_PERIOD_S, self.config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT)
+        """Periodic work runs on its multiples, and an idle ledger wakes for nothing else."""
 
     def is_fresh(self, manifest: Manifest, now: float) -> bool:
         deadline_s = self.config.get_deadline_s(manifest.exposure.instrument)

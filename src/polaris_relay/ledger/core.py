@@ -1,10 +1,12 @@
 """The sans-I/O core of a ledger: custody bookkeeping joined to batch publication.
 
 The driver works in steps. It delivers any number of events, calls `finish_step`, commits the stores
-with `commit_step`, and only then sends the outbox and answers clients.
+with `commit_step`, and only then sends the outbox and answers clients. A step handles only what has changed.
+Ticks run the timers: often while there is work, and otherwise once in `LedgerContext.period_s`.
 """
 
 import itertools
+import math
 import random
 from collections.abc import Callable
 from functools import partial
@@ -58,15 +60,19 @@ from polaris_relay.protocol.custody_messages import (
     FilesLost,
     FilesStored,
     ImageResolved,
-    Inventory,
     ManifestDelivery,
     ManifestList,
     ManifestRequest,
     OrphanQuery,
     ProcessResults,
+    RelayReport,
+    ShareReply,
 )
-from polaris_relay.protocol.ingest_messages import UploadReport
+from polaris_relay.protocol.gateway_messages import RevocationQuery
+from polaris_relay.protocol.ingest_messages import PipelineUpdate, UploadReport
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
+from polaris_relay.protocol.publication_messages import ContactProbe, ContactReply, VoterHeartbeat
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.security.generations import GenerationTable
@@ -76,6 +82,12 @@ from polaris_relay.storage.register_store import RegisterStore
 
 _MAX_USUAL_FRESH_IMAGES = 4
 _MIN_BACKLOG_OBJECTS = 16
+_NEWS_LIFETIME_S = 1.0
+"""A ledger takes every tick for this long after a change. Then it sleeps, unless it has pending work."""
+_PERIODIC_MESSAGES = frozenset(
+    [ContactProbe, ContactReply, PipelineUpdate, RelayReport, RevocationQuery, ShareReply, VoterHeartbeat]
+)
+"""They are no news themselves. `_reconcile_state` notices the changes that cannot wait for the period."""
 
 
 class LedgerCore:
@@ -141,6 +153,7 @@ class LedgerCore:
             self._check_batch,
         )
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
+        self.pushed = self._custodian.pushed
         self._inventory_publisher = InventoryPublisher(
             context, manifests, holdings, inventories, images, losses, second_copies, bucket
         )
@@ -213,7 +226,10 @@ class LedgerCore:
         self.overdue_images = OverdueImageFinder(context, manifests, images, self.stages)
         self.recent_batches = RecentBatchSelector(batches)
         self._has_caught_up = False
-        self._timeline_inventories: list[Inventory] = []
+        self._is_busy, self._news_time, self._period_time = True, now, now
+        self._reconciled_inputs: object = None
+        self._news_inputs: object = None
+        self._topology: object = None
         self.commit_latencies: list[tuple[float, float]] = []
         """Seconds from readout to commit, and the deadline. The driver drains this list into its metrics."""
 
@@ -221,6 +237,8 @@ class LedgerCore:
         if not self._senders.is_permitted(envelope):
             return
         source = envelope.source
+        if not (type(envelope.message) in _PERIODIC_MESSAGES or envelope.message.is_heartbeat):
+            self._record_news(now)
         self.deliveries.record_message(envelope, now)
         self._custodian.handle_message(envelope, now)
         match envelope.message:
@@ -248,14 +266,28 @@ class LedgerCore:
     def handle_view(self, view: NetworkView, now: float) -> None:
         if view.has_new_route(self.context.view):
             self.inventories.expire_heartbeats()
+        if (view.live_peers, view.stalled_peers, view.live_links.keys()) != self._topology:
+            self._topology = view.live_peers, view.stalled_peers, view.live_links.keys()
+            self._record_news(now)
         self.context.view = view
         self.holdings.handle_view(view, now)
         self.publisher.handle_view(view, now)
 
+    @property
+    def next_tick_time(self) -> float:
+        """Until this time `handle_tick` does nothing, unless an event comes first."""
+        if self._is_busy:
+            return -math.inf
+        return min(self._period_time, self.inventories.expiry_time)
+
     def handle_tick(self, now: float) -> None:
-        self._update_state(now)
+        if now < self.next_tick_time:
+            return
+        self._period_time = get_next_period_time(now, self.context.period_s)
+        self._take_changes(now)
         self.images.record_known_batches(self.publisher.known_sequences)
-        self._open_queued_images(now)
+        self.images.handle_tick(now)
+        self._open_late_images(now)
         for machine in (self.ingest, self._migration, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:
                 machine.handle_tick(now)
@@ -268,13 +300,18 @@ class LedgerCore:
         self.deliveries.handle_tick(now)
         self.stages.handle_tick(now)
         self.publisher.handle_tick(now)
+        self._reconciled_inputs = None
+        self._is_busy = now < self._news_time + _NEWS_LIFETIME_S or self._has_pending_work(now)
 
     def finish_step(self, now: float) -> None:
+        self._take_changes(now)
         self._custodian.finish_step(now)
-        self._update_state(now)
+        self._reconcile_state(now)
         self.context.sets.write_changes()
         if self.ingest is not None:
             self.ingest.waits.finish_step(now)
+            self._is_busy |= self.ingest.has_open_objects
+        self._is_busy |= self.verifier.has_pending_batches
 
     @property
     def is_draining_backlog(self) -> bool:
@@ -342,11 +379,30 @@ class LedgerCore:
             self.losses.send_loss(SiteRole.PRIMARY, FilesLost(loss.sequence, files))
         self.publisher.handle_message(Envelope(self.context.node_name, ProcessResults(results), now), now)
 
-    def _update_state(self, now: float) -> None:
+    def _record_news(self, now: float) -> None:
+        self._news_time, self._is_busy = now, True
+
+    def _has_pending_work(self, now: float) -> bool:
+        """Whether a timer that is shorter than the period may be running."""
+        return (
+            bool(self.images.open_images or self.offers.find_unknown_manifests())
+            or self.holdings.has_pending_work
+            or self._custodian.has_pending_work
+            or self._migration.has_pending_work
+            or not (self.publisher.is_recovered and self.is_ready(now))
+        )
+
+    def _take_changes(self, now: float) -> None:
+        """Follow the new manifests and batches. The cost depends on their number alone."""
+        self.inventories.update_reachability(now)
         for manifest in self.ingest.seal_due_objects(now) if self.ingest else ():
             self._manifest_sync.push_manifest(manifest, now)
-        for manifest in self.manifests.take_new_manifests():
-            self._admit_manifest(manifest, now)
+        if manifests := self.manifests.take_new_manifests():
+            self._record_news(now)
+            for manifest in manifests:
+                self._admit_manifest(manifest, now)
+            images = [manifest for manifest in manifests if isinstance(manifest, BatchManifest)]
+            self._readout_records.store_readouts(images, self.batches.decided | self.images.superseded, now)
         for event in self.publisher.take_events():
             key = ObjectKey(ObjectKind.IMAGE, event.image_id)
             self.context.timeline.record_stage(key, event.stage, now)
@@ -359,9 +415,26 @@ class LedgerCore:
                 self._announce_batch(key)
                 self._record_commit_latency(key, now)
         self.images.update_states(now)
+        for image in self.images.open_fresh_images(now):
+            if self.context.role is SiteRole.STANDBY:  # The summit may have withheld it.
+                self.pushed.expect_no_push(image.manifest)
+            self._resolve_image(image, now)
+
+    def _reconcile_state(self, now: float) -> None:
+        """Follow the reports and inventories, if any has changed or a tick has run."""
+        holdings, inventories, timeline = self.holdings, self.inventories, self.context.timeline
+        receipts, is_active = holdings.receipts, self.context.replicas.is_active
+        inputs = holdings.revision, inventories.revision, receipts, self.manifests.references, is_active
+        if inputs == self._reconciled_inputs:
+            return
+        self._reconciled_inputs = inputs
+        if inputs != self._news_inputs:
+            self._news_inputs = inputs
+            self._record_news(now)
+        timeline.record_pending_stage("receipt", receipts, now)
         self._knowledge.update_state(now)
         if self.context.role is SiteRole.STANDBY:
-            may_seal = self.context.replicas.is_active and not self.offers.find_unmerged_references()
+            may_seal = is_active and not self.offers.find_unmerged_references()
             self.references.order.order_new_references(self.sequences, may_seal=may_seal)
         self._inventory_publisher.publish_inventory(
             self._knowledge, self.pipelines, self.references.order.unordered, now
@@ -369,16 +442,13 @@ class LedgerCore:
         self.pipelines.merge_peer_activations()
         for image in self.pins.list_outdated_images(now):
             self._resolve_image(image, now)
-        site_inventories = [self.inventories.get_inventory(self.context.site)]
-        site_inventories += self.inventories.list_reachable_inventories()
-        if site_inventories != self._timeline_inventories:
-            self._timeline_inventories = site_inventories
-            self.context.timeline.record_pending_stage("saved", self._is_object_saved, now)
+        if saved := inventories.find_saved(timeline.pending["saved"]) - self.contents.incomplete:
+            merged = saved - self.contents.single_manifests
+            saved -= SequenceSet.from_numbers(itertools.filterfalse(self._is_object_saved, merged))
+            timeline.record_pending_stage("saved", saved, now)
 
     def _is_object_saved(self, sequence: SequenceNumber) -> bool:
-        """Whether the object that `sequence` belongs to is saved. Most need no catalog read."""
-        if not self.inventories.is_saved(sequence) or sequence in self.contents.incomplete:
-            return False
+        """Whether the object that `sequence` belongs to is saved."""
         manifest = self.manifests.get_manifest(sequence)
         sequences = self.contents.list_complete_sequences(manifest.object_key) if manifest else []
         return Milestone.SAVED in self.milestones.list_copy_milestones(sequences)
@@ -417,13 +487,13 @@ class LedgerCore:
         self.contents.examine_object(manifest.object_key)
         self.withheld.admit_manifest(manifest)
         self.losses.admit_manifest(manifest, now)
+        self.pushed.admit_manifest(manifest, now)
         if self.ingest is not None:
             self.ingest.handle_manifest(manifest)
         if isinstance(manifest, LateFilesManifest) and manifest.replaced_sequences:
             self._record_committed_manifest(manifest.object_key)  # A bucket has it only in the batch.
         if not isinstance(manifest, BatchManifest):
             return
-        self._readout_records.store_readout(manifest, self.batches.decided | self.images.superseded, now)
         match self.images.admit_manifest(manifest, now):
             case ImageState.FRESH:
                 self._resolve_image(self.images.open_images[manifest.sequence], now)
@@ -445,12 +515,12 @@ class LedgerCore:
             age_s = self.context.timeline.estimate_manifest_age(image.manifest, now)
             self.publisher.publish_image(image, resolved, now - age_s, now)
 
-    def _open_queued_images(self, now: float) -> None:
-        # Only an image whose files are here or on their way is worth a ProcessRequest.
-        images = self.images
-        held = images.overdue & self.holdings.receipts
-        for image in images.open_queued_images(itertools.chain(held, self.acquirer.acquisitions), now):
-            self._resolve_image(image, now)
+    def _open_late_images(self, now: float) -> None:
+        if overdue := self.images.overdue:
+            # Only an image whose files are here or on their way is worth a ProcessRequest.
+            candidates = itertools.chain(overdue & self.holdings.receipts, self.acquirer.acquisitions)
+            for image in self.images.open_late_images(candidates, now):
+                self._resolve_image(image, now)
 
     def _check_batch(self, manifest: Manifest, report: VerifyReport) -> None:
         sequence = self.batches.find_sequence(manifest.object_id)

@@ -20,10 +20,12 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.object_store.contents import BucketContents
 from polaris_relay.ledger.object_store.offloading import Offloader
 from polaris_relay.ledger.object_store.requests import BucketRequestTracker
+from polaris_relay.ledger.pushed_images import PushedImages
 from polaris_relay.ledger.rebalancing import Rebalancer
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.ledger.verification import BatchCheck, Scrubber, Verification, Verifier
+from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.protocol.custody_messages import (
     FilesStored,
     InventoryAcknowledgement,
@@ -74,10 +76,12 @@ class Custodian:
         self._losses = losses
         self._second_copies = second_copies
         self._share_queries = share_queries
-        self._is_throttled = False
+        self._is_throttled = self._has_overdue_alerts = False
+        self._throttled_urgencies: list[Urgency] = []
         self._running_request_ids: set[int] = set()
         common = (context, manifests, images, holdings, share_queries)
-        self.acquirer = Acquirer(*common, inventories, losses, bucket)
+        self.pushed = PushedImages(context, holdings, share_queries)
+        self.acquirer = Acquirer(*common, inventories, losses, bucket, self.pushed)
         self._bucket_requests = BucketRequestTracker(context, holdings, bucket)
         self._offloader: Offloader | None = None
         if object_store := context.config.sites[context.site].object_store:
@@ -99,6 +103,16 @@ class Custodian:
         self._rebalancer = Rebalancer(*common, second_copies)
         self._scrubber = Scrubber(context, manifests, holdings, self.verifier)
 
+    @property
+    def has_pending_work(self) -> bool:
+        """Whether a timer that is shorter than the period is running."""
+        return (
+            bool(self.acquirer.acquisitions and self._context.replicas.is_active)
+            or self._share_queries.has_unsent_claims
+            or self.verifier.has_pending_batches
+            or self._evictor.has_pending_work
+        )
+
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source = envelope.source
         match envelope.message:
@@ -109,12 +123,16 @@ class Custodian:
             case ShareReply() as reply:
                 self._share_queries.handle_reply(source, reply, now)
             case FilesStored(files):
-                for key in dict.fromkeys(file.object_key for file in files):
+                files_by_key: dict[ObjectKey, list[FileKey]] = {}
+                for file in files:
+                    files_by_key.setdefault(file.object_key, []).append(file)
+                for key in files_by_key:
                     self._context.timeline.record_file_arrival(key, now)
                     self._losses.handle_file_stored(key)
                     if self._offloader:
                         self._offloader.handle_file_stored(key)
-                self.acquirer.handle_files_stored(files, now)
+                self.pushed.handle_files_stored(files_by_key, now)
+                self.acquirer.handle_files_stored(files_by_key, now)
             case BucketReply() as bucket_reply:
                 self._bucket_requests.handle_reply(source, bucket_reply)
             case BucketFault(key) if self._offloader:
@@ -144,6 +162,7 @@ class Custodian:
         self._inventories.lag_s, peers.lag_s, peers.reply_lag_s = lags.lag_s, lags.lag_s, lags.reply_lag_s
         self._holdings.handle_tick(now)
         self._share_queries.verify_claims(self._manifests)
+        self._update_throttling()
         if self._offloader:
             self._offloader.handle_tick(now)
         self._losses.handle_tick(now)
@@ -167,21 +186,25 @@ class Custodian:
 
     def finish_step(self, now: float) -> None:
         self._holdings.finish_step()
+        if self._share_queries.has_queued_queries:
+            self._update_throttling()
+        self._share_queries.advance_queries(
+            now, has_overdue_alerts=self._has_overdue_alerts, throttled=self._throttled_urgencies
+        )
+        self._bucket_requests.advance_jobs(now)
+
+    def _update_throttling(self) -> None:
         overdue = self._images.without_known_batch - self._images.fresh
         is_archive = self._context.role is SiteRole.ARCHIVE
         reports = self._holdings.reports.values()
-        has_queue = len(overdue) >= _MIN_BACKLOG_IMAGES or self._images.window_load >= 1
         is_overloaded = self._context.lags.lag_s > MAX_LAG_S or any(item.is_overloaded for item in reports)
-        self._is_throttled = has_queue and is_overloaded
-        # No alert waits for the archive's copy of a late image.
-        first_throttled = Urgency.UNPROCESSED if is_archive else Urgency.BACKLOG
-        self._share_queries.advance_queries(
-            now,
-            has_overdue_alerts=bool(overdue) and not is_archive,
-            throttled=[urgency for urgency in Urgency if self._is_throttled and urgency >= first_throttled],
+        self._is_throttled = is_overloaded and (
+            len(overdue) >= _MIN_BACKLOG_IMAGES or self._images.window_load >= 1
         )
-        self._bucket_requests.advance_jobs(now)
-        self._context.timeline.record_pending_stage("receipt", self._holdings.receipts.__contains__, now)
+        self._has_overdue_alerts = bool(overdue) and not is_archive
+        # No alert waits for the archive's copy of a late image.
+        first = Urgency.UNPROCESSED if is_archive else Urgency.BACKLOG
+        self._throttled_urgencies = [item for item in Urgency if item >= first] if self._is_throttled else []
 
     def _send_verification(
         self, ledger: str, request_id: int, verification: Verification, now: float

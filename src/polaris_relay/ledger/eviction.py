@@ -134,6 +134,10 @@ class Evictor:
         self._running_query_count = 0
         self._next_record_time = 0.0
 
+    @property
+    def has_pending_work(self) -> bool:
+        return bool(self._pending_releases or self._unqueried)
+
     def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
         if now >= self._next_record_time:
@@ -261,7 +265,7 @@ class Evictor:
 
     def _start_queries(self) -> None:
         """The newest images go first, because a relay that has lost its catalog stores those."""
-        count = MAX_CONCURRENT_QUERIES - self._running_query_count
+        count = MAX_CONCURRENT_QUERIES - self._running_query_count if self._unqueried else 0
         for sequence in itertools.islice(reversed(self._unqueried), count):
             self._unqueried = self._unqueried.without_number(sequence)
             if manifest := self._manifests.get_manifest(sequence):

@@ -115,6 +115,8 @@ class SiteHoldings:
         """The current report of each relay that is answering."""
         self.report_times: dict[str, float] = {}
         """When each relay sent the last of its periodic reports that this ledger has handled."""
+        self.revision = 0
+        """Rises when a relay's claims or manifests change, or anything else that the sets depend on."""
         self.expected_bytes = 0
         """Size of the uploads that the summit is waiting for. It counts as used space."""
         self.next_file_bytes = 0
@@ -200,6 +202,12 @@ class SiteHoldings:
     def has_no_pending_relays(self) -> bool:
         """Whether a relay answers, and every relay that does not has been given up."""
         return bool(self.reports) and not self._absences
+
+    @property
+    def has_pending_work(self) -> bool:
+        """Whether a report has to be requested, or claims wait for their evaluation."""
+        is_requesting = any(relay in self._live_peers for relay in (*self.absent_relays, *self._releases))
+        return is_requesting or bool(self._get_derived().unevaluated & self._manifests.sequences)
 
     def has_no_recent_absence(self, now: float) -> bool:
         """Whether a relay answers, and every other has been silent for longer than a restart takes."""
@@ -304,7 +312,8 @@ class SiteHoldings:
         """`sequences` are the objects in the bucket that need no local copy. Only a relay can serve them."""
         bucket = _BucketShare(sequences) if is_reachable and self.reports else _BucketShare(awaited=sequences)
         if bucket != self._bucket:
-            self._bucket, self._derived = bucket, None
+            self._bucket = bucket
+            self._invalidate_sets()
 
     def handle_report(self, relay: str, report: RelayReport, now: float) -> None:
         if relay not in self._live_peers:
@@ -316,7 +325,7 @@ class SiteHoldings:
             self._renew_nonce(relay)
             self._echoed_incarnations[relay] = report.incarnation
             if self._releases.pop(relay, None):
-                self._derived = None
+                self._invalidate_sets()
         elif self._echoed_incarnations.get(relay) != report.incarnation:
             if report.claims != NO_CLAIMS:
                 self._request_report(relay, now)
@@ -327,7 +336,9 @@ class SiteHoldings:
         self._absences.pop(relay, None)
         self._abandoned.pop(relay, None)
         if known is None or known.claims != report.claims:
-            self._derived = None
+            self._invalidate_sets()
+        elif known.manifests != report.manifests:
+            self.revision += 1
 
     def find_unverified(self) -> SequenceSet:
         """Return the objects whose claims wait for a verification."""
@@ -340,12 +351,14 @@ class SiteHoldings:
     def record_verification(self, relay: str, sequence: SequenceNumber) -> None:
         """Record that the current process of `relay` has read its share."""
         if sequence in self._unverified[relay]:
-            self._unverified[relay], self._derived = self._unverified[relay].without_number(sequence), None
+            self._unverified[relay] = self._unverified[relay].without_number(sequence)
+            self._invalidate_sets()
 
     def set_withdrawn(self, sequences: SequenceSet) -> None:
         """Count `sequences` as evicted, ahead of their release."""
         if sequences != self._withdrawn:
-            self._withdrawn, self._derived = sequences, None
+            self._withdrawn = sequences
+            self._invalidate_sets()
 
     def record_eviction(self, relay: str, sequence: SequenceNumber, now: float) -> None:
         """Count the share as evicted until `relay` has reported whether it obeyed the release."""
@@ -353,20 +366,22 @@ class SiteHoldings:
         self._nonces[relay] = self._context.rng.getrandbits(63)
         self._request_times.pop(relay, None)
         self._request_report(relay, now)
-        self._derived = None
+        self._invalidate_sets()
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         connected, self._live_peers = view.live_peers - self._live_peers, view.live_peers
         for relay in [relay for relay in self.reports if relay not in view.live_peers]:
             self._absences[relay] = _Absence(now, self.local_receipts | self.unavailable)
             del self.reports[relay]
-            self._derived = None
+            self._invalidate_sets()
         for relay in self._relays:
             if relay in connected:
                 self._renew_nonce(relay)
                 self._request_report(relay, now)
 
     def handle_tick(self, now: float) -> None:
+        if self._context.sets.needing_manifest_merge and self._shared.check_manifests(self.misplaced):
+            self._invalidate_sets()
         for relay in self._relays:
             if relay in self._live_peers and (relay not in self.reports or relay in self._releases):
                 self._request_report(relay, now)
@@ -374,24 +389,27 @@ class SiteHoldings:
                 now >= absence.start_time + self._replacement_timeout_s
             ):
                 self._abandoned[relay] = self._absences.pop(relay).sequences
-                self._derived = None
+                self._invalidate_sets()
 
     def drop_migrated_evictions(self, sequences: SequenceSet) -> None:
         self._sets.migrated_evictions -= sequences
-        self._derived = None
+        self._invalidate_sets()
 
     def finish_step(self) -> None:
         if self._get_derived().unevaluated:
             self._calculator.evaluate_irregular()
-        if self._context.sets.needing_manifest_merge and self._shared.check_manifests(self.misplaced):
-            self._derived = None
+
+    def _invalidate_sets(self) -> None:
+        self._derived = None
+        self.revision += 1
 
     def _record_faults(self, relay: str, report: RelayReport) -> None:
         incarnation, keys = self._failed_keys.get(relay, (report.incarnation, set()))
         if incarnation != report.incarnation:
             sequences = (sequence for key in keys for sequence in self._manifests.list_sequences(key))
             self._unverified[relay] |= SequenceSet.from_numbers(sequences)
-            keys, self._derived = set(), None
+            keys = set()
+            self._invalidate_sets()
         keys.update(fault.object_key for fault in report.faults if fault.file_name)
         self._failed_keys[relay] = report.incarnation, keys
 

@@ -10,9 +10,11 @@ restart therefore cost the same for any size of backlog.
 """
 
 import heapq
+import itertools
 import math
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Iterable
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from polaris_relay.ledger.context import LedgerContext
@@ -21,10 +23,10 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.flow_control import FairQueue, ImageWindow
 from polaris_relay.protocol.scheduling import SchedulingKey
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.storage.batch_store import BatchStore
 
@@ -42,6 +44,14 @@ class _QueueEntry(NamedTuple):
     demotion_time: float
 
 
+@dataclass(slots=True)
+class _Credit:
+    order: int
+    """Counts the images in the order of opening."""
+    progress_time: float
+    """When CREDIT_TIMEOUT_S starts."""
+
+
 class ImageTracker:
     def __init__(self, context: LedgerContext, manifests: ManifestIndex, batches: BatchStore) -> None:
         self._context = context
@@ -51,8 +61,13 @@ class ImageTracker:
         self._is_processing_site = context.site in context.config.processing_sites
         self._fresh_window: ImageWindow[SequenceNumber] = ImageWindow()
         self._late_window: ImageWindow[SequenceNumber] = ImageWindow()
-        self._credit_times: dict[SequenceNumber, float] = {}
-        """For each image with a credit, in the order of opening, when CREDIT_TIMEOUT_S starts."""
+        self._credits: dict[SequenceNumber, _Credit] = {}
+        self._orders = itertools.count()
+        self._finished_order: float = math.inf
+        """The lowest order among the images that have got their batch since the last scan."""
+        self._input_counts: Counter[SequenceNumber] = Counter()
+        self._required: SequenceSet | None = EMPTY_SEQUENCES
+        self._opened = EMPTY_SEQUENCES
         self._queue: FairQueue[SequenceNumber] = FairQueue(context.config)
         self._queue_entries: dict[SequenceNumber, _QueueEntry] = {}
         self._queue_deadlines: list[tuple[float, SequenceNumber]] = []
@@ -60,11 +75,11 @@ class ImageTracker:
         self._batch_inputs: object = None
         self._backlog_samples = deque([(context.start_time, 0)])
         """The time and the size of `without_local_batch`, once a second."""
-        self._tick_time = context.start_time
+        self._tick_time = self._scan_time = context.start_time
         self.fresh = EMPTY_SEQUENCES
         """The images without a batch that are within their deadline, whether they are FRESH or QUEUED."""
-        self.dequeued: set[SequenceNumber] = set()
-        """The open images that have waited in the queue, so that the summit has probably not pushed them."""
+        self.fresh_manifests: dict[SequenceNumber, BatchManifest] = {}
+        """Those of the FRESH images."""
         self.batch_time = -math.inf
         """When an image last got its batch."""
         self.open_images: dict[SequenceNumber, OpenImage] = {}
@@ -78,16 +93,13 @@ class ImageTracker:
     @property
     def required(self) -> SequenceSet:
         """Other objects that open images are computed from. They are fetched even if evicted, and stay."""
-        return join_sequences([image.inputs for image in self.open_images.values()])
+        if self._required is None:
+            self._required = SequenceSet.from_numbers(self._input_counts)
+        return self._required
 
     @property
     def superseded(self) -> SequenceSet:
         return self._sets.superseded
-
-    @property
-    def fresh_manifests(self) -> dict[SequenceNumber, BatchManifest]:
-        images = self.open_images.items()
-        return {sequence: image.manifest for sequence, image in images if image.state is ImageState.FRESH}
 
     @property
     def overdue(self) -> SequenceSet:
@@ -164,28 +176,42 @@ class ImageTracker:
         self.fresh &= self.without_local_batch
         if previous - self.without_local_batch:
             self.batch_time = now
-        has_predecessor_moved = False
-        for sequence in list(self.open_images):
-            if sequence not in self.without_local_batch:
-                has_predecessor_moved = True
-                self._close_image(sequence)
-            elif has_predecessor_moved and sequence in self._credit_times:
-                self._credit_times[sequence] = now
+        for sequence in self._opened - self.without_local_batch:
+            self._finish_image(sequence, now)
+
+    def record_inputs(self, image: OpenImage, inputs: SequenceSet) -> None:
+        """Set `image.inputs`."""
+        if inputs == image.inputs:
+            return
+        for sequences, change in ((inputs, 1), (image.inputs, -1)):
+            for sequence in sequences:
+                count = self._input_counts[sequence] = self._input_counts[sequence] + change
+                if not count:
+                    del self._input_counts[sequence]
+                if count <= 1:
+                    self._required = None
+        image.inputs = inputs
 
     def record_known_batches(self, known: SequenceSet) -> None:
         self.known_batches = known
         self.without_known_batch = self.without_local_batch and self.without_local_batch - known
 
-    def open_queued_images(self, late_candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:
-        """In each tick, apply the deadlines, then open and return the QUEUED images that get a credit."""
-        self._apply_timeouts(now)
+    def handle_tick(self, now: float) -> None:
+        """Apply the deadlines, and adapt the windows."""
+        self._expire_queued_images(now)
         for window in (self._fresh_window, self._late_window):
             window.adapt_limit(self._context.lags.lag_s > MAX_LAG_S, now - self._tick_time)
         self._tick_time = now
+        if now >= self._scan_time:
+            self._scan_time = get_next_period_time(now, self._context.period_s)
+            self._expire_open_images(now)
         if now >= self._backlog_samples[-1][0] + 1:
             self._backlog_samples.append((now, len(self.without_local_batch)))
             while self._backlog_samples[0][0] < now - _DRAIN_WINDOW_S:
                 self._backlog_samples.popleft()
+
+    def open_fresh_images(self, now: float) -> list[OpenImage]:
+        """Open and return the fresh QUEUED images that get a credit."""
         opened = []
         while (sequence := self._queue.get_first()) is not None:
             order, demotion_time = self._queue_entries[sequence]
@@ -197,10 +223,13 @@ class ImageTracker:
                 break
             if sequence in self.fresh and (manifest := self._load_manifest(sequence)):
                 self._queue.record_service(order, len(manifest.batch_entries), now)
-                self.dequeued.add(sequence)
                 opened.append(self._open_image(manifest, ImageState.FRESH, now))
             self._remove_from_queue(sequence)
-        for sequence in late_candidates if self._is_processing_site and self.overdue else ():
+        return opened
+
+    def open_late_images(self, candidates: Iterable[SequenceNumber], now: float) -> list[OpenImage]:
+        opened = []
+        for sequence in candidates if self._is_processing_site else ():
             if self._late_window.load >= 1:
                 break
             is_queued = sequence in self.without_local_batch and sequence not in self.open_images
@@ -228,23 +257,28 @@ class ImageTracker:
         self._queue.remove_item(sequence)
         self._queue_entries.pop(sequence, None)
 
-    def _apply_timeouts(self, now: float) -> None:
+    def _expire_queued_images(self, now: float) -> None:
         late = []
         while self._queue_deadlines and self._queue_deadlines[0][0] <= now:
             _, sequence = heapq.heappop(self._queue_deadlines)
             self._remove_from_queue(sequence)
             if sequence not in self.open_images:
                 late.append(sequence)
+        self.fresh -= SequenceSet.from_numbers(late)
+
+    def _expire_open_images(self, now: float) -> None:
+        finished_order, self._finished_order = self._finished_order, math.inf
         for sequence, image in list(self.open_images.items()):
+            if (credit := self._credits.get(sequence)) and credit.order > finished_order:
+                credit.progress_time = now
             if image.state is ImageState.FRESH and not self._context.is_fresh(image.manifest, now):
-                image.state = ImageState.LATE
-                late.append(sequence)
+                image.state, self.fresh = ImageState.LATE, self.fresh.without_number(sequence)
+                del self.fresh_manifests[sequence]
                 if not self._is_processing_site:
                     self._close_image(sequence)
-            is_expired = now >= self._credit_times.get(sequence, math.inf) + CREDIT_TIMEOUT_S
+            is_expired = credit is not None and now >= credit.progress_time + CREDIT_TIMEOUT_S
             if is_expired or (image.state is ImageState.FRESH and self._awaits_absent_site(image.manifest)):
                 self._return_credit(sequence)
-        self.fresh -= SequenceSet.from_numbers(late)
 
     def _awaits_absent_site(self, manifest: BatchManifest) -> bool:
         """An image from before a summit restart may wait without limit, and must not delay new ones."""
@@ -257,16 +291,30 @@ class ImageTracker:
             manifest.sequence,
             self._fresh_window if state is ImageState.FRESH else self._late_window,
         )
-        window.add_files(sequence, manifest.exposure.instrument or "", len(manifest.batch_entries))
-        self._credit_times[sequence] = now
+        if state is ImageState.FRESH:
+            self.fresh_manifests[sequence] = manifest
+        if state is ImageState.LATE or not self._awaits_absent_site(manifest):
+            window.add_files(sequence, manifest.exposure.instrument or "", len(manifest.batch_entries))
+            self._credits[sequence] = _Credit(next(self._orders), now)
+        self._opened = self._opened.with_number(sequence)
         return self.open_images.setdefault(sequence, OpenImage(manifest, state, now))
 
+    def _finish_image(self, sequence: SequenceNumber, now: float) -> None:
+        if credit := self._credits.get(sequence):
+            self._finished_order = min(self._finished_order, credit.order)
+            image = self.open_images[sequence]
+            deadline_s = self._context.config.get_deadline_s(image.manifest.exposure.instrument)
+            for window in (self._fresh_window, self._late_window):
+                window.record_batch(sequence, (now - image.open_time) / deadline_s)
+        self._close_image(sequence)
+
     def _close_image(self, sequence: SequenceNumber) -> None:
-        del self.open_images[sequence]
-        self.dequeued.discard(sequence)
+        self.record_inputs(self.open_images.pop(sequence), EMPTY_SEQUENCES)
+        self.fresh_manifests.pop(sequence, None)
+        self._opened = self._opened.without_number(sequence)
         self._return_credit(sequence)
 
     def _return_credit(self, sequence: SequenceNumber) -> None:
-        self._credit_times.pop(sequence, None)
+        self._credits.pop(sequence, None)
         self._fresh_window.remove_image(sequence)
         self._late_window.remove_image(sequence)

@@ -16,7 +16,7 @@ from msgspec.structs import asdict, replace
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import group_by_count, join_sequences
+from polaris_relay.model.shares import find_repeated, group_by_count, join_sequences
 from polaris_relay.protocol.custody_messages import (
     Inventory,
     InventoryAcknowledgement,
@@ -24,11 +24,15 @@ from polaris_relay.protocol.custody_messages import (
     ScrubProgress,
 )
 from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.timers import get_next_period_time
 
 HEARTBEAT_INTERVAL_S = 0.5
-UPDATE_INTERVAL_S = 0.25
 UPDATE_BURST_COUNT = 4
-"""Changes are sent at once, unless there are more than this many ahead of one for each UPDATE_INTERVAL_S."""
+"""Changes are sent at once, unless there are more than this many ahead of one for each heartbeat."""
+_RECEIPT_INTERVAL_S = 0.05
+"""Cameras wait for the receipts of the standby site, so it sends those to the summit this often."""
+_ACKNOWLEDGEMENT_INTERVAL_S = 0.4
+"""The next heartbeat repeats an update that has no acknowledgement."""
 SILENCE_FACTOR = 1.5
 """A ledger is unreachable after this many link timeouts, which leaves time to route around a failure."""
 SAVED_COPY_COUNT = 2
@@ -49,6 +53,7 @@ class _Peer:
     next_heartbeat_time: float = -math.inf
     update_time: float = -math.inf
     """When this ledger last sent the peer an update."""
+    acknowledgement_time: float = -math.inf
 
 
 def _get_sets(inventory: Inventory) -> dict[str, SequenceSet]:
@@ -59,6 +64,7 @@ def _apply_changes(base: Inventory, changes: Inventory, changed_epochs: tuple[in
     sets = {
         name: (sequences - sequences.select_epochs(changed_epochs)) | getattr(changes, name)
         for name, sequences in _get_sets(base).items()
+        if sequences
     }
     return replace(changes, **sets)
 
@@ -70,9 +76,14 @@ class InventoryExchange:
         self._voting_sites = [config.get_site(SiteRole.SOURCE), *config.processing_sites]
         self._incarnation = incarnation
         self._outbox = outbox
-        self._inventory = Inventory()
-        self._version = self._sent_version = 0
-        self._next_update_time = -math.inf
+        self._inventory = self._versioned_inventory = self._sent_inventory = Inventory()
+        self._version = 0
+        """That of `_versioned_inventory`. An inventory gets a version when it is first sent."""
+        self._changes_by_base: dict[int, tuple[Inventory, tuple[int, ...]]] = {}
+        self._next_update_time = self._heartbeat_time = self._next_receipt_time = -math.inf
+        self._sent_receipts = EMPTY_SEQUENCES
+        is_standby = config.sites[self._site].role is SiteRole.STANDBY
+        self._awaiting_site = config.get_site(SiteRole.SOURCE) if is_standby else None
         self._epoch_versions: dict[int, int] = {}
         """The version in which each epoch last changed."""
         self._peers = {
@@ -86,6 +97,10 @@ class InventoryExchange:
         self._recipients: list[str] = []
         self.scrub_progress: ScrubProgress | None = None
         self.lag_s = 0.0
+        self.revision = 0
+        """Rises when a peer's inventory, or whether it is reachable or current, changes."""
+        self.expiry_time = -math.inf
+        """The next three attributes stay valid until this time."""
         self.reachable_sites: list[str] = []
         """The other sites from which a ledger has sent an inventory recently."""
         self.current_sites: list[str] = []
@@ -95,7 +110,7 @@ class InventoryExchange:
 
     @property
     def version(self) -> int:
-        """The version of the inventory that was published last."""
+        """The newest version. Any inventory that is published from now on and differs gets a higher one."""
         return self._version
 
     @property
@@ -149,6 +164,11 @@ class InventoryExchange:
         """Whether two sites each report all of `sequences` now. An unreachable site may be destroyed."""
         return self._count_holders(sequences, self.current_sites) >= SAVED_COPY_COUNT
 
+    def find_saved(self, sequences: SequenceSet) -> SequenceSet:
+        """Return those of `sequences` for which `is_saved` is true."""
+        sites = (self._site, *self.current_sites) if sequences else ()
+        return find_repeated(sequences & self.get_inventory(site).receipts for site in sites)
+
     def was_saved(self, sequence: SequenceNumber) -> bool:
         """Whether the last inventories of two sites have a receipt for `sequence`."""
         return self._count_holders((sequence,), self._sources) >= SAVED_COPY_COUNT
@@ -166,15 +186,24 @@ class InventoryExchange:
         if update.incarnation != peer.incarnation:
             # A new process needs this inventory, and learns from the reply which one this ledger has.
             peer.incarnation, peer.next_heartbeat_time = update.incarnation, now
+            self.revision += 1
         peer.acknowledged = update.acknowledged
         if (inventory := update.inventory) is not None and update.base_version <= max(known_version, 0):
             if update.base_version:
                 inventory = _apply_changes(peer.inventory, inventory, update.changed_epochs)
+            if inventory != peer.inventory:
+                self.revision, self.expiry_time = self.revision + 1, -math.inf
             peer.inventory, peer.received = inventory, (update.incarnation, update.version)
         is_current = peer.received == (update.incarnation, update.version)
-        if ledger not in self._recipients and (inventory is not None or not is_current):
+        is_due = inventory is not None and now >= peer.acknowledgement_time + _ACKNOWLEDGEMENT_INTERVAL_S
+        if ledger not in self._recipients and (is_due or not is_current):
+            peer.acknowledgement_time = now
             self._outbox.send(ledger, InventoryAcknowledgement(peer.received))
         if is_current:
+            if self._sources.get(peer.site, ledger) != ledger:
+                self.revision, self.expiry_time = self.revision + 1, -math.inf
+            elif now >= min(peer.expiry_time, peer.sent_time + self._timeout_s):
+                self.expiry_time = -math.inf
             peer.expiry_time = now + self._timeout_s
             peer.sent_time = max(peer.sent_time, now - max(delay_s, 0.0))
             if peer.site != self._site:
@@ -188,36 +217,52 @@ class InventoryExchange:
         for peer in self._peers.values():
             peer.next_heartbeat_time = -math.inf
 
+    def update_reachability(self, now: float) -> None:
+        if now < self.expiry_time:
+            return
+        live = {name: peer for name, peer in self._peers.items() if now < peer.expiry_time}
+        reachable_sites = [site for site, ledger in self._sources.items() if ledger in live]
+        current_sites = [
+            site for site in reachable_sites if now < live[self._sources[site]].sent_time + self._timeout_s
+        ]
+        siblings = {name: peer.inventory for name, peer in live.items() if peer.site == self._site}
+        state = reachable_sites, current_sites, siblings
+        self.revision += state != (self.reachable_sites, self.current_sites, self.sibling_inventories)
+        self.reachable_sites, self.current_sites, self.sibling_inventories = state
+        times = (time for p in live.values() for time in (p.expiry_time, p.sent_time + self._timeout_s))
+        self.expiry_time = min((time for time in times if time > now), default=math.inf)
+
     def publish_inventory(self, inventory: Inventory, recipients: list[str], now: float) -> None:
         """Send `inventory` to `recipients` if it has changed, else a heartbeat when one is due."""
-        live = {name: peer for name, peer in self._peers.items() if now < peer.expiry_time}
-        self.reachable_sites = [site for site, ledger in self._sources.items() if ledger in live]
-        self.current_sites = [
-            site
-            for site in self.reachable_sites
-            if now < live[self._sources[site]].sent_time + self._timeout_s
-        ]
-        self.sibling_inventories = {name: p.inventory for name, p in live.items() if p.site == self._site}
-        self._recipients = recipients
-        if inventory != self._inventory:
-            self._record_version(inventory)
-        if has_changed := self._version != self._sent_version and now >= self._next_update_time:
-            burst_start_time = now - UPDATE_BURST_COUNT * UPDATE_INTERVAL_S
-            self._next_update_time = max(self._next_update_time, burst_start_time) + UPDATE_INTERVAL_S
-            self._sent_version = self._version
+        self.update_reachability(now)
+        self._recipients, self._inventory = recipients, inventory
+        is_due = now >= self._heartbeat_time
+        self._heartbeat_time = get_next_period_time(now, HEARTBEAT_INTERVAL_S)
+        has_changed = inventory != self._sent_inventory and (is_due or now >= self._next_update_time)
+        if has_changed:
+            burst_start_time = now - UPDATE_BURST_COUNT * HEARTBEAT_INTERVAL_S
+            next_time = max(self._next_update_time, burst_start_time) + HEARTBEAT_INTERVAL_S
+            self._next_update_time = min(next_time, now + 2 * HEARTBEAT_INTERVAL_S)
+            self._sent_inventory = inventory
+        has_receipts = self._awaiting_site is not None and inventory.receipts != self._sent_receipts
+        if has_receipts := has_receipts and (has_changed or now >= self._next_receipt_time):
+            self._sent_receipts, self._next_receipt_time = inventory.receipts, now + _RECEIPT_INTERVAL_S
         for ledger in recipients:
             peer = self._peers[ledger]
-            if has_changed or now >= peer.next_heartbeat_time:
-                peer.update_time, peer.next_heartbeat_time = now, now + HEARTBEAT_INTERVAL_S
+            is_awaiting = has_receipts and peer.site == self._awaiting_site
+            if has_changed or is_awaiting or now >= peer.next_heartbeat_time:
+                peer.update_time, peer.next_heartbeat_time = now, self._heartbeat_time
+                self._record_version()
                 self._outbox.send(ledger, self._create_update(peer))
 
-    def _record_version(self, inventory: Inventory) -> None:
+    def _record_version(self) -> None:
+        if self._inventory == self._versioned_inventory:
+            return
         self._version += 1
-        for name, previous in _get_sets(self._inventory).items():
-            if (current := getattr(inventory, name)) != previous:
-                changes = (current - previous) | (previous - current)
-                self._epoch_versions |= dict.fromkeys(changes.epochs, self._version)
-        self._inventory = inventory
+        for name, previous in _get_sets(self._versioned_inventory).items():
+            if (current := getattr(self._inventory, name)) != previous:
+                self._epoch_versions |= dict.fromkeys((current ^ previous).epochs, self._version)
+        self._versioned_inventory, self._changes_by_base = self._inventory, {}
 
     def _create_update(self, peer: _Peer) -> InventoryUpdate:
         progress = self.scrub_progress if peer.site == self._site else None
@@ -228,8 +273,14 @@ class InventoryExchange:
             return replace(update, inventory=self._inventory)
         if (base_version := peer.acknowledged[1]) == self._version:
             return update
+        if base_version not in self._changes_by_base:
+            self._changes_by_base[base_version] = self._select_changes(base_version)
+        changes, epochs = self._changes_by_base[base_version]
+        return replace(update, inventory=changes, base_version=base_version, changed_epochs=epochs)
+
+    def _select_changes(self, base_version: int) -> tuple[Inventory, tuple[int, ...]]:
         epochs = tuple(epoch for epoch, version in self._epoch_versions.items() if version > base_version)
         sets = {name: value.select_epochs(epochs) for name, value in _get_sets(self._inventory).items()}
         # Only the default value itself is omitted from the message.
         changes = replace(self._inventory, **{name: value or EMPTY_SEQUENCES for name, value in sets.items()})
-        return replace(update, inventory=changes, base_version=base_version, changed_epochs=epochs)
+        return changes, epochs

@@ -88,8 +88,8 @@ class LossDetector:
             searches.setdefault(sequence, _FailedSearch(manifest.object_key, files, now)).files = files
 
     def handle_file_stored(self, key: ObjectKey) -> None:
-        searches = self._failed_searches.items()
-        self._failed_searches = {sequence: item for sequence, item in searches if item.object_key != key}
+        if searches := self._failed_searches.items():
+            self._failed_searches = {sequence: item for sequence, item in searches if item.object_key != key}
 
     def send_loss(self, role: SiteRole, loss: FilesLost) -> None:
         """The standby site reports a loss to the primary site, to which it may still be sending the files."""

@@ -24,6 +24,8 @@ class ManifestOffers:
         self._manifests = manifests
         self._holdings = holdings
         self._inventories = inventories
+        self._inputs: object = None
+        self._unknown = EMPTY_SEQUENCES
 
     def list_relay_manifests(self) -> dict[str, SequenceSet]:
         """Return the manifests of each local relay, and of each relay of the standby site that was asked."""
@@ -32,6 +34,8 @@ class ManifestOffers:
 
     def find_unmerged_references(self) -> SequenceSet:
         """Return the unknown manifests of peers and relays that may be references."""
+        if not self.find_unknown_manifests() and not self.standby_relays.manifests_by_relay:
+            return EMPTY_SEQUENCES
         known = self._manifests.sequences
         peers = self._inventories.list_peer_inventories()
         offered = (((peer.references | peer.distributed) - known) & peer.manifests for peer in peers)
@@ -44,6 +48,9 @@ class ManifestOffers:
 
     def find_unknown_manifests(self) -> SequenceSet:
         """Return the manifests that a reachable ledger or a local relay holds, and this ledger does not."""
-        remote = [inventory.manifests for inventory in self._inventories.list_peer_inventories()]
-        local = [report.manifests for report in self._holdings.reports.values()]
-        return join_sequences(remote + local) - self._manifests.sequences
+        inputs = self._manifests.sequences, self._inventories.revision, self._holdings.revision
+        if inputs != self._inputs:
+            remote = [inventory.manifests for inventory in self._inventories.list_peer_inventories()]
+            local = [report.manifests for report in self._holdings.reports.values()]
+            self._inputs, self._unknown = inputs, join_sequences(held - inputs[0] for held in remote + local)
+        return self._unknown

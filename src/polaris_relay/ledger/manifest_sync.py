@@ -111,6 +111,8 @@ class ManifestSync:
             )
             return float("inf") if transfer_s is None else transfer_s
 
+        if not self._offers.find_unknown_manifests() and not self._offers.standby_relays.manifests_by_relay:
+            return []
         holders = list(self._offers.list_relay_manifests().items())
         inventories = self._inventories
         holders += [

@@ -72,6 +72,10 @@ class Migration:
         context.sets.examined -= context.sets.defeated
         context.sets.examined_for_owed_alerts -= context.sets.defeated
 
+    @property
+    def has_pending_work(self) -> bool:
+        return bool(self._unqueried or self._contents.list_unexamined())
+
     def handle_tick(self, now: float) -> None:
         manifests = self._manifests
         for sequence in itertools.islice(reversed(self._contents.list_unexamined()), _MAX_EXAMINED_PER_TICK):

@@ -43,14 +43,16 @@ class ReadoutRecords:
                     shift_s = offset_s - current_offset_s if has_rebooted else 0.0
                     context.timeline.record_latest_readout(key, exposure, readout + shift_s)
 
-    def store_readout(self, manifest: BatchManifest, finished: SequenceSet, now: float) -> None:
+    def store_readouts(self, manifests: list[BatchManifest], finished: SequenceSet, now: float) -> None:
         """Also delete the records of `finished`, which then costs no sync of its own."""
-        context, key, exposure = self._context, manifest.object_key, manifest.exposure
+        context, offset_s = self._context, self._context.get_wall_time() - now
         for sequence in self._sequences & finished:
             context.catalog.delete_state(f"{_KEY_PREFIX}{sequence}")
         self._sequences -= finished
-        age_s = context.timeline.get_monotonic_age(key, exposure.instrument, exposure.readout_time, now)
-        if age_s is not None and manifest.sequence not in finished:
-            record = _Record(manifest.sequence, key, exposure, now - age_s, context.get_wall_time() - now)
-            context.catalog.put_state(f"{_KEY_PREFIX}{manifest.sequence}", encode_record(record))
-            self._sequences = self._sequences.with_number(manifest.sequence)
+        for manifest in manifests:
+            key, exposure = manifest.object_key, manifest.exposure
+            age_s = context.timeline.get_monotonic_age(key, exposure.instrument, exposure.readout_time, now)
+            if age_s is not None and manifest.sequence not in finished:
+                record = _Record(manifest.sequence, key, exposure, now - age_s, offset_s)
+                context.catalog.put_state(f"{_KEY_PREFIX}{manifest.sequence}", encode_record(record))
+                self._sequences = self._sequences.with_number(manifest.sequence)

@@ -28,6 +28,7 @@ from polaris_relay.model.manifest import Manifest, scale_retry_interval
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, Urgency
+from polaris_relay.protocol.timers import get_next_period_time
 
 WINDOW_OBJECTS = 16
 QUERY_INTERVAL_S = 0.5
@@ -71,18 +72,21 @@ class Rebalancer:
         self._absent_relays: tuple[str, ...] = ()
         self._copied = EMPTY_SEQUENCES
         """References that have all the copies that are possible without `_absent_relays`."""
-        self.stalled = EMPTY_SEQUENCES
+        self.stalled = self._incomplete = EMPTY_SEQUENCES
 
     def handle_tick(self, under_replicated: SequenceSet, now: float) -> None:
         """`under_replicated` are new references, whose second copies do not wait for an absent relay."""
         if now < self._next_tick_time:
             return
-        self._next_tick_time = now + QUERY_INTERVAL_S
+        self._next_tick_time = get_next_period_time(now, QUERY_INTERVAL_S)
         if self._holdings.absent_relays != self._absent_relays:
             self._absent_relays, self._copied = self._holdings.absent_relays, EMPTY_SEQUENCES
             self._next_retry_time = now
         if now >= self._next_retry_time:
             self.stalled = EMPTY_SEQUENCES
+        # An object that has been repaired is tried again at once.
+        incomplete, self._incomplete = self._incomplete, self.stalled - self._holdings.receipts
+        self.stalled -= incomplete - self._incomplete
         previous, self._jobs = self._jobs, {}
         for sequence, has_second_copy, urgency in self._list_work(under_replicated):
             job = self._jobs.setdefault(

@@ -9,14 +9,14 @@ two. Set operations decide that for any number of objects. Only the other object
 each is evaluated once per change of its claims.
 """
 
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping
 
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.manifest import FileEntry, Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
-from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, ShareRule, join_sequences
+from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, ShareRule, find_repeated, join_sequences
 
 MAX_EVALUATED_FILES_PER_STEP = 8192
 _MIN_FILES_PER_MANIFEST = 64
@@ -24,22 +24,14 @@ _MIN_FILES_PER_MANIFEST = 64
 
 
 def _find_changes(previous: ShareClaims, current: ShareClaims) -> SequenceSet:
-    if previous is current:
+    if previous == current:
         return EMPTY_SEQUENCES
     itemized = previous.itemized.items() ^ current.itemized.items()
     changes = SequenceSet.from_numbers(sequence for sequence, _ in itemized)
     for rule in previous.by_rule | current.by_rule:
         before, after = (claims.by_rule.get(rule, EMPTY_SEQUENCES) for claims in (previous, current))
-        changes |= (before - after) | (after - before)
+        changes |= before ^ after
     return changes
-
-
-def _find_repeated(sets: Iterable[SequenceSet]) -> SequenceSet:
-    """Return the sequences that are in at least two of `sets`."""
-    seen = repeated = EMPTY_SEQUENCES
-    for sequences in sets:
-        seen, repeated = seen | sequences, repeated | (seen & sequences)
-    return repeated
 
 
 class ReceiptCalculator:
@@ -71,7 +63,7 @@ class ReceiptCalculator:
             self._regular |= claimed_by_all_but_one if rule.has_two_hosts else self._claimed_by_all[rule]
         needing_merge = join_sequences(
             [
-                _find_repeated(claimed.values()),
+                find_repeated(claimed.values()),
                 *(sequences for rule, sequences in claimed.items() if rule.is_replicated),
                 *(SequenceSet.from_numbers(relay_claims.itemized) for relay_claims in claims.values()),
             ]

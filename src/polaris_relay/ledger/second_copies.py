@@ -28,6 +28,7 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.timers import get_next_period_time
 
 PLAN_INTERVAL_S = 0.5
 PLAN_DELAY_S = 5.0
@@ -140,7 +141,7 @@ class SecondCopyPlanner:
         """`stalled` are objects whose files cannot be copied or released at present."""
         if now < self._next_plan_time:
             return
-        self._next_plan_time, self._stalled = now + PLAN_INTERVAL_S, stalled
+        self._next_plan_time, self._stalled = get_next_period_time(now, PLAN_INTERVAL_S), stalled
         self._sets.second_copy_admitted = self._manifests.sequences - self._before_upgrade
         self._update_candidates(now)
         if is_gap := self._detect_gap(now):

@@ -13,11 +13,12 @@ from collections import Counter, deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
+from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
-from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import ShareQuery, ShareReply, Urgency
 
@@ -31,6 +32,8 @@ MAX_RUNNING_VERIFICATIONS = 4
 """The claims that wait for a verification get no further one while this many are running."""
 THROTTLED_QUERY_INTERVAL_S = 2.0
 """Between the queries of a throttled urgency. A real-size object needs longer for its transfer anyway."""
+_CLAIM_INTERVAL_S, _AWAITED_CLAIM_INTERVAL_S = 0.25, 0.04
+"""The least time between two groups of claims. Cameras wait for those of the source and standby sites."""
 READ_TIMEOUT_S = 600.0
 MIN_READ_BYTES_PER_S = 1e6
 """A relay has READ_TIMEOUT_S, plus the time for the whole object at this rate, to read its files again."""
@@ -78,6 +81,10 @@ class ShareQueryTracker:
         self._queued: dict[Urgency, deque[_Query]] = {urgency: deque() for urgency in MAX_RUNNING_QUERIES}
         self._reply_times: dict[str, tuple[float, float]] = {}
         """By relay, when its last reply arrived, and when the query of that reply was sent."""
+        self._claims: dict[SequenceNumber, Manifest] = {}
+        self._claim_time = -math.inf
+        is_awaited = context.role in (SiteRole.SOURCE, SiteRole.STANDBY)
+        self._claim_interval_s = _AWAITED_CLAIM_INTERVAL_S if is_awaited else _CLAIM_INTERVAL_S
         self._admission_times = dict.fromkeys(MAX_RUNNING_QUERIES, -math.inf)
 
     def start_query(
@@ -98,6 +105,19 @@ class ShareQueryTracker:
             self._admit_query(query)
         else:
             self._queued[urgency].append(query)
+
+    @property
+    def has_queued_queries(self) -> bool:
+        return any(self._queued.values())
+
+    @property
+    def has_unsent_claims(self) -> bool:
+        return bool(self._claims)
+
+    def request_claim(self, manifest: Manifest) -> None:
+        """Have the relays claim their shares. Nothing is repeated, and the outcome is in their reports."""
+        if self._context.replicas.is_active:
+            self._claims[manifest.sequence] = manifest
 
     def handle_reply(self, relay: str, reply: ShareReply, now: float) -> None:
         self._holdings.handle_report(relay, reply.report, now)
@@ -122,6 +142,10 @@ class ShareQueryTracker:
     ) -> None:
         """Finish the queries that have all their replies, and send those that are due."""
         reports = self._holdings.reports
+        if self._claims and now >= self._claim_time:
+            self._send_claims(now)
+        if not self._queries and not self.has_queued_queries:
+            return
         for query_id, query in list(self._queries.items()):
             if query.verify:
                 self._expire_reads(query_id, query, now)
@@ -148,6 +172,16 @@ class ShareQueryTracker:
                     acknowledged, absent = (report.incarnation, report.version), self._holdings.absent_relays
                     message = ShareQuery(query_id, query.manifest, acknowledged, query.verify, absent)
                     self._context.outbox.send(relay, message)
+
+    def _send_claims(self, now: float) -> None:
+        claims, self._claims, self._claim_time = self._claims, {}, now + self._claim_interval_s
+        query_ids = [self._context.rng.getrandbits(63) for _ in claims]
+        absent = self._holdings.absent_relays
+        for relay, report in self._holdings.reports.items():
+            acknowledged = report.incarnation, report.version
+            for query_id, manifest in zip(query_ids, claims.values(), strict=True):
+                query = ShareQuery(query_id, manifest, acknowledged, absent_relays=absent, needs_reply=False)
+                self._context.outbox.send(relay, query)
 
     def _is_send_due(self, query: _Query, process: tuple[str, bytes], now: float) -> bool:
         if (send_time := query.send_times.get(process)) is None:

@@ -1,7 +1,7 @@
 """Keeps the stage times of each object across restarts of a ledger.
 
-A row is written at most once in _WRITE_INTERVAL_S, so that no stage costs a sync, and is read only when its
-object changes or is asked for. A crash loses the stages of the last interval.
+A row is written _WRITE_DELAY_S after its first change, so that no stage costs a sync and most objects cost
+one write. A crash loses the stages since then.
 """
 
 import contextlib
@@ -14,9 +14,10 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.api import StageEvent
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.protocol.timers import get_next_period_time
 
-_WRITE_INTERVAL_S = 1.0
-_MAX_ROWS_PER_TICK = 32
+_WRITE_DELAY_S = 1.0
+_MAX_ROWS_PER_TICK = 128
 
 
 def _format_key(key: ObjectKey) -> str:
@@ -33,13 +34,15 @@ class StageRecords:
     def handle_tick(self, now: float) -> None:
         if now < self._write_time:
             return
-        keys = self._context.timeline.take_changed_keys(_MAX_ROWS_PER_TICK)
+        timeline = self._context.timeline
+        keys = timeline.take_changed_keys(now - _WRITE_DELAY_S, _MAX_ROWS_PER_TICK)
         if len(keys) < _MAX_ROWS_PER_TICK:
-            self._write_time = now + _WRITE_INTERVAL_S
+            self._write_time = get_next_period_time(now, self._context.period_s)
         for key in keys:
             # The arrival of the first manifest is a change too.
-            for manifest in self._manifests.list_manifests(key)[:1]:
-                events = self.list_events(key, manifest.exposure, now)
+            if manifests := self._manifests.list_manifests(key):
+                is_new = len(manifests) == 1 and timeline.has_recorded_stage(key, "manifest")
+                events = (timeline if is_new else self).list_events(key, manifests[0].exposure, now)
                 self._context.catalog.put_state(_format_key(key), msgspec.msgpack.encode(events))
 
     def list_events(self, key: ObjectKey, exposure: Exposure, now: float) -> list[StageEvent]:

@@ -448,6 +448,8 @@ def _explain_wait(core: LedgerCore, sequence: SequenceNumber) -> str | None:
         return "a relay that holds some of its files is not answering"
     if sequence in inventory.evicted:
         return "evicted; it is fetched again when space returns"
+    if sequence in core.pushed.awaited and sequence not in inventory.receipts:
+        return "its files are on their way"
     if sequence not in inventory.receipts:
         return "queued behind older or more urgent objects"
     if not core.inventories.is_saved(sequence):

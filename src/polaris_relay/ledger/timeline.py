@@ -3,20 +3,22 @@
 import itertools
 import logging
 import math
+from collections import OrderedDict
 from collections.abc import Callable
-
-from cachetools import FIFOCache
 
 from polaris_relay.model.api import Stage, StageEvent
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure, Manifest
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracker
 
 logger = logging.getLogger(__name__)
 
-_MAX_PENDING_OBJECTS = 64
+_MAX_PENDING_OBJECTS = 1024
+_LOG_INTERVAL_S = 0.05
+_LOG_BURST_COUNT = 200
+"""Stages beyond this burst and rate are logged at DEBUG. `polaris status` has those of every object."""
 
 
 class Timeline:
@@ -28,13 +30,12 @@ class Timeline:
         self._readouts: ReadoutTracker[tuple[ObjectKey, float]] = ReadoutTracker()
         """By object and the camera's readout time, because several exposures can be declared under one ID."""
         self._latest_readouts: ReadoutTracker[tuple[ObjectKey, float]] = ReadoutTracker()
-        self._stage_times: FIFOCache[ObjectKey, dict[Stage, float]] = FIFOCache(MAX_TRACKED_OBJECTS)
-        self._changed_keys: FIFOCache[ObjectKey, None] = FIFOCache(MAX_TRACKED_OBJECTS)
-        self._pending: dict[Stage, FIFOCache[SequenceNumber, ObjectKey]] = {
-            "receipt": FIFOCache(_MAX_PENDING_OBJECTS),
-            "saved": FIFOCache(_MAX_PENDING_OBJECTS),
-        }
+        self._stage_times: OrderedDict[ObjectKey, dict[Stage, float]] = OrderedDict()
+        self._change_times: OrderedDict[ObjectKey, float] = OrderedDict()
+        self._log_time = -math.inf
+        self.pending: dict[Stage, SequenceSet] = {"receipt": EMPTY_SEQUENCES, "saved": EMPTY_SEQUENCES}
         """The newest manifests that have not reached each stage that follows from reports and inventories."""
+        self._pending_keys = {stage: OrderedDict[SequenceNumber, ObjectKey]() for stage in self.pending}
 
     @property
     def wall_time(self) -> float:
@@ -74,35 +75,52 @@ class Timeline:
 
     def record_stage(self, key: ObjectKey, stage: Stage, now: float) -> None:
         """Record the first time that the object reaches `stage`."""
-        stage_times = self._stage_times.setdefault(key, {})
+        if (stage_times := self._stage_times.get(key)) is None:
+            stage_times = self._stage_times[key] = {}
+            if len(self._stage_times) > MAX_TRACKED_OBJECTS:
+                self._change_times.pop(self._stage_times.popitem(last=False)[0], None)
         if stage not in stage_times:
-            stage_times[stage], self._changed_keys[key] = now, None
-            logger.info("%s reached stage %s", key, stage, extra={"image_id": key.object_id})
+            stage_times[stage] = now
+            self._change_times.setdefault(key, now)
+            self._log_time = max(self._log_time, now - _LOG_BURST_COUNT * _LOG_INTERVAL_S)
+            if is_logged := self._log_time <= now:
+                self._log_time += _LOG_INTERVAL_S
+            level = logging.INFO if is_logged else logging.DEBUG
+            logger.log(level, "%s reached stage %s", key, stage, extra={"image_id": key.object_id})
+
+    def has_recorded_stage(self, key: ObjectKey, stage: Stage) -> bool:
+        return stage in self._stage_times.get(key, ())
 
     def record_manifest(self, manifest: Manifest, now: float) -> None:
         self.record_stage(manifest.object_key, "manifest", now)
-        for pending in self._pending.values():
-            pending[manifest.sequence] = manifest.object_key
+        for stage, keys in self._pending_keys.items():
+            keys[manifest.sequence] = manifest.object_key
+            self.pending[stage] = self.pending[stage].with_number(manifest.sequence)
+            if len(keys) > _MAX_PENDING_OBJECTS:
+                self.pending[stage] = self.pending[stage].without_number(keys.popitem(last=False)[0])
 
-    def record_pending_stage(
-        self, stage: Stage, has_reached: Callable[[SequenceNumber], bool], now: float
-    ) -> None:
-        pending = self._pending[stage]
-        for sequence in list(filter(has_reached, pending)):
-            self.record_stage(pending.pop(sequence), stage, now)
+    def record_pending_stage(self, stage: Stage, sequences: SequenceSet, now: float) -> None:
+        """Record that `sequences` have reached `stage`."""
+        if reached := self.pending[stage] & sequences:
+            self.pending[stage] -= reached
+            for sequence in reached:
+                self.record_stage(self._pending_keys[stage].pop(sequence), stage, now)
 
     def record_file_arrival(self, key: ObjectKey, now: float) -> None:
         self.record_stage(key, "first_file", now)
-        if "manifest" not in self._stage_times[key]:
+        stage_times = self._stage_times[key]
+        if "manifest" not in stage_times:
             self.latest_arrival_time = now
-        if "receipt" not in self._stage_times[key]:
-            self._stage_times[key]["last_file"], self._changed_keys[key] = now, None
+        if "receipt" not in stage_times:
+            stage_times["last_file"] = now
+            self._change_times.setdefault(key, now)
 
-    def take_changed_keys(self, max_count: int) -> list[ObjectKey]:
-        """Return objects whose stage times have changed since they were last returned."""
-        keys = list(itertools.islice(self._changed_keys, max_count))
+    def take_changed_keys(self, until: float, max_count: int) -> list[ObjectKey]:
+        """Return objects whose stage times have changed since they were last returned, first by `until`."""
+        changes = itertools.takewhile(lambda change: change[1] <= until, self._change_times.items())
+        keys = [key for key, _ in itertools.islice(changes, max_count)]
         for key in keys:
-            del self._changed_keys[key]
+            del self._change_times[key]
         return keys
 
     def list_events(self, key: ObjectKey, exposure: Exposure, now: float) -> list[StageEvent]:

@@ -23,12 +23,13 @@ from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import ScrubProgress
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
+from polaris_relay.protocol.timers import get_next_period_time
 
 CONCURRENT_OBJECTS = 4
 MAX_REPORTED_PROBLEMS = 10_000
-BATCHES_PER_TICK = 4
-BATCH_SCRUB_INTERVAL_S = 0.4
-BATCHES_PER_SCRUB = 4
+BATCHES_PER_TICK = 8
+BATCH_SCRUB_INTERVAL_S = 0.5
+BATCHES_PER_SCRUB = 5
 SCRUB_PASS_INTERVAL_S = 10.0
 MIN_SCRUB_INTERVAL_S = 0.04
 THROTTLED_INTERVAL_FACTOR = 40
@@ -103,6 +104,10 @@ class Verifier:
         self._bucket_requests = bucket_requests
         self._check_batch = check_batch
         self._batch_verifications: list[Verification] = []
+
+    @property
+    def has_pending_batches(self) -> bool:
+        return bool(self._batch_verifications)
 
     def start_verification(
         self,
@@ -270,7 +275,7 @@ class Scrubber:
             self._next_batch_time = now + SCRUB_PASS_INTERVAL_S
         else:
             self._sets.unscrubbed_batches -= SequenceSet.from_numbers(sequences)
-            self._next_batch_time = now + BATCH_SCRUB_INTERVAL_S
+            self._next_batch_time = get_next_period_time(now, BATCH_SCRUB_INTERVAL_S)
             self._verifier.start_batch_verification(sequences, lambda verification, now: None)
 
     def _schedule_next(

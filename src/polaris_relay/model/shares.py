@@ -20,6 +20,14 @@ def join_sequences(sets: Iterable[SequenceSet]) -> SequenceSet:
     return reduce(operator.or_, sets, EMPTY_SEQUENCES)
 
 
+def find_repeated(sets: Iterable[SequenceSet]) -> SequenceSet:
+    """Return the sequences that are in at least two of `sets`."""
+    seen = repeated = EMPTY_SEQUENCES
+    for sequences in sets:
+        seen, repeated = seen | sequences, repeated | (seen & sequences)
+    return repeated
+
+
 def group_by_count(sequences: SequenceSet, sets: Iterable[SequenceSet]) -> list[SequenceSet]:
     """Partition `sequences`. Element i of the result has those that are in exactly i of `sets`."""
     groups = [sequences]

@@ -19,6 +19,7 @@ from polaris_relay.model.errors import InvariantError, PolarisError, RetryableEr
 from polaris_relay.node.metrics import record_commit_latency
 from polaris_relay.node.watchdog import monitor_progress
 from polaris_relay.protocol.network import Outbox, Outgoing
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
@@ -41,6 +42,7 @@ _CONDITION_TIME_SHARE = 0.05
 """The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
 _MAX_UNLIMITED_CONDITIONS = 8
 """Up to this many conditions are evaluated in every step, so that no reply waits for the next tick."""
+_RESERVE_INTERVAL_S = 0.25
 RESERVE_BYTES = 64 * 1024**2
 """Room for the manifests and batches of about 150 images after something else fills the disk."""
 
@@ -88,7 +90,7 @@ class LedgerDriver:
         self._events: queue.SimpleQueue[Event] = queue.SimpleQueue()
         self._replies: list[Callable[[RetryableError | None], None]] = []
         self._conditions: dict[Future[None], Callable[[LedgerCore], bool]] = {}
-        self._next_condition_time = 0.0
+        self._next_condition_time = self._reserve_time = 0.0
         self._is_stopping = False
         self._commit_error: RetryableError | None = None
         self._thread = threading.Thread(target=self._run_steps, name="ledger")
@@ -100,6 +102,7 @@ class LedgerDriver:
 
     async def close(self) -> None:
         self._is_stopping = True
+        self.post_event(lambda core, now: None)
         await asyncio.to_thread(self._thread.join)
         self._catalog.close()
         self._registers.close()
@@ -147,19 +150,25 @@ class LedgerDriver:
         next_tick_time = 0.0
         with monitor_progress("ledger state machine") as report_progress:
             while not self._is_stopping:
-                events = self._take_events(next_tick_time - time.monotonic())
+                events = self._take_events(max(next_tick_time, self._core.next_tick_time) - time.monotonic())
                 start_time, (step_interval_s, tick_interval_s) = time.monotonic(), self._choose_intervals()
-                if start_time >= next_tick_time:
-                    next_tick_time = start_time + tick_interval_s
-                    self._reserve.maintain()
-                    events.append(LedgerCore.handle_tick)
-                for event in (*events, LedgerCore.finish_step):
+                for event in events:
                     event(self._core, time.monotonic())
+                if start_time >= max(next_tick_time, self._core.next_tick_time):
+                    next_tick_time = get_next_period_time(start_time, tick_interval_s)
+                    self._maintain_reserve(start_time)
+                    self._core.handle_tick(time.monotonic())
+                self._core.finish_step(time.monotonic())
                 self._commit_step()
                 self._release_outputs()
                 report_progress()
                 if step_interval_s and len(events) < MAX_EVENTS_PER_STEP:
                     time.sleep(max(0.0, start_time + step_interval_s - time.monotonic()))
+
+    def _maintain_reserve(self, now: float) -> None:
+        if now >= self._reserve_time:
+            self._reserve_time = get_next_period_time(now, _RESERVE_INTERVAL_S)
+            self._reserve.maintain()
 
     def _choose_intervals(self) -> tuple[float, float]:
         if not self._core.is_draining_backlog:

@@ -194,6 +194,8 @@ class ShareQuery(Message, frozen=True):
     """Read the files from disk again, and quarantine those that fail their digest."""
     absent_relays: tuple[str, ...] = ()
     """Relays that are not answering. Their files may be a part of this relay's share."""
+    needs_reply: bool = True
+    """If False, the query is sent once, and one RelayReport follows all such queries that end together."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "manifest", convert_record(self.manifest))

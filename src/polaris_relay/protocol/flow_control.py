@@ -14,8 +14,11 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.scheduling import SchedulingKey
 
-MIN_WINDOW_IMAGES, INITIAL_WINDOW_IMAGES, MAX_WINDOW_IMAGES = 8, 16, 64
+MIN_WINDOW_IMAGES, INITIAL_WINDOW_IMAGES, MAX_WINDOW_IMAGES = 8, 16, 256
 MAX_WINDOW_FILES = 1024
+USUAL_WINDOW_IMAGES = 64
+"""A window exceeds this size only while its images get their batches promptly."""
+_PROMPT_DEADLINE_SHARE = 1 / 10
 _GROWTH_PER_S = 1.4
 """The lag that a larger window causes shows only a second or two later."""
 _RESERVED_SHARE = 1 / 8
@@ -30,7 +33,7 @@ class ImageWindow(Generic[_Key]):
     """The images that one stage has in flight. It has room for the first image, whatever its size."""
 
     def __init__(self, max_file_count: int = MAX_WINDOW_FILES) -> None:
-        self.max_image_count: float = MAX_WINDOW_IMAGES
+        self.max_image_count: float = USUAL_WINDOW_IMAGES
         self._max_file_count = max_file_count
         self._images: dict[_Key, tuple[str, int]] = {}
         self._file_count = 0
@@ -52,10 +55,17 @@ class ImageWindow(Generic[_Key]):
             self.max_image_count = max(used_count / 2 ** min(elapsed_s, 1.0), MIN_WINDOW_IMAGES)
         else:
             target = min(max(2 * len(self._images), INITIAL_WINDOW_IMAGES), MAX_WINDOW_IMAGES)
-            self.max_image_count = min(self.max_image_count * _GROWTH_PER_S ** min(elapsed_s, 1.0), target)
+            grown = min(self.max_image_count * _GROWTH_PER_S ** min(elapsed_s, 1.0), USUAL_WINDOW_IMAGES)
+            self.max_image_count = min(max(self.max_image_count, grown), target)
 
-    def has_instrument(self, instrument: str) -> bool:
-        return instrument in self._image_counts
+    def record_batch(self, key: _Key, deadline_share: float) -> None:
+        """Add a credit if `key` has held its own for a small share of its deadline, else remove one."""
+        if key not in self._images:
+            return
+        if deadline_share < _PROMPT_DEADLINE_SHARE:
+            self.max_image_count = min(self.max_image_count + 1, MAX_WINDOW_IMAGES)
+        elif self.max_image_count > USUAL_WINDOW_IMAGES:
+            self.max_image_count -= 1
 
     def has_room(self, instrument: str) -> bool:
         own_load = self._compute_load(self._image_counts[instrument], self._file_counts[instrument])

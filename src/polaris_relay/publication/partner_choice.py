@@ -9,6 +9,7 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.network import Outbox
 from polaris_relay.protocol.publication_messages import ContactProbe, ContactReply
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.membership import is_majority
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT
 from polaris_relay.publication.replicas import ReplicaMonitor
@@ -23,7 +24,7 @@ class PartnerChooser:
         self._timeout_s = config.settings.link_timeout_s
         self._primary_ledgers, self._standby_ledgers = map(config.list_ledgers, config.processing_sites)
         self._replies: dict[str, ContactReply] = {}
-        self._probe_time = self._tick_time = -math.inf
+        self._probe_time = self._next_probe_time = self._tick_time = -math.inf
         self._resume_time = math.inf
         """When this process started or last resumed from a pause."""
 
@@ -47,7 +48,8 @@ class PartnerChooser:
         if self._was_paused(now):
             self._resume_time = now
         self._tick_time = now
-        if now >= self._probe_time + self._timeout_s / HEARTBEATS_PER_TIMEOUT:
+        if now >= self._next_probe_time:
+            self._next_probe_time = get_next_period_time(now, self._timeout_s / HEARTBEATS_PER_TIMEOUT)
             is_standby_silent = not self._has_answered(self._standby_ledgers, self._probe_time)
             self._probe_time = now
             for ledger in self._standby_ledgers + (self._primary_ledgers if is_standby_silent else []):

@@ -15,6 +15,7 @@ from typing import NamedTuple
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import VoterHeartbeat
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT, PeerMonitor
 
 _STARTUP_TIMEOUT_RATIO = 0.4
@@ -133,7 +134,8 @@ class ReplicaMonitor:
         heartbeat = self._create_heartbeat(live_siblings)
         has_new_route, self._view = self.peers.view.has_new_route(self._view), self.peers.view
         if heartbeat != self._heartbeat or now >= self._heartbeat_time or has_new_route:
-            self._heartbeat, self._heartbeat_time = heartbeat, now + timeout_s / HEARTBEATS_PER_TIMEOUT
+            self._heartbeat = heartbeat
+            self._heartbeat_time = get_next_period_time(now, timeout_s / HEARTBEATS_PER_TIMEOUT)
             for site in self._ledgers if self.is_active else [self.site]:
                 for ledger in self._ledgers[site]:
                     if ledger != self.node_name:

@@ -47,6 +47,7 @@ from polaris_relay.protocol.publication_messages import (
     CommitNotice,
 )
 from polaris_relay.protocol.scheduling import ReadoutTracker
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.deliveries import DeliveryLog
 from polaris_relay.publication.peers import (
@@ -230,7 +231,8 @@ class BatchReplicator:
     def handle_tick(self, now: float) -> None:
         has_changed = self._select_sources(now) or self._advertised is not self._batches.sequences
         if is_heartbeat_due := now >= self._heartbeat_time:
-            self._heartbeat_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+            interval_s = self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+            self._heartbeat_time = get_next_period_time(now, interval_s)
         if now >= self._overdue_time:
             self._update_overdue(now)
         if has_changed or is_heartbeat_due:

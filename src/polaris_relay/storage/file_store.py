@@ -6,8 +6,9 @@ A cancelled call may still take effect. Calls that wait for a thread start in as
 import asyncio
 import contextlib
 import fcntl
+import math
 import time
-from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -40,6 +41,8 @@ _THREADS_PER_FILE = 2
 """One writes while the other syncs or hashes. More would wait for the inode, and starve other files."""
 _SMALL_FILE_THREADS = 3
 """More threads would spend their time passing the interpreter lock at each system call."""
+_MAX_BATCHED_ENTRIES = 16
+"""The confirmations of manifests up to this size share a call and a commit."""
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
@@ -307,9 +310,20 @@ class FileStore:
         `candidates` has this relay's share under each rule that the claim may name. An I/O error is returned
         as a fault: a file with one is not held, and nothing is claimed if the manifest has one.
         """
-        pool = PoolName.VERIFICATION if verify else PoolName.CONFIRMATION
-        return await self._pools.submit_call(
-            pool, shares.confirm_share, self._store, manifest, verify, candidates, order=order
+        is_batched = (
+            not verify and len(manifest.entries) <= _MAX_BATCHED_ENTRIES and not self._may_read_files()
+        )
+        item: tuple[Manifest, Mapping[ShareRule, RangeSet]] = manifest, candidates
+        return await self._pools.submit_item(
+            PoolName.VERIFICATION if verify else PoolName.CONFIRMATION,
+            shares.confirm_shares,
+            item,
+            self._store,
+            verify,
+            batch_key=None if is_batched else object(),
+            limit_key=is_batched,
+            max_running_count=1 if is_batched else math.inf,
+            order=order,
         )
 
     async def assign_to_relay(self, relay_name: str, apply_rule: shares.ShareFunction) -> None:
@@ -326,6 +340,10 @@ class FileStore:
         files = list(files)
         self._cache.remove_keys(files)
         await self._pools.submit_call(PoolName.QUERY, shares.delete_files, self._store, files, evicted)
+
+    def _may_read_files(self) -> bool:
+        """After the loss of the catalog a confirmation hashes its files, and must not hold up others."""
+        return self._store.index.summary.may_have_unindexed_files
 
     async def _write_small_upload(self, file: FileKey, content: Buffer) -> None:
         if error := await self._pools.submit_item(

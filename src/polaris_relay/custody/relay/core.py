@@ -223,6 +223,7 @@ class RelayCore:
 
         With `defers_file_messages`, custody signals, queries and stored files accumulate for a later call.
         """
+        self._reporter.send_claims(now)
         if not defers_file_messages:
             self._send_file_messages(now)
         elif not self._tasks.has_unfinished_tasks:
@@ -254,7 +255,7 @@ class RelayCore:
             case ImageResolved(object_key):
                 self._urgencies.mark_resolved(object_key)
                 self._tasks.cancel_queued_tasks(object_key)
-                self._sender.handle_image_resolved(object_key)
+                self._sender.handle_image_resolved(object_key, now)
             case UploadQuery(object_key):
                 self._orphans.record_use([object_key])
             case ShareQuery() as query:

@@ -10,8 +10,6 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import partial
 
-from cachetools import FIFOCache
-
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, VerifyFile
@@ -90,8 +88,6 @@ class FileSender:
         """One queue for each live peer relay."""
         self._pushes: dict[FileKey, _Push] = {}
         self._credits = PushCredits(config, self._site)
-        self._withheld: FIFOCache[FileKey, Forwarding] = FIFOCache(MAX_PUSHED_FILES)
-        """The newest uploads without a credit. A request for a fresh one starts its push."""
         # An archive forwards only on a detour, so its pushes usually end by expiry.
         self._is_archive = config.sites[self._site].role is SiteRole.ARCHIVE
         self._push_lifetime_s = config.settings.deadline_s if self._is_archive else PUSH_LIFETIME_S
@@ -114,10 +110,10 @@ class FileSender:
 
     def push_upload(self, file: FileKey, forwarding: Forwarding, order: SchedulingKey, now: float) -> None:
         """Push a file that a camera has uploaded, unless it needs a credit and gets none."""
-        key = file.object_key
-        needs_credit = self._urgencies.rank_object(key, order, now).urgency <= Urgency.UNPROCESSED
-        if needs_credit and not self._credits.admit_file(key, order.instrument, now):
-            self._withheld[file] = forwarding
+        order = self._urgencies.rank_object(file.object_key, order, now)
+        needs_credit = order.urgency <= Urgency.UNPROCESSED
+        if needs_credit and not self._credits.admit_file(file, forwarding, order, now):
+            self._push_admitted_images(now)
         else:
             self.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
 
@@ -144,9 +140,15 @@ class FileSender:
         push.available |= custody.blocks
         self._route_push(file, push, now, is_new=is_new)
 
-    def handle_image_resolved(self, object_key: ObjectKey) -> None:
-        self._credits.return_credit(object_key)
+    def handle_image_resolved(self, object_key: ObjectKey, now: float) -> None:
+        self._credits.return_credit(object_key, now)
         self._demote_object(object_key, Urgency.BACKLOG)
+        self._push_admitted_images(now)
+
+    def _push_admitted_images(self, now: float) -> None:
+        for image in self._credits.take_admitted_images(now):
+            for file, forwarding in image.files.items():
+                self.push_file(FileCustody(file, file.all_blocks), forwarding, image.order, self._site, now)
 
     def _demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
         for queue in self.queues.values():
@@ -224,6 +226,7 @@ class FileSender:
 
     def handle_tick(self, now: float) -> None:
         self._credits.handle_tick(now)
+        self._push_admitted_images(now)
         self._deferred_requests = [item for item in self._deferred_requests if item.expiry_time > now]
         for site in [site for site, end_time in self._grace_end_times.items() if end_time <= now]:
             del self._grace_end_times[site]
@@ -320,8 +323,8 @@ class FileSender:
         self, target: str, claimed: SchedulingKey, held: list[FileCustody], now: float
     ) -> None:
         files = {custody.file: claimed for custody in held if custody.is_complete}
-        for file in files if self._withheld and self._config.nodes[target].site != self._site else ():
-            if (forwarding := self._withheld.pop(file, None)) and claimed.is_fresh:
+        for file in files if self._is_source and self._config.nodes[target].site != self._site else ():
+            if (forwarding := self._credits.take_file(file)) and claimed.is_fresh:
                 self.push_file(FileCustody(file, file.all_blocks), forwarding, claimed, self._site, now)
         if (queue := self._find_request_queue(target, now)) is None:
             self._deferred_requests.append(_DeferredRequest(target, files, now + RECONNECTION_GRACE_S))

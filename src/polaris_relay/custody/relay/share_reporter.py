@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol
 
 from cachetools import FIFOCache
 
-from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.placement import Placement
 from polaris_relay.custody.relay.instructions import ConfirmShare, DeleteFiles, Instruction, LoadManifest
 from polaris_relay.custody.relay.ledger_group import LedgerGroup
@@ -37,6 +37,7 @@ from polaris_relay.protocol.custody_messages import (
     SlowUpload,
 )
 from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.timers import get_next_period_time
 
 REPORT_INTERVAL_S = 0.5
 CONFIRMATION_TIMEOUT_S = 20.0
@@ -101,6 +102,8 @@ class ShareReporter:
         self._version = 0
         self._nonces: dict[str, int] = {}
         self._broadcast_claims = NO_CLAIMS
+        self._claiming_ledgers: dict[str, None] = {}
+        self._is_source = config.sites[self._site].role is SiteRole.SOURCE
         self._next_report_time = 0.0
         self._retry_times: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
         """By query ID, the time from which a repeated query starts another confirmation."""
@@ -126,11 +129,23 @@ class ShareReporter:
         if query.acknowledged[0] != self._incarnation:
             self._outbox.send(ledger, self._create_report())
         elif key not in self._running_deletions and now >= self._retry_times.get(query.query_id, now):
-            self._record_query(ledger, query, now)
-            manifest = query.manifest
-            candidates = self._list_candidate_shares(manifest, query.absent_relays)
-            callback = partial(self._send_share, ledger, key, query.query_id)
-            self._instructions.append(ConfirmShare(manifest, query.verify, candidates, callback))
+            if query.needs_reply:
+                self._record_query(ledger, query, now)
+                callback = partial(self._send_share, ledger, key, query.query_id)
+            else:
+                self._latest_queries.pop(key, None)
+                callback = partial(self._finish_claim, ledger)
+            candidates = self._list_candidate_shares(query.manifest, query.absent_relays)
+            self._instructions.append(ConfirmShare(query.manifest, query.verify, candidates, callback))
+
+    def send_claims(self, now: float) -> None:
+        """Report the finished claims to the ledgers that asked. At the summit, clients wait at all three."""
+        ledgers, self._claiming_ledgers = self._claiming_ledgers, {}
+        if ledgers and self._is_source:
+            self._broadcast_report(now)
+        else:
+            for ledger in ledgers:
+                self._outbox.send(ledger, self._create_report())
 
     def handle_release(self, release: ReleaseFiles, now: float) -> None:
         key = self._query_keys.get(release.query_id)
@@ -192,11 +207,15 @@ class ShareReporter:
     def _is_latest_query(self, key: ObjectKey, query_id: int) -> bool:
         return key in self._latest_queries and self._latest_queries[key].query_id == query_id
 
+    def _finish_claim(self, ledger: str, share: Share, now: float) -> None:
+        self._claiming_ledgers[ledger] = None
+
     def _finish_deletion(self, key: ObjectKey, now: float) -> None:
         del self._running_deletions[key]
 
     def _broadcast_report(self, now: float) -> None:
-        self._next_report_time, self._broadcast_claims = now + REPORT_INTERVAL_S, self._store.claims
+        self._next_report_time = get_next_period_time(now, REPORT_INTERVAL_S)
+        self._broadcast_claims = self._store.claims
         self._ledgers.send_to_all(self._create_report())
 
     def _send_share(self, ledger: str, key: ObjectKey, query_id: int, share: Share, now: float) -> None:

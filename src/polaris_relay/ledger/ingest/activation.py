@@ -9,6 +9,7 @@ import math
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.protocol.ingest_messages import PipelineUpdate
+from polaris_relay.protocol.timers import get_next_period_time
 
 _UPDATE_INTERVAL_S = 0.5
 
@@ -51,6 +52,6 @@ class ActivationExchange:
 
     def handle_tick(self, now: float) -> None:
         if now >= self._send_time:
-            self._send_time = now + _UPDATE_INTERVAL_S
+            self._send_time = get_next_period_time(now, _UPDATE_INTERVAL_S)
             for sibling in self._context.replicas.siblings:
                 self._context.outbox.send(sibling, self._newest)

@@ -86,6 +86,10 @@ class IngestCore:
         self.abandon_files = abandoner.abandon_files
         self.find_abandonable_files = abandoner.find_abandonable_files
 
+    @property
+    def has_open_objects(self) -> bool:
+        return bool(self._open_objects.objects)
+
     def declare_object(self, declaration: Declaration, now: float) -> UploadPlan:
         submission, contents = self._resolver.resolve_declaration(declaration, now)
         return self._planner.create_plan(declaration, submission, contents, now)

@@ -61,7 +61,7 @@ class PipelineSelector:
         """Return the pinned ID, or the active one if it is None or both processing sites have removed it."""
         pinned_id, active_id = manifest.pipeline_id, self.get_active_pipeline(manifest.exposure.instrument)
         inventories = map(self._inventories.get_inventory, self._context.config.processing_sites)
-        is_replaced = all(
+        is_replaced = pinned_id != active_id and all(
             pinned_id not in item.pipeline_ids and active_id in item.pipeline_ids for item in inventories
         )
         return active_id if pinned_id is None or is_replaced else pinned_id

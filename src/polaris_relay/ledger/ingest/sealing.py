@@ -69,7 +69,7 @@ class Sealer:
         self._open_objects = open_objects
         self._sequences = sequences
         self._ledgers = context.config.list_ledgers(context.site)
-        self._step_time = context.start_time
+        self._step_time, self._was_idle = context.start_time, True
         self._resume_time = context.start_time
         """When this process started or last resumed from a pause."""
         self._queue_times: WeakKeyDictionary[OpenObject, float] = WeakKeyDictionary()
@@ -77,10 +77,11 @@ class Sealer:
 
     def seal_due_objects(self, now: float) -> list[Manifest]:
         """Return the new manifests. Call this in every step."""
-        if now > self._step_time + TAKEOVER_DELAY_S:
+        # A ledger without an open object may sleep for a period.
+        if now > self._step_time + TAKEOVER_DELAY_S + self._context.period_s * self._was_idle:
             self._resume_time = now
         was_paused = now > self._step_time + STALL_TIMEOUT_S
-        self._step_time = now
+        self._step_time, self._was_idle = now, not self._open_objects.objects
         for open_object in self._open_objects.objects.values() if was_paused else ():
             open_object.progress_time, open_object.due_time = now, None
         sealed = []

@@ -25,6 +25,7 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import ReleaseFiles, Urgency
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind, format_bucket_id
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE
 
 logger = logging.getLogger(__name__)
@@ -104,7 +105,7 @@ class Offloader:
         self._holdings.update_object_store(self._contents.stored - pinned, self._contents.is_reachable)
         if now < self._next_plan_time:
             return
-        self._next_plan_time = now + PLAN_INTERVAL_S
+        self._next_plan_time = get_next_period_time(now, PLAN_INTERVAL_S)
         self._claim_restored_files(now, is_active=is_active)
         if now >= self._next_retry_time:
             self._failed, self._next_retry_time = EMPTY_SEQUENCES, now + RETRY_INTERVAL_S

@@ -116,7 +116,7 @@ class PinResolver:
         except RetryableError as error:
             image.waiting_reason = str(error)
             return None
-        image.inputs = self._find_inputs(resolved)
+        self._images.record_inputs(image, self._find_inputs(resolved))
         return resolved
 
     def restore_inputs(self, manifest: BatchManifest, inputs: BatchInputs) -> BatchManifest | None:
@@ -143,8 +143,8 @@ class PinResolver:
             self._retry_time = now + _RETRY_INTERVAL_S
         return [
             image
-            for image in self._images.open_images.values()
-            if has_changed or (is_retry_due and self._needs_retry(image))
+            for image in (self._images.open_images.values() if has_changed or is_retry_due else ())
+            if has_changed or self._needs_retry(image)
         ]
 
     def explain_wait(self, sequence: SequenceNumber) -> str | None:

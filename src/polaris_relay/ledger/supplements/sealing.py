@@ -62,6 +62,7 @@ from polaris_relay.model.supplements import (
     WithheldAction,
     format_supplement_id,
 )
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
@@ -170,7 +171,7 @@ class SupplementSealer:
         """Examine the image manifests whose batch has a failure, or that have no batch of their own."""
         if now < self._scan_time or not self._context.replicas.is_active:
             return
-        self._scan_time = now + _SCAN_INTERVAL_S
+        self._scan_time = get_next_period_time(now, _SCAN_INTERVAL_S)
         self._poll_lost_files()
         self.comparer.send_requests(self._holdings.reports, now)
         if self.comparer.take_progress():

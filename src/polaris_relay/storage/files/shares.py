@@ -58,7 +58,16 @@ def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None
     return manifest
 
 
-def confirm_share(
+def confirm_shares(
+    items: list[tuple[Manifest, Mapping[ShareRule, RangeSet]]], store: ChunkStore, verify: bool
+) -> list[Share]:
+    """Confirm each manifest with its candidate shares. They share one commit of the index."""
+    shares = [_confirm_share(store, manifest, verify, candidates) for manifest, candidates in items]
+    store.index.commit()
+    return shares
+
+
+def _confirm_share(
     store: ChunkStore, manifest: Manifest, verify: bool, candidates: Mapping[ShareRule, RangeSet]
 ) -> Share:
     key, files = manifest.object_key, [entry.file for entry in manifest.entries]
@@ -81,7 +90,6 @@ def confirm_share(
     else:
         held = store.index.confirm_share(manifest, unreadable_names, candidates)
         store.faults.clear_faults(key, {None, *(files[index].name for index in held)})
-    store.index.commit()
     if faults:
         logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
     lost = {*store.index.find_lost_entries(manifest)}.difference(held, corrupt, missing) if verify else ()

@@ -93,10 +93,11 @@ def _signal_before_sync(
     original(relay, peer, chunk, is_valid, sent_time)
 
 
-def _store_receipts(original: Original, calculator: ReceiptCalculator, claims: object) -> None:
+def _store_receipts(original: Original, calculator: ReceiptCalculator, claims: object) -> object:
     previous = calculator.complete
-    original(calculator, claims)
+    changes = original(calculator, claims)
     calculator.complete |= previous
+    return changes
 
 
 def _publish_before_commit(original: Original, publisher: Publisher, image: Any) -> Any:
