@@ -40,7 +40,7 @@ from polaris_relay.storage.files import complete_files
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout
-from polaris_relay.storage.files.shares import confirm_share, get_manifest
+from polaris_relay.storage.files.shares import confirm_shares, get_manifest
 from polaris_relay.storage.register_store import FileRegisterStore
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
@@ -125,7 +125,9 @@ async def test_shares_of_an_earlier_release_are_claimed_without_reading_a_file(
     monkeypatch.setattr(complete_files, "hash_file", None)
     with contextlib.closing(ChunkStore(directory, None)) as store:
         manifests = [get_manifest(store, sequence) for sequence in store.index.summary.manifests]
-        held_count = sum(len(confirm_share(store, manifest, False, {}).held) for manifest in manifests)
+        held_count = sum(
+            len(confirm_shares([(manifest, {})], store, False)[0].held) for manifest in manifests
+        )
         assert held_count == len([*directory.glob("images/*/*/*"), *directory.glob("references/*/*/*")]) > 0
         assert store.index.summary.claims.stored == store.index.summary.manifests
 
