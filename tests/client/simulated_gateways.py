@@ -6,6 +6,7 @@ A cursor is the number of batches received.
 import asyncio
 import contextlib
 import functools
+import math
 import random
 import selectors
 import time
@@ -24,6 +25,7 @@ from polaris_relay.gateway.announcer import Announcer
 from polaris_relay.gateway.stream_socket import StreamSocket
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.cursor import Cursor
+from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S
 from polaris_relay.gateway_api.stream_codec import encode_event, encode_header
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -127,26 +129,39 @@ class GatewayEnd(SocketEnd):
 class ScriptedSubscription:
     def __init__(self, gateway, connection, cursor):
         self.gateway, self.connection, self.position = gateway, connection, int(cursor.text)
+        self.interval_s, self.has_change = stream.HEARTBEAT_INTERVAL_S, asyncio.Event()
+
+    def set_heartbeats(self, is_slow):
+        self.interval_s = SLOW_HEARTBEAT_INTERVAL_S if is_slow else stream.HEARTBEAT_INTERVAL_S
+        self.has_change.set()
 
     async def send_batches(self):
         gateway, send_bytes = self.gateway, functools.partial(self.connection.send_message, WSMsgType.BINARY)
+        gateway.subscriptions.append(self)
         send_bytes(HEADER)
+        heartbeat_time, reported_urls = -math.inf, None
         while True:
-            send_bytes(encode_event(gateway.create_heartbeat(self.position), CODEC))
+            heartbeat = gateway.create_heartbeat(self.position)
+            if (
+                time.monotonic() >= heartbeat_time + self.interval_s
+                or heartbeat.gateway_urls != reported_urls
+            ):
+                heartbeat_time, reported_urls = time.monotonic(), heartbeat.gateway_urls
+                send_bytes(encode_event(heartbeat, CODEC))
+            while self.position < gateway.batch_count:
+                send_bytes(encode_delivery(self.position))
+                self.position += 1
+            self.has_change.clear()
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(stream.HEARTBEAT_INTERVAL_S):
-                    while True:
-                        while self.position < gateway.batch_count:
-                            send_bytes(encode_delivery(self.position))
-                            self.position += 1
-                        await gateway.has_batch.wait()
+                async with asyncio.timeout(min(heartbeat_time + self.interval_s - time.monotonic(), 1)):
+                    await self.has_change.wait()
 
 
 class SimulatedGateway:
     def __init__(self, cluster, url):
         self.cluster, self.url = cluster, url
         self.batch_count, self.delivery_delay_s = 0, 0.0
-        self.is_alive, self.is_running, self.has_batch = True, asyncio.Event(), asyncio.Event()
+        self.is_alive, self.is_running, self.subscriptions = True, asyncio.Event(), []
         self.is_running.set()
         self.refusal = None
         """The error of each request after its handshake."""
@@ -174,8 +189,8 @@ class SimulatedGateway:
 
     def _release_batch(self, index):
         self.batch_count = max(self.batch_count, index + 1)
-        self.has_batch.set()
-        self.has_batch.clear()
+        for subscription in self.subscriptions:
+            subscription.has_change.set()
 
     def kill(self):
         self.is_alive = False

@@ -5,7 +5,6 @@ import contextlib
 import os
 import signal
 import time
-from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -14,9 +13,7 @@ from astropy.table import Table
 
 from polaris_relay.client import event_stream
 from polaris_relay.client.subscriber import AsyncSubscriber
-from polaris_relay.gateway import announcer
 from polaris_relay.gateway.peer_gateways import PeerGateways
-from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.gateway_messages import GatewayStatus, RevocationQuery
 from polaris_relay.protocol.network import Envelope
@@ -24,7 +21,6 @@ from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
-from tests.polling import wait_until
 
 pytestmark = [pytest.mark.slow, pytest.mark.asyncio(loop_scope="module")]
 
@@ -96,23 +92,6 @@ async def test_standby_connections_have_their_own_limit_and_announce_what_the_cu
         assert image_ids == ["after"]
     with pytest.raises(aiohttp.WSServerHandshakeError, match="403"):
         await gateway.http.ws_connect("/v1/packets/standby", headers=headers)
-
-
-async def test_worker_announces_nothing_until_it_has_encoded_its_own_batches(monkeypatch):
-    monkeypatch.setattr(announcer, "ANNOUNCEMENT_DELAY_S", 0)
-    scheduler, output = Mock(), bytearray()
-    instance = announcer.Announcer(scheduler, lambda claims: None)
-    rounds = asyncio.create_task(instance.run_rounds())
-    with instance.serve_standby(Mock(write=output.extend, get_write_buffer_size=lambda: 0), Mock(), Cursor()):
-        served = Mock(sequence=SequenceNumber(1, 0), readout_time=1)
-        instance.add_batch(Mock(served=served, batch=Mock(image_id="fresh")), 60)
-        await wait_until(lambda: scheduler.has_urgent_work.call_count > 3)
-        assert b"fresh" not in output
-        scheduler.has_urgent_work.return_value, start_time = False, time.monotonic()
-        instance.record_delivery(0.3)
-        await wait_until(lambda: b"fresh" in output)
-        assert time.monotonic() - start_time >= 0.3
-    rounds.cancel()
 
 
 async def test_silent_gateway_is_advertised_only_if_its_state_is_unknown():

@@ -23,9 +23,10 @@ from polaris_relay.client.gateways import GatewayPool, StreamConnection, StreamR
 from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.client.standby import Standby
-from polaris_relay.gateway_api.socket_messages import Activate
+from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S, Activate, SetHeartbeats
 from polaris_relay.gateway_api.stream import (
     CURSOR_HEADER,
+    HEARTBEAT_INTERVAL_S,
     PACKET_STREAM_PATH,
     SILENCE_TIMEOUT_S,
     BatchDelivery,
@@ -47,6 +48,8 @@ logger = logging.getLogger(__name__)
 
 _DEAD_CONNECTION_TIMEOUT_S = 10.0
 """Silence after which a connection is closed even if no other gateway is current."""
+_STALL_TIMEOUT_S = 0.35
+"""Time without a batch after which a paused standby is asked. It exceeds the interval of grouped batches."""
 _MAX_SILENCE_DOUBLINGS = 3
 _SILENT_MOVE_RESET_S = 30.0
 _FIRST_BALANCING_RANGE_S = (1.0, 8.0)
@@ -83,6 +86,10 @@ class EventStream:
         self._pending_count = 0
         self._silent_move_count, self._silent_move_time = 0, -math.inf
         self._silence_s = 0.0
+        """It starts below 0 if the next heartbeat is a slow one."""
+        self._has_slow_heartbeats = False
+        self._stall_s = 0.0
+        """The time spent waiting since the last batch."""
         self._previous_url = ""
         self._balancing_time = time.monotonic() + random.uniform(*_FIRST_BALANCING_RANGE_S)
         self._balancing: asyncio.Task[str] | None = None
@@ -143,14 +150,17 @@ class EventStream:
     async def _read_connection(self, connection: StreamConnection) -> AsyncGenerator[Event, None]:
         """Yield the events of `connection`. Returns when another gateway is better."""
         decoder, clock = self._create_decoder(), GatewayClock()
-        self.is_current, self._silence_s = True, 0.0
+        self.is_current, self._silence_s, self._has_slow_heartbeats = True, 0.0, False
         self._ranking.set_active_url(self.gateway_url)
         if self._previous_url:  # This gateway may have failed too, and then sends no heartbeat.
             self._standby.review_choice(is_needed=False)
         try:
             while not self._next_url and not self._should_leave():
+                await self._send_commands(connection)
                 data, wait_s = await self._read_data(connection)
                 events = decoder.decode_events(data)
+                if data and self._has_slow_heartbeats and not decoder.is_inside_event:
+                    self._silence_s = HEARTBEAT_INTERVAL_S - SLOW_HEARTBEAT_INTERVAL_S
                 self._hedge.record_read(len(data), wait_s, events, decoder.is_inside_event)
                 for event in events:
                     if isinstance(event, Heartbeat) and await self._replace_stale_start(event):
@@ -158,10 +168,25 @@ class EventStream:
                     yield self._record_event(event, clock)
                 if not data or (events and isinstance(events[-1], Heartbeat)) or not self.is_current:
                     self._standby.review_choice(self._is_failing())
+                self._balance_load()
         finally:
             if self._balancing is not None:
                 self._balancing.cancel()
                 self._balancing = None
+
+    async def _send_commands(self, connection: StreamConnection) -> None:
+        """Have the gateways send as few messages as will still reveal a failure of the stream in time."""
+        standby = self._standby
+        if standby.is_paused and self._stall_s >= _STALL_TIMEOUT_S and self._cursor:
+            await standby.report_stall(self._cursor)
+        if not (isinstance(connection, GatewaySocket) and connection.accepts_commands):
+            return
+        is_slow = not self._hedge.is_waiting_long if standby.is_announcing else self._ranking.is_last_gateway
+        if is_slow != self._has_slow_heartbeats:
+            self._has_slow_heartbeats = is_slow
+            grace_s = SLOW_HEARTBEAT_INTERVAL_S - HEARTBEAT_INTERVAL_S
+            self._silence_s = self._silence_s - grace_s if is_slow else max(self._silence_s, 0.0)
+            await connection.send_command(SetHeartbeats(is_slow))
 
     async def _replace_stale_start(self, heartbeat: Heartbeat) -> bool:
         """Take `latest` from a current gateway unless `heartbeat` is from one. Return whether to move."""
@@ -182,9 +207,7 @@ class EventStream:
         return self._silence_s >= self._get_silence_timeout_s() or not self.is_current
 
     def _is_delivering(self) -> bool:
-        """A replay does not count, because it can take hours."""
-        has_fresh_batch = bool(self._pending_count) and not self._ranking.is_replaying
-        return has_fresh_batch or self._hedge.is_transferring
+        return bool(self._pending_count) or self._hedge.is_transferring
 
     def _should_leave(self) -> bool:
         """Return whether to move to the standby. Raises RetryableError if the connection is dead."""
@@ -204,14 +227,22 @@ class EventStream:
 
     def _handle_announcement(self, image_ids: list[str]) -> None:
         self._hedge.add_announced_ids(image_ids)
-        if self._read_timeout is not None and (self._hedge.awaited_ids or self._is_failing()):
+        if not image_ids or self._standby.is_paused or self._hedge.awaited_ids or self._is_failing():
+            self._interrupt_read()
+
+    def _interrupt_read(self) -> None:
+        if self._read_timeout is not None:
             self._is_interrupted = True
             self._read_timeout.expire_now()
 
     async def _read_data(self, connection: StreamConnection) -> tuple[bytes, float]:
         """Return the next bytes, or b"" after a timeout or an announcement, and the time spent waiting."""
         is_awaited = bool(self._hedge.awaited_ids) and self._standby.is_current
-        timeout_s = min(SILENCE_TIMEOUT_S, self._hedge.credit_s if is_awaited else math.inf)
+        timeout_s = min(
+            SILENCE_TIMEOUT_S - min(self._silence_s, 0.0),
+            self._hedge.credit_s if is_awaited else math.inf,
+            _STALL_TIMEOUT_S - self._stall_s if self._standby.is_paused and self._cursor else math.inf,
+        )
         read_bytes = (
             connection.read_bytes if isinstance(connection, GatewaySocket) else connection.content.readany
         )
@@ -230,6 +261,7 @@ class EventStream:
             finally:
                 self._read_timeout = None
         self._hedge.credit_s -= wait_s * is_awaited
+        self._stall_s += wait_s
         return data, wait_s
 
     def _record_event(self, event: Event | StreamFailure, clock: GatewayClock) -> Event:
@@ -245,20 +277,22 @@ class EventStream:
                 self._hedge.penalty_s, self._silent_move_count, self._previous_url = 0.0, 0, ""
             if event.monotonic_time is not None:
                 clock.add_sample(event.monotonic_time)
-            if not event.pending_count:
-                self._balance_load()
+        else:
+            self._stall_s = 0.0
         if not isinstance(event, Packet):
             self._cursor, self._pending_count = event.cursor or self._cursor, event.pending_count
         return clock.update_late_flag(event) if isinstance(event, BatchDelivery) else event
 
     def _balance_load(self) -> None:
-        """Call between batches."""
+        if self._is_delivering() or not self.is_current:
+            return
         if self._balancing is not None and self._balancing.done():
             self._next_url, self._balancing = self._balancing.result(), None
         elif self._balancing is None and time.monotonic() >= self._balancing_time:
             self._balancing_time = time.monotonic() + random.uniform(*_BALANCING_INTERVAL_RANGE_S)
             if url := self._ranking.choose_balancing_url(self._standby.url):
                 self._balancing = asyncio.create_task(self._probe_gateway(url))
+                self._balancing.add_done_callback(lambda task: self._interrupt_read())
 
     async def _probe_gateway(self, url: str) -> str:
         """Return `url` if the stream should move there, and otherwise ""."""

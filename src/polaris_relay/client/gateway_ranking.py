@@ -16,7 +16,6 @@ _NEGLIGIBLE_LOAD = 10
 """Streams for each worker, which it serves in a few milliseconds."""
 _SPREAD_S_PER_LOAD = 0.005
 _MAX_SPREAD_S = 15.0
-_MAX_FRESH_BATCHES = 2
 _TOLERATED_LOAD_RATIO = 1.2
 _REMOTE_CURRENT, _REMOTE_UNKNOWN, _LOCAL_CURRENT, _REMOTE_DOUBTFUL, _LOCAL_DOUBTFUL, _DOWN = range(6)
 """The tiers of standby gateways. Another site comes first, because a whole site can fail."""
@@ -32,6 +31,8 @@ class GatewayRanking:
     def __init__(self, urls: Sequence[str]) -> None:
         """The first of `urls` is preferred, and its site is the subscriber's home site."""
         self.preferred_url = urls[0]
+        self.is_last_gateway = False
+        """Whether the active gateway reports every other one down."""
         self.active_url = ""
         """The gateway of the stream."""
         self._urls = [self.preferred_url]
@@ -61,13 +62,8 @@ class GatewayRanking:
         """Return the silence after which to close a connection. A gateway with more load can stall longer."""
         return timeout_s + 4 * self.spread_s
 
-    @property
-    def is_replaying(self) -> bool:
-        """Whether the latest heartbeat had more pending batches than can be fresh at once."""
-        return self._status.pending_count > _MAX_FRESH_BATCHES
-
     def set_active_url(self, url: str) -> None:
-        self.active_url = url
+        self.active_url, self.is_last_gateway = url, False
         self.record_success(url)
 
     def record_heartbeat(self, status: Heartbeat) -> None:
@@ -86,6 +82,7 @@ class GatewayRanking:
         for recovered_url in loads.keys() - self._loads.keys() if is_same_gateway else ():
             self.record_success(recovered_url)
         self._status, self._loads = status, loads
+        self.is_last_gateway = all(other == url or self.is_reported_down(other) for other in self._urls)
 
     def record_failure(self, url: str) -> None:
         self._failure_times[url] = time.monotonic()

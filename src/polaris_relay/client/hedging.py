@@ -57,6 +57,13 @@ class HedgePolicy:
     def is_transferring(self) -> bool:
         return self._transfer_bytes > 0
 
+    @property
+    def is_waiting_long(self) -> bool:
+        """Whether an announced batch has so much time that silence would reveal a dead gateway sooner."""
+        return (
+            bool(self.awaited_ids) and self._get_full_credit_s(is_transferring=True) > SILENCE_TIMEOUT_S / 2
+        )
+
     def add_announced_ids(self, image_ids: Iterable[str]) -> None:
         if not self.awaited_ids:
             self.credit_s = self._get_full_credit_s(is_transferring=self.is_transferring)

@@ -18,7 +18,7 @@ from polaris_relay.client.gateway_socket import GatewaySocket
 from polaris_relay.client.gateways import GatewayPool, StreamRequest
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
 from polaris_relay.gateway_api.socket_messages import STANDBY_INTERVAL_S, Announcement, StandBy
-from polaris_relay.gateway_api.stream import OVERLOAD_DELAY_S
+from polaris_relay.gateway_api.stream import CURSOR_HEADER, OVERLOAD_DELAY_S
 from polaris_relay.model.errors import PolarisError, RetryableError
 
 _SILENCE_TIMEOUT_S = 2.5 * STANDBY_INTERVAL_S
@@ -50,6 +50,8 @@ class Standby:
         """`on_change` gets the announced image IDs, and is also called when `is_current` changes."""
         self.url = ""
         self.is_current = False
+        self.is_paused = False
+        """Whether the gateway announces new batches only after `report_stall`."""
         self.return_time = 0.0
         """The gateway at `url` invites no optional move before this time."""
         self._is_delivering = is_delivering
@@ -65,11 +67,21 @@ class Standby:
         self._retry_delay_s = random.uniform(*_RETRY_DELAY_RANGE_S)
         self._attempt_count = 0
         """Since the last adopted connection."""
-        self._poll_time = self._takeover_time = -math.inf
+        self._poll_time = -math.inf
 
     @property
     def is_connecting(self) -> bool:
         return self._attempt is not None
+
+    @property
+    def is_announcing(self) -> bool:
+        """Whether a batch that the stream fails to deliver would be announced."""
+        return self.is_current and self._socket is not None
+
+    async def report_stall(self, cursor: str) -> None:
+        self.is_paused = False
+        if self._socket is not None:
+            await self._socket.send_command(StandBy(cursor))
 
     def review_choice(self, is_needed: bool) -> None:
         """Start a connection attempt if one is due. `is_needed` is True while the active gateway fails."""
@@ -97,7 +109,7 @@ class Standby:
         """Give up the connection to `url`. None means a polled gateway."""
         tasks = [task for task in (self._attempt, self._reader) if task is not None and task.cancel()]
         socket, self._socket, self._attempt, self._reader = self._socket, None, None, None
-        self.url, self.is_current, self._takeover_time = "", False, time.monotonic()
+        self.url, self.is_current = "", False
         if tasks:
             await asyncio.wait(tasks)
         return socket
@@ -134,8 +146,6 @@ class Standby:
 
     def _choose_delay_s(self) -> float:
         """Spread out the handshakes of subscribers that have moved or connected at the same moment."""
-        if self._ranking.is_replaying and time.monotonic() - self._takeover_time < ADVERTISEMENT_LAG_S:
-            return self._retry_delay_s  # The remaining gateways are busy with replays, which are not urgent.
         minimum_s, maximum_s = _REPLACEMENT_DELAY_RANGE_S if self.is_current else _CONNECTION_DELAY_RANGE_S
         spread_factor = _REPLACEMENT_SPREAD_FACTOR if self.is_current else 1
         return random.uniform(minimum_s, maximum_s + spread_factor * self._ranking.spread_s)
@@ -178,10 +188,13 @@ class Standby:
             self._attempt = asyncio.create_task(self._connect_later())
 
     async def _open_standby(self, url: str) -> tuple[GatewaySocket | None, Announcement]:
-        if socket := await self._gateways.open_socket(url, self._create_request(), is_active=False):
+        request = self._create_request()
+        if socket := await self._gateways.open_socket(url, request, is_active=False):
             with contextlib.ExitStack() as on_failure:
                 on_failure.callback(self._gateways.close_connection, socket)
                 announcement = await socket.read_announcement()
+                if socket.accepts_commands and (cursor := request.headers.get(CURSOR_HEADER)):
+                    await socket.send_command(StandBy(cursor))
                 on_failure.pop_all()
             return socket, announcement
         status = await self._gateways.fetch_status(url)
@@ -225,9 +238,11 @@ class Standby:
                     self._record_announcement(announcement)
         self._gateways.record_failure(self.url)
         self._drop_connection()
+        self._on_change([])
 
     def _record_announcement(self, announcement: Announcement) -> None:
         was_current, self.is_current = self.is_current, announcement.is_current
+        self.is_paused = announcement.is_paused
         is_slow = announcement.delivery_delay_s >= OVERLOAD_DELAY_S / 2
         self.return_time = time.monotonic() + (math.inf if is_slow else announcement.return_after_s)
         if not (was_current and self.is_current):

@@ -8,13 +8,16 @@ Invariants:
 - Nothing is announced while a fresh batch is being encoded, also for the subscribers that have just come. A
   worker therefore attracts subscribers only as fast as it serves them, and an overloaded one attracts none.
 - A busy worker still sends its status, so that no subscriber takes the connection for dead.
+- The messages do not follow the batch rate. Above one batch a second, a connection is paused: it gets only
+  the newest IDs with its periodic status, until its client reports that the stream has stalled.
 """
 
 import asyncio
 import contextlib
+import itertools
 import math
 import time
-from collections import Counter
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterator
 from functools import lru_cache
 from typing import NamedTuple
@@ -24,6 +27,7 @@ import msgspec
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.framing import encode_text_frame
 from polaris_relay.gateway.scheduler import WorkScheduler
+from polaris_relay.gateway.timing_wheel import TimingWheel
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.gateway_api.instruments import InstrumentSelection, is_selected
@@ -36,6 +40,9 @@ from polaris_relay.security.tokens import TokenClaims
 ANNOUNCEMENT_DELAY_S = 0.3
 """Exceeds the fan-out of a healthy gateway (journal/decisions/standby-announcements.md)."""
 _MAX_EXTRA_DELAY_S = 1.0
+_MAX_ANNOUNCED_IDS = 8
+_MIN_BATCH_INTERVAL_S = 1.0
+"""A shorter mean interval pauses a connection, for this long if its client cannot report a stall."""
 _CONNECTIONS_PER_STEP = 16
 _STEP_INTERVAL_S = 0.001
 _POLL_INTERVAL_S = 0.02
@@ -50,7 +57,7 @@ class _FreshBatch(NamedTuple):
     image_id: str
     instrument: str | None
     readout_time: float
-    due_time: float
+    arrival_time: float
     deadline: float
 
 
@@ -60,60 +67,73 @@ class _Status(NamedTuple):
     return_after_s: int = 0
 
 
-class _Standby(msgspec.Struct, eq=False):
+class Standby(msgspec.Struct, eq=False):
     transport: TlsTransport
     claims: TokenClaims
     cursor: Cursor
     instruments: InstrumentSelection
     activation_count: int
-    announced_time: float = 0.0
-    """The batches that were due by this time have been announced."""
+    reports_stalls: bool = False
+    is_paused: bool = False
+    horizon_time: float = -math.inf
+    """The batches that had arrived by this time have been considered."""
+    announcement_time: float = -math.inf
+    """When it was last sent an image ID."""
 
 
-@lru_cache(maxsize=16)
-def _encode_announcement(status: _Status, image_ids: tuple[str, ...], activation_count: int) -> bytes:
-    announcement = Announcement(
-        image_ids=list(image_ids), activation_count=activation_count, **status._asdict()
-    )
-    return encode_text_frame(msgspec.json.encode(announcement))
+@lru_cache(maxsize=64)
+def _encode_announcement(
+    status: _Status, image_ids: tuple[str, ...], activation_count: int, is_paused: bool
+) -> bytes:
+    is_current, delay_s, return_after_s = status
+    message = Announcement(is_current, list(image_ids), delay_s, return_after_s, activation_count, is_paused)
+    return encode_text_frame(msgspec.json.encode(message))
 
 
 class Announcer:
     def __init__(self, scheduler: WorkScheduler, check_claims: Callable[[TokenClaims], None]) -> None:
         self._scheduler = scheduler
         self._check_claims = check_claims
-        self._standbys: set[_Standby] = set()
+        self._standbys = TimingWheel[Standby]()
+        """Each is paused, or in one of the next two."""
+        self._listening: defaultdict[InstrumentSelection, set[Standby]] = defaultdict(set)
+        self._due: set[Standby] = set()
         self._counts_by_token: Counter[str] = Counter()
-        self._batches: list[_FreshBatch] = []
+        self._young_batches: deque[_FreshBatch] = deque()
+        self._released_batches: deque[_FreshBatch] = deque()
+        self._horizon_time = -math.inf
+        """The arrival of the newest released batch."""
         self._status = _Status()
-        self._status_time = 0.0
-        self._overload_time = -math.inf
-        self._hold_time = 0.0
-        self._is_round_due = asyncio.Event()
+        self._overload_time = self._hold_time = -math.inf
+        self._delay_s = 0.0
+        """The longest delay of a recent delivery. It holds announcements back until `_hold_time`."""
+        self._has_work = asyncio.Event()
 
     def add_batch(self, batch: EncodedBatch, remaining_s: float) -> None:
         served, now = batch.served, time.monotonic()
-        times = served.readout_time, now + ANNOUNCEMENT_DELAY_S, now + remaining_s
-        self._batches.append(_FreshBatch(served.sequence, batch.batch.image_id, served.instrument, *times))
-        # The margin covers the rounding of the event loop's clock.
-        asyncio.get_running_loop().call_later(ANNOUNCEMENT_DELAY_S + 0.002, self._is_round_due.set)
+        times = served.readout_time, now, now + remaining_s
+        self._young_batches.append(
+            _FreshBatch(served.sequence, batch.batch.image_id, served.instrument, *times)
+        )
+        self._has_work.set()
 
     def record_delivery(self, delay_s: float) -> None:
         """Call when a stream of this worker starts to send a fresh batch that has waited for `delay_s`."""
         now = time.monotonic()
-        self._hold_time = max(self._hold_time, now + min(delay_s, _MAX_EXTRA_DELAY_S))
+        if delay_s >= self._delay_s or now >= self._hold_time:
+            self._delay_s, self._hold_time = delay_s, now + min(delay_s, _MAX_EXTRA_DELAY_S)
         if delay_s >= OVERLOAD_DELAY_S / 2:
             self._overload_time = now
 
     def set_status(self, is_current: bool, delivery_delay_s: float, backlog_time: float) -> None:
-        """`backlog_time` is when handshakes last had a backlog."""
+        """Call every UPDATE_INTERVAL_S. `backlog_time` is when handshakes last had a backlog."""
         now, has_changed = time.monotonic(), is_current != self._status.is_current
         return_after_s = max(0.0, max(self._overload_time, backlog_time) + _RETURN_DELAY_S - now)
         self._status = _Status(is_current, delivery_delay_s, math.ceil(return_after_s))
-        if has_changed or now - self._status_time > STANDBY_INTERVAL_S:
-            self._status_time = now
-            for standby in self._standbys:
-                self._send_status(standby)
+        while self._released_batches and self._released_batches[0].deadline <= now:
+            self._released_batches.popleft()
+        for standby in list(self._standbys) if has_changed else self._standbys.take_due_items(now):
+            self._update_standby(standby, now, needs_status=True)
 
     def check_limit(self, claims: TokenClaims) -> None:
         if self._counts_by_token[claims.token_id] >= claims.max_streams:
@@ -122,59 +142,102 @@ class Announcer:
             )
 
     @contextlib.contextmanager
-    def serve_standby(
-        self,
-        transport: TlsTransport,
-        claims: TokenClaims,
-        cursor: Cursor,
-        instruments: InstrumentSelection = None,
-        activation_count: int = 0,
-    ) -> Iterator[None]:
-        standby = _Standby(transport, claims, cursor, instruments, activation_count)
-        self._standbys.add(standby)
-        self._counts_by_token[claims.token_id] += 1
+    def serve_standby(self, standby: Standby) -> Iterator[None]:
+        self._counts_by_token[standby.claims.token_id] += 1
+        self._update_standby(standby, time.monotonic(), needs_status=True)
         try:
-            self._send_status(standby, self._take_due_ids(standby))
             yield
         finally:
-            self._standbys.remove(standby)
-            self._counts_by_token[claims.token_id] -= 1
+            self._standbys.remove_item(standby)
+            self._stop_waiting(standby)
+            self._counts_by_token[standby.claims.token_id] -= 1
+
+    def resume_standby(self, standby: Standby, cursor: Cursor) -> None:
+        """End the pause of `standby`, whose stream has stalled at `cursor`."""
+        standby.cursor, standby.reports_stalls = cursor, True
+        self._update_standby(standby, time.monotonic(), needs_status=False)
 
     async def run_rounds(self) -> None:
         """Run until cancelled."""
         while True:
-            await self._is_round_due.wait()
-            self._is_round_due.clear()
-            self._batches = [batch for batch in self._batches if batch.deadline > time.monotonic()]
-            for index, standby in enumerate(list(self._standbys)):
-                if index % _CONNECTIONS_PER_STEP == 0:
-                    await asyncio.sleep(_STEP_INTERVAL_S)
-                    while self._is_busy():
-                        await asyncio.sleep(_POLL_INTERVAL_S)
-                if standby in self._standbys and (image_ids := self._take_due_ids(standby)):
-                    self._send_status(standby, image_ids)
+            await self._has_work.wait()
+            now, delay_s = time.monotonic(), _POLL_INTERVAL_S
+            if remaining_s := self._release_batches(now):
+                delay_s = min(delay_s, remaining_s + _STEP_INTERVAL_S)
+            if self._due and not self._is_busy(now):
+                for _ in range(min(len(self._due), _CONNECTIONS_PER_STEP)):
+                    self._update_standby(self._due.pop(), now, needs_status=False)
+                delay_s = _STEP_INTERVAL_S
+            if not (self._due or self._young_batches):
+                self._has_work.clear()
+            await asyncio.sleep(delay_s)
 
-    def _is_busy(self) -> bool:
-        return self._scheduler.has_urgent_work() or time.monotonic() < self._hold_time
+    def _get_min_age_s(self, now: float) -> float:
+        delay_s = self._delay_s if now < self._hold_time else 0.0
+        return max(ANNOUNCEMENT_DELAY_S, delay_s + min(delay_s, _MAX_EXTRA_DELAY_S))
 
-    def _send_status(self, standby: _Standby, image_ids: tuple[str, ...] = ()) -> None:
+    def _release_batches(self, now: float) -> float | None:
+        """Release the batches of sufficient age to their listeners. Return the time until the next one."""
+        while self._young_batches:
+            if (remaining_s := self._young_batches[0].arrival_time + self._get_min_age_s(now) - now) > 0:
+                return remaining_s
+            self._released_batches.append(batch := self._young_batches.popleft())
+            self._horizon_time = batch.arrival_time
+            for selection in [item for item in self._listening if is_selected(batch.instrument, item)]:
+                self._due |= self._listening.pop(selection)
+        return None
+
+    def _is_busy(self, now: float) -> bool:
+        return self._scheduler.has_urgent_work() or now < self._horizon_time + self._get_min_age_s(now)
+
+    def _stop_waiting(self, standby: Standby) -> None:
+        self._due.discard(standby)
+        if (listening := self._listening.get(standby.instruments)) is not None:
+            listening.discard(standby)
+            if not listening:
+                del self._listening[standby.instruments]
+
+    def _update_standby(self, standby: Standby, now: float, *, needs_status: bool) -> None:
+        self._stop_waiting(standby)
+        image_ids = () if (is_busy := self._is_busy(now)) else self._take_image_ids(standby, now)
+        standby.is_paused = now - standby.announcement_time < len(image_ids) * _MIN_BATCH_INTERVAL_S
+        if is_busy:
+            self._due.add(standby)
+            self._has_work.set()
+        elif not standby.is_paused:
+            self._listening[standby.instruments].add(standby)
+        if image_ids:
+            standby.announcement_time = now
+        if image_ids or needs_status:
+            self._send_announcement(standby, image_ids, now)
+
+    def _take_image_ids(self, standby: Standby, now: float) -> tuple[str, ...]:
+        horizon_time, standby.horizon_time, cursor = standby.horizon_time, self._horizon_time, standby.cursor
+        if horizon_time == self._horizon_time:
+            return ()
+        new = itertools.takewhile(
+            lambda item: item.arrival_time > horizon_time, reversed(self._released_batches)
+        )
+        selected = (batch for batch in new if is_selected(batch.instrument, standby.instruments))
+        return tuple(
+            batch.image_id
+            for batch in itertools.islice(selected, _MAX_ANNOUNCED_IDS)
+            if batch.deadline > now
+            and batch.sequence not in cursor.received
+            and batch.readout_time >= cursor.start_time_ms / 1000
+        )[::-1]
+
+    def _send_announcement(self, standby: Standby, image_ids: tuple[str, ...], now: float) -> None:
         try:
             self._check_claims(standby.claims)
         except AuthenticationError:
             standby.transport.abort()
         if standby.transport.get_write_buffer_size() > _MAX_UNSENT_BYTES:  # The subscriber does not read.
             standby.transport.abort()
-        standby.transport.write(_encode_announcement(self._status, image_ids, standby.activation_count))
-
-    def _take_due_ids(self, standby: _Standby) -> tuple[str, ...]:
-        now, cursor = time.monotonic(), standby.cursor
-        image_ids = tuple(
-            batch.image_id
-            for batch in self._batches
-            if standby.announced_time < batch.due_time <= now
-            and batch.sequence not in cursor.received
-            and batch.readout_time >= cursor.start_time_ms / 1000
-            and is_selected(batch.instrument, standby.instruments)
+        awaits_report = standby.is_paused and standby.reports_stalls
+        standby.transport.write(
+            _encode_announcement(self._status, image_ids, standby.activation_count, awaits_report)
         )
-        standby.announced_time = now
-        return image_ids
+        is_timed_pause = standby.is_paused and not standby.reports_stalls
+        interval_s = _MIN_BATCH_INTERVAL_S if is_timed_pause else STANDBY_INTERVAL_S
+        self._standbys.schedule_item(standby, now + interval_s)

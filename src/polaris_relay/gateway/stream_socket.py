@@ -15,12 +15,18 @@ from typing import Any
 import msgspec
 from aiohttp import WSMsgType, web
 
-from polaris_relay.gateway.announcer import Announcer
+from polaris_relay.gateway.announcer import Announcer, Standby
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway_api.instruments import InstrumentSelection
-from polaris_relay.gateway_api.socket_messages import Activate, Command, StandBy, decode_command
+from polaris_relay.gateway_api.socket_messages import (
+    Activate,
+    Command,
+    SetHeartbeats,
+    StandBy,
+    decode_command,
+)
 from polaris_relay.security.tokens import TokenClaims
 
 _COMMAND_INTERVAL_S = 0.1
@@ -50,22 +56,26 @@ class StreamSocket(msgspec.Struct, kw_only=True):
     async def _serve_standby(self, cursor: InternedCursor) -> InternedCursor:
         """Return the cursor of the Activate command."""
         self.announcer.check_limit(self.claims)
-        with self.announcer.serve_standby(
-            self.transport, self.claims, cursor.value, self.instruments, self._activation_count
-        ):
+        standby = Standby(self.transport, self.claims, cursor.value, self.instruments, self._activation_count)
+        standby.reports_stalls = self._activation_count > 0
+        with self.announcer.serve_standby(standby):
             while not isinstance(command := await self._read_command(), Activate):
-                pass
+                if isinstance(command, StandBy):
+                    self.announcer.resume_standby(standby, (await self.parse_cursor(command.cursor)).value)
         self.on_activation()
         return await self.parse_cursor(command.cursor)
 
     async def _serve_stream(self, cursor: InternedCursor) -> InternedCursor:
         """Return the cursor of the StandBy command."""
         self._activation_count += 1
-        delivery = asyncio.create_task(self.run_subscription(self.create_subscription(cursor)))
+        delivery = asyncio.create_task(
+            self.run_subscription(subscription := self.create_subscription(cursor))
+        )
         delivery.add_done_callback(lambda task: None if task.cancelled() else self.transport.close())
         try:
             while not isinstance(command := await self._read_command(), StandBy):
-                pass
+                if isinstance(command, SetHeartbeats):
+                    subscription.set_heartbeats(is_slow=command.is_slow)
         finally:
             delivery.cancel()
             await asyncio.wait([delivery])

@@ -18,6 +18,7 @@ Invariants:
 import asyncio
 import contextlib
 import math
+import random
 import time
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -35,6 +36,7 @@ from polaris_relay.gateway.state import UPDATE_INTERVAL_S
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway.worker_state import PayloadKey, WorkerState
 from polaris_relay.gateway_api.instruments import is_selected
+from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S
 from polaris_relay.gateway_api.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
 from polaris_relay.gateway_api.stream_codec import encode_packet
 from polaris_relay.model.errors import RetryableError
@@ -100,7 +102,11 @@ class Subscription:
         """The batch in delivery. It is empty between batches, and while the subscriber is stalled."""
         self._has_change = asyncio.Event()
         self._is_inside_batch = False
-        self._write_time = 0.0
+        self._write_time = self._heartbeat_time = 0.0
+        self._idle_interval_s = HEARTBEAT_INTERVAL_S
+        self._heartbeat_period_s = SLOW_HEARTBEAT_INTERVAL_S - random.random()
+        """The random part spreads out the streams that have had a heartbeat in the same tick."""
+        self._reported_peers = worker.peer_states
         self._open_time = self._idle_time = time.monotonic()
         """`_idle_time` is when the subscriber had taken every earlier byte."""
         self._preemption: asyncio.Timeout | None = None
@@ -114,14 +120,14 @@ class Subscription:
     async def send_batches(self) -> None:
         """Run until cancelled. Raises AuthenticationError when the token expires or is revoked."""
         self._write_chunk(self._format.preamble + self._encode_heartbeat(time.monotonic()))
-        self._worker.listeners.add(self)
+        self._worker.listeners.schedule_item(self, self._get_heartbeat_time())
         try:
             while not self._transport.is_closing():
                 self._has_change.clear()
                 self._worker.check_claims(self._claims)
                 await self._send_next_batch()
         finally:
-            self._worker.listeners.remove(self)
+            self._worker.listeners.remove_item(self)
 
     def close(self, failure: StreamFailure) -> None:
         """End the stream without the final chunk, so that every HTTP client reports a failure."""
@@ -138,14 +144,26 @@ class Subscription:
         if self._preemption is not None and not self._preemption.expired() and self._has_fresh_batch():
             self._preemption.reschedule(0)
 
-    def handle_tick(self, now: float) -> None:
-        is_due = now - self._write_time > HEARTBEAT_INTERVAL_S - UPDATE_INTERVAL_S / 2
-        if not is_due and self._reported_is_current == self._check_is_current(now):
-            return
-        if not self._is_inside_batch and not self._transport.get_write_buffer_size():
+    def set_heartbeats(self, *, is_slow: bool) -> None:
+        self._idle_interval_s = self._heartbeat_period_s if is_slow else HEARTBEAT_INTERVAL_S
+        if self in self._worker.listeners:
+            self._worker.listeners.schedule_item(self, self._get_heartbeat_time())
+
+    def handle_tick(self, now: float) -> float:
+        is_due = now > self._get_heartbeat_time() - UPDATE_INTERVAL_S
+        if is_due or self._reported_is_current != self._check_is_current(now):
+            if time.time() >= self._claims.expiry_time:
+                self._has_change.set()
+            if self._is_inside_batch or self._transport.get_write_buffer_size():
+                return now
             self._write_chunk(self._encode_heartbeat(now))
-        if time.time() >= self._claims.expiry_time:
-            self._has_change.set()
+        return self._get_heartbeat_time()
+
+    def _get_heartbeat_time(self) -> float:
+        """A busy stream needs heartbeats too, because they report on the other gateways."""
+        has_news = self._reported_peers is not self._worker.peer_states
+        period_s = HEARTBEAT_INTERVAL_S if has_news else self._heartbeat_period_s
+        return min(self._heartbeat_time + period_s, self._write_time + self._idle_interval_s)
 
     def _check_is_current(self, now: float) -> bool:
         sequence = self._worker.cursors.get_backlog(self._cursor).oldest_unfetched
@@ -162,6 +180,7 @@ class Subscription:
         worker, cursor = self._worker, self._cursor
         text = None if cursor is self._reported_cursor else cursor.text
         self._reported_cursor, self._reported_is_current = cursor, self._check_is_current(now)
+        self._heartbeat_time, self._reported_peers = now, worker.peer_states
         return worker.encode_heartbeat(
             self._format,
             text,

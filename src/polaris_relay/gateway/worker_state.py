@@ -26,9 +26,10 @@ from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, explain_incompleteness
+from polaris_relay.gateway.timing_wheel import TimingWheel
 from polaris_relay.gateway_api.stream import Heartbeat
 from polaris_relay.model.errors import AuthenticationError, NotFoundError, RetryableError
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.times import format_time
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.security.tokens import (
@@ -63,7 +64,8 @@ class StateListener(Protocol):
     def handle_change(self) -> None:
         """The held batches or the revoked tokens have changed."""
 
-    def handle_tick(self, now: float) -> None: ...
+    def handle_tick(self, now: float) -> float:
+        """Send a heartbeat if one is due, and return the time of the next."""
 
 
 class WorkerState:
@@ -77,7 +79,10 @@ class WorkerState:
         self.scheduler = WorkScheduler()
         data_directory = Path(config.nodes[node_name].data_directory)
         self.selections = SelectionStore(data_directory, self.scheduler)
-        self.listeners: set[StateListener] = set()
+        self.listeners = TimingWheel[StateListener]()
+        self.peer_states: dict[str, bool] = {}
+        """Whether each advertised gateway is current. A change replaces the object."""
+        self._unfetched, self._was_fetch_slow = EMPTY_SEQUENCES, False
         self.counters: Counter[str] = Counter()
         self.handshakes = HandshakeQueue(self.scheduler.has_urgent_work, self.counters)
         self.has_started = asyncio.Event()
@@ -143,12 +148,23 @@ class WorkerState:
             self._tick_listeners()
 
     def _tick_listeners(self) -> None:
-        now = time.monotonic()
-        self._reported_is_current = self.state.is_receiving
+        now, has_changed = time.monotonic(), self._update_reported_state()
         delay_s = round(max(self._delivery_delays_s), 2)
         self.announcer.set_status(self._reported_is_current, delay_s, self.handshakes.backlog_time)
-        for listener in self.listeners:
-            listener.handle_tick(now)
+        for listener in list(self.listeners) if has_changed else self.listeners.take_due_items(now):
+            self.listeners.schedule_item(listener, listener.handle_tick(now))
+
+    def _update_reported_state(self) -> bool:
+        """Return whether any stream may have something new to report."""
+        state, advertisement = self.state, self.state.advertisement
+        loads = zip(advertisement.gateway_urls, advertisement.gateway_loads, strict=True)
+        if has_news := (peer_states := {url: load is not None for url, load in loads}) != self.peer_states:
+            self.peer_states = peer_states
+        has_news |= self._was_fetch_slow or state.is_receiving != self._reported_is_current
+        unfetched = state.known - state.held
+        self._unfetched, self._was_fetch_slow = unfetched, bool(unfetched & self._unfetched)
+        self._reported_is_current = state.is_receiving
+        return has_news or self._was_fetch_slow
 
     def _verify_signature(self, token: str) -> TokenClaims:
         """Also record the signing key, whose retirement ends the open streams of `token`."""

@@ -8,6 +8,8 @@ ACTIVE_PARAMETER = "active"
 """With the value "true", the WebSocket begins with the stream instead of announcements."""
 STANDBY_INTERVAL_S = 5.0
 """An idle standby connection carries an Announcement this often."""
+SLOW_HEARTBEAT_INTERVAL_S = 7.0
+"""The longest time between two heartbeats of any stream, except inside a batch."""
 
 
 class Announcement(msgspec.Struct, frozen=True):
@@ -20,6 +22,8 @@ class Announcement(msgspec.Struct, frozen=True):
     """A client whose own gateway works should not move here for this long."""
     activation_count: int | None = None
     """The streams that this connection has carried. Release 0.6.0 omits it, and accepts only Activate."""
+    is_paused: bool = False
+    """Batches are so frequent that only the periodic message has IDs, until the client sends StandBy."""
 
 
 class Activate(msgspec.Struct, frozen=True):
@@ -29,13 +33,22 @@ class Activate(msgspec.Struct, frozen=True):
 
 
 class StandBy(msgspec.Struct, frozen=True, tag="stand_by", tag_field="command"):
-    """Ends the stream, even inside a batch. The gateway then announces the batches that `cursor` lacks."""
+    """Ends the stream, even inside a batch. The gateway then announces the batches that `cursor` lacks.
+
+    On a standby connection it ends a pause, and states that the client will end later ones too.
+    """
 
     cursor: str
 
 
-Command = Activate | StandBy
-_DECODER = msgspec.json.Decoder(StandBy)
+class SetHeartbeats(msgspec.Struct, frozen=True, tag="set_heartbeats", tag_field="command"):
+    """A stream whose failure another gateway's announcements would reveal needs only slow heartbeats."""
+
+    is_slow: bool
+
+
+Command = Activate | StandBy | SetHeartbeats
+_DECODER: msgspec.json.Decoder[StandBy | SetHeartbeats] = msgspec.json.Decoder(StandBy | SetHeartbeats)
 
 
 def encode_command(command: Command) -> str:
