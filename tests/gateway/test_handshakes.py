@@ -18,6 +18,7 @@ from polaris_relay.deployment.certificates import issue_certificates
 from polaris_relay.gateway import handshakes
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway_api.stream import STATUS_PATH
+from polaris_relay.security.client_hello import PRE_SHARED_KEY, find_extension
 from polaris_relay.security.credentials import create_client_context, create_server_context
 from tests.gateway.session import list_processes
 from tests.polling import wait_until
@@ -25,8 +26,35 @@ from tests.polling import wait_until
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
 
-def create_handshake(log, name):
-    return Mock(continue_handshake=lambda: log.append(name), abort=lambda: log.append(f"closed {name}"))
+def create_handshake(log, name, client_hello=b""):
+    return Mock(
+        continue_handshake=lambda: log.append(name),
+        abort=lambda: log.append(f"closed {name}"),
+        peek_bytes=lambda: client_hello,
+    )
+
+
+def create_client_hello(context, session):
+    output = ssl.MemoryBIO()
+    with pytest.raises(ssl.SSLWantReadError):
+        context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="gateway", session=session).do_handshake()
+    return output.read()
+
+
+async def test_health_check_does_not_wait_behind_subscribers_that_reconnect_after_it(gateway):
+    pool = GatewayPool(*gateway.harness.access)
+    await pool.fetch_body(STATUS_PATH, {})
+    await pool.close()
+    connection = pool._tls_peers[gateway.url].connection
+    first, resumed = (create_client_hello(connection.context, item) for item in (None, connection.session))
+    queue, log = HandshakeQueue(lambda: True, Counter()), []
+    queue.add_handshake(create_handshake(log, "health check", first), False)
+    for index in range(100):
+        queue.add_handshake(create_handshake(log, index, resumed), False)
+    for size in range(len(first)):
+        assert find_extension(first[:size], PRE_SHARED_KEY) is None
+    await wait_until(lambda: len(log) == 101)
+    assert log[:3] == [99, "health check", 98]
 
 
 async def test_started_handshakes_go_first_then_the_newest_and_the_oldest_excess_is_closed(monkeypatch):

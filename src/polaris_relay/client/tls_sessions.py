@@ -13,13 +13,11 @@ from functools import cached_property
 from pathlib import Path
 
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.security.client_hello import SUPPORTED_GROUPS, find_extension
 
 _X25519, _SECP256R1 = 29, 23
 _FIRST_POST_QUANTUM_GROUP = 512
 """These are code points of the IANA registry "TLS Supported Groups"."""
-_SUPPORTED_GROUPS_EXTENSION = 10
-_SESSION_ID_OFFSET = 43
-"""In a ClientHello, after the record header, the message header, the version and the random value."""
 
 
 class TlsPeer:
@@ -63,16 +61,8 @@ def list_offered_groups(context: ssl.SSLContext) -> tuple[int, ...]:
     output = ssl.MemoryBIO()
     with contextlib.suppress(ssl.SSLWantReadError):
         context.wrap_bio(ssl.MemoryBIO(), output, server_hostname="gateway").do_handshake()
-    hello, offset = output.read(), _SESSION_ID_OFFSET
-    for length_size in (1, 2, 1):  # The session ID, the cipher suites and the compression methods.
-        offset += length_size + int.from_bytes(hello[offset : offset + length_size])
-    offset += 2
-    while offset < len(hello):
-        extension_type, size = struct.unpack_from("!HH", hello, offset)
-        if extension_type == _SUPPORTED_GROUPS_EXTENSION:
-            return struct.unpack_from(f"!{size // 2 - 1}H", hello, offset + 6)
-        offset += 4 + size
-    return ()
+    groups = (find_extension(output.read(), SUPPORTED_GROUPS) or b"")[2:]
+    return struct.unpack(f"!{len(groups) // 2}H", groups)
 
 
 def should_offer_x25519(groups: tuple[int, ...]) -> bool:

@@ -18,7 +18,7 @@ from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.transport.sockets import set_tcp_option
 
 HANDSHAKE_TIMEOUT_S = 30.0
-_ACCEPTS_PER_ITERATION = 128
+_ACCEPTS_PER_ITERATION = 512
 _RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
 _UNSENT_KERNEL_BYTES = 65_536
@@ -59,6 +59,12 @@ class TlsTransport(asyncio.Transport):
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._handshakes.add_handshake(self, self._has_started)
+
+    def peek_bytes(self) -> bytes:
+        try:
+            return socket.socket.recv(self._socket, _RECORD_BYTES, socket.MSG_PEEK)  # Bypasses TLS.
+        except OSError:
+            return b""
 
     def continue_handshake(self) -> None:
         if self._is_closing or _has_peer_closed(self._descriptor):  # The client timed out in the queue.
