@@ -4,7 +4,8 @@ from msgspec.structs import replace
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.protocol.custody_messages import InventoryAcknowledgement
 from polaris_relay.protocol.network import Message, Priority
-from polaris_relay.transport.frames import Fragment, Frame
+from polaris_relay.transport.bundles import decode_bundles
+from polaris_relay.transport.frames import BundleList, Fragment, Frame
 from polaris_relay.transport.transfer import MAX_QUEUED_BYTES, FragmentQueue
 from tests.transport.harness import BACKUP, PRIMARY, create_message
 from tests.transport.virtual_node import VirtualNode
@@ -13,7 +14,13 @@ FRAGMENT = Fragment("base-ledger", "main-ledger", 1, b"", Priority.CONTROL, 0, 1
 
 
 def deliver_frames(receiver: VirtualNode, frames: list[Frame]) -> list[Message]:
-    envelopes = [receiver.router.handle_fragment(frame.header, frame.payload, 0.0, 0.0) for frame in frames]
+    envelopes = []
+    for frame in frames:
+        if isinstance(frame.header, BundleList):
+            for bundle in decode_bundles(frame.header):
+                envelopes += receiver.router.handle_bundle(bundle, 0.0, 0.0)
+        else:
+            envelopes.append(receiver.router.handle_fragment(frame.header, frame.payload, 0.0, 0.0))
     return [envelope.message for envelope in envelopes if envelope]
 
 
@@ -103,7 +110,7 @@ def test_fragments_that_one_link_delivered_are_not_sent_on_the_other_or_routed_a
 
 def test_gateway_cannot_send_in_the_name_of_a_ledger() -> None:
     with pytest.raises(ProtocolError, match="only relays forward"):
-        VirtualNode("base-relay-0").router.validate_fragment("base-gateway-0", FRAGMENT)
+        VirtualNode("base-relay-0").router.validate_route("base-gateway-0", FRAGMENT)
 
 
 def test_full_bulk_queue_refuses_bulk_and_admits_alerts() -> None:

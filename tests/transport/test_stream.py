@@ -152,15 +152,18 @@ async def test_altered_frame_fails_the_stream_and_is_not_delivered(raw_peer, fra
     assert isinstance(endpoint.errors[0], ProtocolError) and not endpoint.frames
 
 
-async def test_small_frames_of_one_iteration_share_a_call_and_precede_a_large_frame(config, monkeypatch):
+async def test_waiting_small_frames_share_a_receive_call_and_precede_a_large_frame(config, monkeypatch):
     sender, receiver = await connect_endpoints(config)
-    send = mock.Mock(wraps=encrypted_stream.immediate_calls.send_immediately)
-    monkeypatch.setattr(encrypted_stream.immediate_calls, "send_immediately", send)
+    receive = mock.Mock(wraps=encrypted_stream.immediate_calls.receive_immediately)
+    monkeypatch.setattr(encrypted_stream.immediate_calls, "receive_immediately", receive)
     small_frames = [Frame(Padding(), bytes([index])) for index in range(20)]
+    total_bytes = len(encrypt_frames(*small_frames))
     for frame in small_frames:
         sender.stream.write_frame(frame)
+    receiver.stream._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, total_bytes)
     await wait_until(lambda: receiver.frames == small_frames)
-    assert send.call_count == 1
+    assert receive.call_count == 1
+    receiver.stream._connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
     for frame in (*small_frames, LARGE_FRAME, *small_frames):
         sender.stream.write_frame(frame)
     await wait_until(lambda: receiver.frames[20:] == [*small_frames, LARGE_FRAME, *small_frames])

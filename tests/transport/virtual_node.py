@@ -78,7 +78,9 @@ class VirtualNode:
         return next(channel for channel in self.table.by_peer[peer] if channel.spec.link == link)
 
     def receive_feedback(self, channel: Channel, **changes: Any) -> None:
-        feedback = Feedback(self.now, self.now - RTT_S, 0, [], [], Priority.BULK, [], 1, None)
+        feedback = Feedback(
+            self.now, self.now - RTT_S, 0, [], [], Priority.BULK, [], 1, None, accepts_bundles=True
+        )
         self.scheduler.handle_feedback(channel, replace(feedback, **changes), self.now)
 
     def receive_report(self, sibling: str, *links: str) -> None:
@@ -96,6 +98,7 @@ class VirtualNode:
 
     def take_frames(self, channel: Channel) -> list[Frame]:
         """Run the scheduler, and return the new frames of `channel`, without tail padding."""
+        self.router.write_bundles(self.now)
         self.scheduler.schedule_peer(channel.spec.peer, self.now)
         frames = [frame for frame in self.frames[channel] if frame != Frame(Padding())]
         self.frames[channel].clear()

@@ -254,6 +254,7 @@ class Channel:
             stream_count=self._count_sending_streams(),
             capacity_bytes_per_s=self.estimator.capacity,
             stall_timeout_s=self.monitor.announced_stall_timeout_s,
+            accepts_bundles=True,
         )
         if self.write_control(Frame(feedback)):
             self._acknowledged_ids.append([])

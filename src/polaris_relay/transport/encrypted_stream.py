@@ -32,8 +32,8 @@ from polaris_relay.transport.sockets import enlarge_receive_buffer, set_tcp_opti
 
 MIN_THREADED_BYTES = 512 * 1024
 """For a smaller frame, passing it to a thread and back costs more than encrypting and copying it."""
-_MAX_JOINED_BYTES = 16 * 1024
-"""Frames that need no acknowledgement share one call in each iteration of the event loop, up to this size."""
+_STAGING_BYTES = 16 * 1024
+"""Between frames, one call reads up to this much, and so several small frames. They are then copied."""
 _PROGRESS_INTERVAL_S = 0.05
 """A thread reports the bytes of an incomplete frame at this interval, and leaves a stream that is idle."""
 _MAX_UNDELIVERED_COUNT = 4
@@ -77,8 +77,6 @@ class EncryptedStream:
         enlarge_receive_buffer(self._connection)
         self._unsent_frames: deque[Frame] = deque()
         """Frames for the sending thread, not yet encrypted."""
-        self._joined_frames = bytearray()
-        """Encrypted, and sent by the next `_flush_frames`. Empty unless the stream is writable."""
         self._thread_count = 0
         self._posted_count = self._delivered_count = 0
         set_kernel_timeout(self._connection, socket.SO_RCVTIMEO, _PROGRESS_INTERVAL_S)
@@ -98,13 +96,8 @@ class EncryptedStream:
             self._unsent_frames.append(frame)
             self._start_sending()
         else:
-            is_first = not self._joined_frames
-            for buffer in encode_frame(frame, self._encoder):
-                self._joined_frames += buffer
-            if frame.transfer_id or len(self._joined_frames) >= _MAX_JOINED_BYTES:
-                self._flush_frames()
-            elif is_first:
-                self._loop.call_soon(self._flush_frames)
+            [data] = encode_frame(frame, self._encoder)
+            self._send_immediately(memoryview(data))
 
     def close(self) -> None:
         """Reset the connection, so that its unsent data does not occupy the link later."""
@@ -118,19 +111,17 @@ class EncryptedStream:
         with self._connection, contextlib.suppress(OSError):
             self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
 
-    def _flush_frames(self) -> None:
-        if self._is_closed or not self._joined_frames:
+    def _send_immediately(self, data: memoryview) -> None:
+        if self._is_closed:
             return
         with contextlib.suppress(OSError):  # The thread repeats the call and reports the error.
-            sent_bytes = immediate_calls.send_immediately(self._connection, memoryview(self._joined_frames))
-            self._joined_frames = self._joined_frames[sent_bytes:]
-        if self._joined_frames or not immediate_calls.is_writable(self._connection):
+            data = data[immediate_calls.send_immediately(self._connection, data) :]
+        if data:
+            self._unsent.append(data)
+        if data or (self._unsent_limit_bytes and not immediate_calls.is_writable(self._connection)):
             self._start_sending()
 
     def _start_sending(self) -> None:
-        if self._joined_frames:
-            self._unsent.append(memoryview(self._joined_frames))
-            self._joined_frames = bytearray()
         self.is_writable = False
         self._start_thread(self._send_until_writable, self._finish_sending)
 
@@ -189,25 +180,48 @@ class EncryptedStream:
     def _watch_socket(self) -> None:
         read_selector.add_reader(self._loop, self._descriptor, self._handle_readable)
 
-    def _receive_bytes(self, receive: Callable[[socket.socket, memoryview], int]) -> tuple[int, Frame | None]:
-        """Return the number of bytes read, which is zero if the call would block, and the frame they end."""
+    def _call_receive(self, receive: Callable[[socket.socket, memoryview], int], buffer: memoryview) -> int:
+        """Return the number of bytes read, which is zero if the call would block."""
         try:
-            byte_count = receive(self._connection, self._decoder.get_buffer())
+            byte_count = receive(self._connection, buffer)
         except BlockingIOError:
-            return 0, None
+            return 0
         if not byte_count:
             raise ConnectionError("the peer closed the stream")
-        return byte_count, consume_bytes(self._decoder, byte_count)
+        return byte_count
+
+    def _receive_bytes(self, receive: Callable[[socket.socket, memoryview], int]) -> tuple[int, Frame | None]:
+        """Read into the current frame. Return the number of bytes, and the frame if they complete it."""
+        byte_count = self._call_receive(receive, self._decoder.get_buffer())
+        return byte_count, consume_bytes(self._decoder, byte_count) if byte_count else None
+
+    def _receive_small_frames(self, frames: list[Frame]) -> int:
+        """Append the frames that one call completes, and return the number of bytes read."""
+        staging = memoryview(bytearray(_STAGING_BYTES))
+        byte_count = self._call_receive(immediate_calls.receive_immediately, staging)
+        offset = 0
+        while offset < byte_count:
+            buffer = self._decoder.get_buffer()
+            size = min(len(buffer), byte_count - offset)
+            buffer[:size] = staging[offset : offset + size]
+            offset += size
+            if frame := consume_bytes(self._decoder, size):
+                frames.append(frame)
+        return byte_count
 
     def _read_frames(self) -> tuple[int, list[Frame]]:
-        total_bytes, frames = 0, []
-        while total_bytes < _READ_BUDGET_BYTES:
-            byte_count, frame = self._receive_bytes(immediate_calls.receive_immediately)
+        """Read until a call returns less than it could have."""
+        total_bytes, is_drained = 0, False
+        frames: list[Frame] = []
+        while total_bytes < _READ_BUDGET_BYTES and not is_drained:
+            if len(self._decoder.get_buffer()) < _STAGING_BYTES:
+                byte_count = self._receive_small_frames(frames)
+                is_drained = byte_count < _STAGING_BYTES
+            else:
+                byte_count, frame = self._receive_bytes(immediate_calls.receive_immediately)
+                frames += [frame] if frame else []
+                is_drained = frame is None
             total_bytes += byte_count
-            if frame:
-                frames.append(frame)
-            if not byte_count:
-                break
             if len(self._decoder.get_buffer()) >= MIN_THREADED_BYTES:
                 read_selector.remove_reader(self._loop, self._descriptor)
                 self._start_thread(self._receive_large_frames, self._watch_socket)

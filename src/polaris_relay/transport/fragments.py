@@ -6,6 +6,7 @@ Invariants:
 """
 
 import math
+import threading
 from dataclasses import dataclass, field
 
 import zstandard
@@ -30,6 +31,16 @@ _MAX_PARTIAL_COUNT = 4096
 _PARTIAL_TIMEOUT_S = 120.0
 
 
+class _Contexts(threading.local):
+    """For a small message, creating a context takes longer than using it."""
+
+    def __init__(self) -> None:
+        self.compressor, self.decompressor = zstandard.ZstdCompressor(1), zstandard.ZstdDecompressor()
+
+
+_contexts = _Contexts()
+
+
 def compute_digest(body: bytes) -> bytes:
     return blake3(body).digest(16)
 
@@ -38,16 +49,16 @@ def compress_message(data: bytes) -> bytes | None:
     """Return the compressed form of `data`, or None if that saves less than a tenth."""
     if len(data) < _MIN_COMPRESSED_BYTES:
         return None
-    compressed = zstandard.compress(data, 1)
+    compressed = _contexts.compressor.compress(data)
     return compressed if len(compressed) < 0.9 * len(data) else None
 
 
-def decompress_message(body: bytes) -> bytes:
+def decompress_message(body: bytes, max_bytes: int = MAX_MESSAGE_BYTES) -> bytes:
     try:
         size = zstandard.frame_content_size(body)
-        if not 0 <= size <= MAX_MESSAGE_BYTES:
-            raise ProtocolError(f"decompressed size out of range: size={size} limit={MAX_MESSAGE_BYTES}")
-        return zstandard.decompress(body)
+        if not 0 <= size <= max_bytes:
+            raise ProtocolError(f"decompressed size out of range: size={size} limit={max_bytes}")
+        return _contexts.decompressor.decompress(body)
     except zstandard.ZstdError as error:
         raise ProtocolError(f"invalid compressed message: size={len(body)}: {error}") from error
 

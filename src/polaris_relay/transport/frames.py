@@ -58,6 +58,8 @@ class Feedback(_Header, frozen=True, tag=1):
     """The silence that the sender's heartbeat rate cannot explain. None for the default rate."""
     accepts_appended_chunks: bool = True
     """Only release 0.6.0 reads it."""
+    accepts_bundles: bool = False
+    """False from release 0.6.0."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):
@@ -134,7 +136,43 @@ class ReplacementNotice(_Header, frozen=True, tag=7):
     """Of the replaced nodes at the receiver's site. Its host may have some that reach no other host."""
 
 
-Header = Hello | Feedback | LinkReport | Fragment | ChunkHeader | Padding | StreamEnd | ReplacementNotice
+class Bundle(msgspec.Struct, array_like=True, gc=False):
+    """Encoded messages from one source to one destination. Each hop updates `sent_time` and `hop_count`."""
+
+    source: str
+    source_generation: _Generation
+    destination: str
+    bundle_id: Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
+    messages: list[bytes]
+    is_heartbeat: bool
+    """Whether all of `messages` are heartbeats, so that the bundle takes one path."""
+    is_spare: bool = False
+    """The copy that left the source through a second relay."""
+    size: Annotated[int, msgspec.Meta(ge=0)] = 0
+    alert_bytes: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The size of the messages of the class ALERT. The others are of the class CONTROL."""
+    digest: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+    sent_time: _Time = 0.0
+    hop_count: Annotated[int, msgspec.Meta(ge=0, lt=2**31)] = 0
+
+
+class BundleList(_Header, frozen=True, tag=8):
+    data: bytes
+    """The MessagePack form of a list of bundles."""
+    is_compressed: bool
+
+
+Header = (
+    Hello
+    | Feedback
+    | LinkReport
+    | Fragment
+    | ChunkHeader
+    | Padding
+    | StreamEnd
+    | ReplacementNotice
+    | BundleList
+)
 
 _decoder: msgspec.msgpack.Decoder[Header] = msgspec.msgpack.Decoder(Header)
 _PLAIN_ENCODER = FrameEncoder()

@@ -7,6 +7,7 @@ inside `send` or `notify_chunks`, so callbacks may call both.
 import asyncio
 import functools
 import logging
+import math
 import random
 import ssl
 import time
@@ -23,6 +24,7 @@ from polaris_relay.runtime.memory_budget import MemoryBudget
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.security.credentials import get_peer_generation
 from polaris_relay.security.generations import GenerationTable
+from polaris_relay.transport.bundles import decode_bundles
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
@@ -30,6 +32,8 @@ from polaris_relay.transport.chunk_receiver import ChunkReceiver
 from polaris_relay.transport.connector import Connector
 from polaris_relay.transport.encrypted_stream import EncryptedStream, StreamCallbacks
 from polaris_relay.transport.frames import (
+    Bundle,
+    BundleList,
     ChunkHeader,
     Feedback,
     Fragment,
@@ -86,6 +90,9 @@ class Mesh:
             None if chunk_handler is None else ChunkReceiver(chunk_handler, self._tasks, announce, memory)
         )
         self._is_running = False
+        self._is_work_pending = self._has_spare_timer = False
+        self._deliveries: list[tuple[list[Envelope], int]] = []
+        """Messages of one source, and its generation."""
         self._peers_to_schedule: dict[str, None] = {}
         self._paced_peers: set[str] = set()
         """Peers for which a timer will run the scheduler."""
@@ -118,6 +125,7 @@ class Mesh:
     def send(self, destination_node: str, message: Message, priority: Priority = Priority.CONTROL) -> None:
         """Send without blocking. The message is dropped if there is no route or its class's queue is full.
 
+        Small urgent messages of one iteration of the event loop share frames. `message` must not change.
         Raises InvalidInputError if the encoded message exceeds MAX_MESSAGE_BYTES.
         """
         if not self._is_running:
@@ -126,7 +134,7 @@ class Mesh:
             self._loop.call_soon(self._on_message, Envelope(destination_node, message, time.monotonic()))
             return
         self._router.send_message(destination_node, message, priority, time.monotonic())
-        self._request_scheduling(self._router.queue.list_waiting_peers())
+        self._request_work()
 
     def notify_chunks(self, peer: str) -> None:
         """Announce that the chunk handler has new chunks for `peer`."""
@@ -198,15 +206,17 @@ class Mesh:
             if frame.transfer_id:
                 channel.record_receipt(frame.transfer_id, is_accepted=is_accepted)
                 self._request_acknowledgement(channel)
-        self._request_scheduling(self._router.queue.list_waiting_peers())
 
     def _handle_frame(self, channel: Channel, stream: EncryptedStream, frame: Frame, now: float) -> bool:
         """Return False to refuse the frame. Raises ProtocolError if the peer may not send it."""
         header, peer = frame.header, channel.spec.peer
-        if isinstance(header, Feedback):
+        if isinstance(header, BundleList):
+            for bundle in decode_bundles(header):
+                self._handle_messages(channel, bundle, b"", now)
+        elif isinstance(header, Feedback):
             self._handle_feedback(channel, header, now)
         elif isinstance(header, Fragment):
-            self._handle_fragment(channel, header, frame.payload, now)
+            self._handle_messages(channel, header, frame.payload, now)
         elif isinstance(header, ChunkHeader) and self._receiver and self._is_relay(peer):
             sent_time = channel.monitor.convert_peer_time(header.sent_time, now)
             if header.chunk.urgency.priority is Priority.FRESH:
@@ -236,24 +246,53 @@ class Mesh:
             self._request_scheduling(self._table.by_peer)
         self.notify_chunks(channel.spec.peer)
 
-    def _handle_fragment(self, channel: Channel, fragment: Fragment, payload: Buffer, now: float) -> None:
-        self._router.validate_fragment(channel.spec.peer, fragment)
-        if not self.generations.accept_generation(fragment.source, fragment.source_generation):
+    def _handle_messages(
+        self, channel: Channel, item: Bundle | Fragment, payload: Buffer, now: float
+    ) -> None:
+        self._router.validate_route(channel.spec.peer, item)
+        if not self.generations.accept_generation(item.source, item.source_generation):
             self._router.counters["replaced_source_fragments"] += 1
             return
-        sent_time = channel.monitor.convert_peer_time(fragment.sent_time, now)
+        sent_time = channel.monitor.convert_peer_time(item.sent_time, now)
+        self._request_work()
         try:
-            if envelope := self._router.handle_fragment(fragment, payload, sent_time, now):
-                self._loop.call_soon(self._deliver_message, envelope, fragment.source_generation)
+            if isinstance(item, Bundle):
+                self._deliveries.append(
+                    (self._router.handle_bundle(item, sent_time, now), item.source_generation)
+                )
+            elif envelope := self._router.handle_fragment(item, payload, sent_time, now):
+                self._deliveries.append(([envelope], item.source_generation))
         except ProtocolError as error:
-            # The channel stays up: its peer may only have forwarded a message of a newer software version.
-            self._router.counters["invalid_messages"] += 1
-            logger.warning("message dropped: peer=%s: %s", channel.spec.peer, error)
+            self._router.count_invalid_message(error)
 
-    def _deliver_message(self, envelope: Envelope, source_generation: int) -> None:
-        """The source may have been replaced since its last fragment arrived, one callback earlier."""
-        if self.generations.accept_generation(envelope.source, source_generation):
-            self._on_message(envelope)
+    def _request_work(self) -> None:
+        if not self._is_work_pending and self._is_running:
+            self._is_work_pending = True
+            self._loop.call_soon(self._run_pending_work)
+
+    def _run_pending_work(self) -> None:
+        """Deliver, forward and schedule once for all that an iteration of the event loop has collected."""
+        deliveries, self._deliveries = self._deliveries, []
+        try:
+            for envelopes, generation in deliveries:
+                # The source may have been replaced since the messages arrived.
+                if envelopes and self.generations.accept_generation(envelopes[0].source, generation):
+                    for envelope in envelopes:
+                        self._on_message(envelope)
+        finally:
+            self._is_work_pending = False
+        spare_time = self._router.write_bundles(now := time.monotonic())
+        if spare_time < math.inf and not self._has_spare_timer:
+            self._has_spare_timer = True
+            self._loop.call_later(max(spare_time - now, _MIN_TIMER_S), self._resume_spare_copies)
+        for peer in self._router.queue.list_waiting_peers():
+            self._peers_to_schedule[peer] = None
+        if self._peers_to_schedule:
+            self._run_scheduler()
+
+    def _resume_spare_copies(self) -> None:
+        self._has_spare_timer = False
+        self._request_work()
 
     def _request_acknowledgement(self, channel: Channel) -> None:
         if channel not in self._channels_to_acknowledge:
@@ -269,10 +308,8 @@ class Mesh:
 
     def _request_scheduling(self, peers: Iterable[str]) -> None:
         for peer in peers:
-            if self._is_running and not self._peers_to_schedule:
-                self._loop.call_soon(self._run_scheduler)
-            if self._is_running:
-                self._peers_to_schedule[peer] = None
+            self._peers_to_schedule[peer] = None
+            self._request_work()
 
     def _run_scheduler(self) -> None:
         peers, self._peers_to_schedule = self._peers_to_schedule, {}

@@ -1,0 +1,170 @@
+"""Small urgent messages, which share frames. Sans-I/O. See journal/decisions/message-bundles.md.
+
+A source puts the messages for one destination into a bundle. Each hop puts the bundles for one peer into a
+frame, whatever their sources and destinations, and decodes none of their messages.
+
+A bundle's first copy leaves with the next `write_frames`, on the best channel. Its spare copies race it
+through another relay, on another stream and on the other links. They leave at the same time if the peer has
+had no spare copies for SPARE_INTERVAL_S, and otherwise at the end of that interval, in one frame.
+
+Invariant: the first copies of the messages from one source to one destination are written in order.
+"""
+
+import math
+import random
+from collections import defaultdict
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, field
+
+import msgspec
+
+from polaris_relay.model.errors import ProtocolError
+from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.wire import decode_untrusted
+from polaris_relay.runtime.framing import MAX_HEADER_BYTES
+from polaris_relay.transport import fragments
+from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.frames import Bundle, BundleList, Frame
+
+SPARE_INTERVAL_S = 0.025
+"""A sixth of the round trip after which TCP repairs a lost packet on an ocean link."""
+_FRAME_BYTES = 32_000
+"""A frame ends with the bundle that reaches this size. Compressed, it is about TCP's initial window."""
+_BUNDLE_OVERHEAD_BYTES = 100
+
+_encode = msgspec.msgpack.Encoder().encode
+_decoder = msgspec.msgpack.Decoder(list[Bundle])
+
+
+def decode_bundles(header: BundleList) -> list[Bundle]:
+    """Raises ProtocolError."""
+    data = (
+        fragments.decompress_message(header.data, MAX_HEADER_BYTES) if header.is_compressed else header.data
+    )
+    return decode_untrusted(_decoder, data)
+
+
+def validate_digest(bundle: Bundle) -> None:
+    if fragments.compute_digest(b"".join(bundle.messages)) != bundle.digest:
+        raise ProtocolError(f"bundle digest mismatch: source={bundle.source} size={bundle.size}")
+
+
+class BundleBuilder:
+    """The messages that this node has sent since the last `take_bundles`."""
+
+    def __init__(self, node_name: str, generation: int, rng: random.Random) -> None:
+        self.bundles: list[Bundle] = []
+        self._node_name, self._generation, self._rng = node_name, generation, rng
+        self._newest: dict[str, Bundle] = {}
+        """By destination."""
+
+    def add_message(self, destination: str, data: bytes, priority: Priority, *, is_heartbeat: bool) -> None:
+        bundle = self._newest.get(destination)
+        if bundle is None or bundle.size + len(data) > fragments.SMALL_MESSAGE_BYTES:
+            bundle_id = self._rng.getrandbits(62)
+            bundle = Bundle(self._node_name, self._generation, destination, bundle_id, [], is_heartbeat=True)
+            self._newest[destination] = bundle
+            self.bundles.append(bundle)
+        bundle.messages.append(data)
+        bundle.size += len(data)
+        bundle.is_heartbeat &= is_heartbeat
+        if priority is Priority.ALERT:
+            bundle.alert_bytes += len(data)
+
+    def take_bundles(self, now: float) -> list[Bundle]:
+        bundles, self.bundles, self._newest = self.bundles, [], {}
+        for bundle in bundles:
+            bundle.digest, bundle.sent_time = fragments.compute_digest(b"".join(bundle.messages)), now
+        return bundles
+
+
+@dataclass
+class _SpareQueue:
+    bundles: list[Bundle] = field(default_factory=list)
+    due_time: float = -math.inf
+
+
+class BundleWriter:
+    def __init__(
+        self,
+        list_channels: Callable[[str], list[Channel]],
+        send_as_fragments: Callable[[str, Bundle], None],
+    ) -> None:
+        """`send_as_fragments` gets the bundles for a congested peer, and for one of release 0.6.0."""
+        self._list_channels, self._send_as_fragments = list_channels, send_as_fragments
+        self._spare_queues: defaultdict[str, _SpareQueue] = defaultdict(_SpareQueue)
+        self._waiting_queues: dict[str, _SpareQueue] = {}
+
+    def write_frames(self, bundles_by_peer: dict[str, list[Bundle]], now: float) -> float:
+        """Write what is due, and return the time at which more is due."""
+        for peer, bundles in bundles_by_peer.items():
+            self._write_first_copies(peer, bundles)
+        due_time = math.inf
+        for peer, queue in list(self._waiting_queues.items()):
+            if now < queue.due_time:
+                due_time = min(due_time, queue.due_time)
+                continue
+            del self._waiting_queues[peer]
+            bundles, queue.bundles, queue.due_time = queue.bundles, [], now + SPARE_INTERVAL_S
+            self._write_spare_copies(peer, bundles)
+        return due_time
+
+    def _write_first_copies(self, peer: str, bundles: list[Bundle]) -> None:
+        if not (channels := self._list_channels(peer)):
+            return
+        first_copies = [bundle for bundle in bundles if not bundle.is_spare]
+        if not _accepts_bundles(channels[0]):
+            for bundle in bundles:
+                self._send_as_fragments(peer, bundle)
+        elif channels[0].spec.link is not None:
+            self._write_bundles(channels[:1], first_copies)
+            self._queue_spare_copies(peer, [bundle for bundle in bundles if not bundle.is_heartbeat])
+        elif first_copies:  # Inside a site, a second copy would take the same stream.
+            queue = self._waiting_queues.pop(peer, None) or _SpareQueue()
+            self._write_bundles(channels, queue.bundles + bundles)
+            queue.bundles = []
+        else:
+            self._queue_spare_copies(peer, bundles)
+
+    def _queue_spare_copies(self, peer: str, bundles: list[Bundle]) -> None:
+        if bundles:
+            queue = self._waiting_queues[peer] = self._spare_queues[peer]
+            queue.bundles += bundles
+
+    def _write_spare_copies(self, peer: str, bundles: list[Bundle]) -> None:
+        """A slow link that several relays share carries one copy from each of them."""
+        channels = self._list_channels(peer)
+        if channels and channels[0].is_measured_slow and channels[0].spec.partner_count > 1:
+            self._write_bundles(channels[:1], [bundle for bundle in bundles if bundle.is_spare])
+            channels = channels[1:]
+        self._write_bundles(channels, bundles)
+
+    def _write_bundles(self, channels: list[Channel], bundles: list[Bundle]) -> None:
+        for group, size in _split_bundles(bundles) if channels else ():
+            data = _encode(group)
+            compressed = None if channels[0].spec.link is None else fragments.compress_message(data)
+            header = BundleList(compressed or data, compressed is not None)
+            alert_bytes = len(header.data) * sum([bundle.alert_bytes for bundle in group]) // size
+            written = [channel for channel in channels if channel.write_control(Frame(header))]
+            for channel in written:
+                channel.sent_bytes["ALERT"] += alert_bytes
+                channel.sent_bytes["CONTROL"] += len(header.data) - alert_bytes
+            for bundle in () if written else group:
+                self._send_as_fragments(channels[0].spec.peer, bundle)
+
+
+def _accepts_bundles(channel: Channel) -> bool:
+    return channel.peer_feedback is not None and channel.peer_feedback.accepts_bundles
+
+
+def _split_bundles(bundles: list[Bundle]) -> Iterator[tuple[list[Bundle], int]]:
+    """Yield the bundles of each frame, and their approximate size."""
+    group, size = [], 0
+    for bundle in bundles:
+        group.append(bundle)
+        size += bundle.size + _BUNDLE_OVERHEAD_BYTES
+        if size >= _FRAME_BYTES:
+            yield group, size
+            group, size = [], 0
+    if group:
+        yield group, size
