@@ -2,7 +2,8 @@
 
 Mock ledgers feed real gateway nodes at main and base, and every subscriber starts at main.
 
-1. The live subscribers connect, which gives the CPU time of a connection.
+1. The live subscribers connect, which gives the CPU time of a connection. With --steady-s, the cores that
+   their streams (main), their standby connections (base) and they themselves then use are measured too.
 2. The replaying subscribers connect and start on the stored batches, one of which is crowded.
 3. A live batch is committed and main's gateways are killed, paused, or throttled so that they stay current
    but deliver slowly. Further live batches follow.
@@ -25,6 +26,7 @@ import tempfile
 import time
 from collections import Counter
 from pathlib import Path
+from unittest import mock
 
 import aiohttp
 import uvloop
@@ -91,7 +93,6 @@ class StormRun:
         process_count = max(1, round(self.options.load_processes * len(filters) / self.options.subscribers))
         access = self.harness.access._replace(urls=self.main_urls)
         load = SubscriberLoad(access, filters, process_count=process_count, start=start)
-        load.python_path = self.options.subscriber_python
         self.loads.append(await stack.enter_async_context(load))
 
     async def commit_live_batches(self, count: int) -> None:
@@ -99,6 +100,22 @@ class StormRun:
             alert_counts = self.options.alerts
             self.commit_batch(alert_counts[len(self.commit_times) % len(alert_counts)])
             await asyncio.sleep(self.options.interval_s)
+
+    async def measure_steady_state(self) -> None:
+        def read_times() -> tuple[float, ...]:
+            gateway_times = map(self.read_gateway_cpu_time, ("main", "base"))
+            return time.monotonic(), *gateway_times, self.read_subscriber_cpu_time()
+
+        start_times, batch_count = read_times(), round(self.options.steady_s * self.options.steady_rate)
+        for index in range(batch_count):
+            await asyncio.sleep(start_times[0] + index / self.options.steady_rate - time.monotonic())
+            self.commit_batch(1)
+        await asyncio.sleep(start_times[0] + self.options.steady_s - time.monotonic())
+        wall_s, *cpu_s = (stop - start for start, stop in zip(start_times, read_times(), strict=True))
+        names = "main", "base", "subscribers"
+        self.result["steady_cores"] = {
+            name: round(value / wall_s, 3) for name, value in zip(names, cpu_s, strict=True)
+        }
 
     async def inject_fault(self) -> None:
         await asyncio.sleep(FAULT_DELAY_S)
@@ -174,6 +191,8 @@ class StormRun:
             1e3 * (self.read_gateway_cpu_time("main") - cpu_s) / live_count, 2
         )
         await asyncio.sleep(options.settle_s)
+        if options.steady_s:
+            await self.measure_steady_state()
         self.replay_start_time = time.monotonic()
         await self.start_load(stack, filters[live_count:], "earliest")
         result["replay_connect_s"] = round(time.monotonic() - self.replay_start_time, 1)
@@ -236,7 +255,8 @@ async def run_benchmark(options: argparse.Namespace) -> list[str]:
     async with contextlib.AsyncExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         harness = GatewayHarness(directory, options.gateways, options.workers, sites=("main", "base"))
-        run = StormRun(options, await stack.enter_async_context(harness))
+        with mock.patch.object(sys, "executable", options.gateway_python):  # Works in older harnesses too.
+            run = StormRun(options, await stack.enter_async_context(harness))
         await run.run_phases(stack)
         problems = await run.check_deliveries()
         summary = {"load_average": round(os.getloadavg()[0]), "problems": problems[:3]}
@@ -255,12 +275,14 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=12, help="stream workers of each gateway")
     parser.add_argument("--load-processes", type=int, default=18)
     parser.add_argument("--settle-s", type=float, default=12.0, help="idle time after the live connections")
+    parser.add_argument("--steady-s", type=float, default=0.0, help="measured time after --settle-s")
+    parser.add_argument("--steady-rate", type=float, default=0.0, help="batches of one alert a second")
     parser.add_argument("--images", type=int, default=4, help="live batches while main is down")
     parser.add_argument("--return-images", type=int, default=4, help="live batches after main's restart")
     parser.add_argument(
         "--alerts", type=int, nargs="+", default=[ALERT_COUNT], help="of live batches, in turn"
     )
-    parser.add_argument("--subscriber-python", default=sys.executable, help="to run another release's client")
+    parser.add_argument("--gateway-python", default=sys.executable, help="of another release's gateways")
     parser.add_argument("--interval-s", type=float, default=5.0)
     parser.add_argument("--timeout-s", type=float, default=60.0, help="for the outstanding batches")
     parser.add_argument("--seed", type=int, default=0)

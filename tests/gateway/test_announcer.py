@@ -28,10 +28,10 @@ class Worker:
                 self.announcer.set_status(True, 0.0, -math.inf)
                 await asyncio.sleep(0.25)
 
-    def add_batch(self, image_id, instrument=None):
+    def add_batch(self, image_id, instrument=None, added_delay_s=0.0):
         self.batch_count += 1
         served = Mock(sequence=SequenceNumber(1, self.batch_count), readout_time=1, instrument=instrument)
-        self.announcer.add_batch(Mock(served=served, batch=Mock(image_id=image_id)), 60)
+        self.announcer.add_batch(Mock(served=served, batch=Mock(image_id=image_id)), 60, added_delay_s)
 
     def list_image_ids(self):
         return [image_id for message in self.messages for image_id in message["image_ids"]]
@@ -72,3 +72,14 @@ async def test_client_that_cannot_report_a_stall_gets_the_newest_ids_every_secon
     await asyncio.sleep(1.4)
     assert 10 <= len(worker.messages) <= 17 and worker.list_image_ids()[-1] == "image-219"
     assert not any(message["is_paused"] for message in worker.messages)
+
+
+@use_virtual_time
+async def test_batch_that_gateways_hold_back_is_announced_later_and_in_order():
+    worker = Worker()
+    worker.add_batch("small", added_delay_s=0.25)
+    worker.add_batch("large")
+    await asyncio.sleep(0.54)
+    assert worker.list_image_ids() == []
+    await asyncio.sleep(0.02)
+    assert worker.list_image_ids() == ["small", "large"]

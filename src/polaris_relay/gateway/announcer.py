@@ -109,9 +109,11 @@ class Announcer:
         """The longest delay of a recent delivery. It holds announcements back until `_hold_time`."""
         self._has_work = asyncio.Event()
 
-    def add_batch(self, batch: EncodedBatch, remaining_s: float) -> None:
+    def add_batch(self, batch: EncodedBatch, remaining_s: float, added_delay_s: float = 0.0) -> None:
+        """`added_delay_s` is the time for which a working gateway may hold `batch` back on purpose."""
         served, now = batch.served, time.monotonic()
-        times = served.readout_time, now, now + remaining_s
+        previous_time = self._young_batches[-1].arrival_time if self._young_batches else now
+        times = served.readout_time, max(now + added_delay_s, previous_time), now + remaining_s
         self._young_batches.append(
             _FreshBatch(served.sequence, batch.batch.image_id, served.instrument, *times)
         )

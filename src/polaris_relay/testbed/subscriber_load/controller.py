@@ -42,8 +42,6 @@ class SubscriberLoad:
         path: str = STREAM_PATH,
     ) -> None:
         self.processes: list[asyncio.subprocess.Process] = []
-        self.python_path = sys.executable
-        """Another installation's interpreter runs the subscribers of its release."""
         self._access = access
         self._request = path, start
         self._shares = [
@@ -72,7 +70,7 @@ class SubscriberLoad:
         program = f"from {LoadWorker.__module__} import main; main()"
         with worker_socket:
             process = await asyncio.create_subprocess_exec(
-                self.python_path, "-c", program, stdin=worker_socket.fileno(), start_new_session=True
+                sys.executable, "-c", program, stdin=worker_socket.fileno(), start_new_session=True
             )
         self.processes.append(process)
         channel = await RpcChannel.open(own_socket)
