@@ -24,15 +24,22 @@ from polaris_subtraction.thresholds import Peaks
 
 Shapes = NDArray[np.float64]
 """The rows below, with one column for each source. A value is NaN where the measurement failed."""
-HEIGHT, WIDTH, WING_FACTOR, WING_ERROR = range(4)
-RESIDUALS = slice(4, None)
+HEIGHT, WIDTH, WING_FACTOR, WING_ERROR, HALO = range(5)
+"""HALO is what WING_FACTOR gains with the background of `_HALO_OFFSETS`, beyond a Moffat profile's gain."""
+RESIDUALS = slice(5, None)
 """Each of `_RING_OFFSETS` above the median of its ring, over the source's height times its width."""
 
 _MAX_SOURCE_COUNT = 12
 _CORE_OFFSETS = np.array([0, -1, 1, -1j, 1j])
 _RING_RADII_SIGMA = 1 + 0.75 * np.arange(8)
 """The last two rings give the background."""
-_RING_OFFSETS = np.outer(_RING_RADII_SIGMA, np.exp(2j * np.pi * (np.arange(12) + 0.5) / 12)).ravel()
+_DIRECTIONS = np.exp(2j * np.pi * (np.arange(12) + 0.5) / 12)
+_RING_OFFSETS = np.outer(_RING_RADII_SIGMA, _DIRECTIONS).ravel()
+_HALO_OFFSETS = np.outer((8.5, 12), _DIRECTIONS).ravel()
+_HALO_AREA = 26.0
+"""That of the first halo ring and of the disk inside it, in the units of `_RING_AREAS`."""
+_HALO_ERROR_RATIO = 4.5
+"""The error of HALO over that of WING_FACTOR."""
 _RING_AREAS = _RING_RADII_SIGMA[:-2] * (_RING_RADII_SIGMA[1] - _RING_RADII_SIGMA[0])
 _SAMPLE_AREAS = np.append(_RING_AREAS, (0, 0)).repeat(12) / 12
 _WING_ERROR_PER_NOISE = 5.0
@@ -50,9 +57,10 @@ _WIDTH_TOLERANCE = 0.06
 _MIN_WIDTH_ERRORS = (0.3, 0.025)
 """Without and with confirmation."""
 _MIN_CONFIRMING_COUNT = 3
+_MIN_HALO = 0.02
 _OUTLIER_SIGMA = 2.5
-_ASYMMETRY_SOURCE_COUNT = 5
-_ASYMMETRY_ERROR, _NEIGHBOR_LIGHT_ERROR = 0.4, 0.3
+_EXTRA_LIGHT_SOURCE_COUNT = 5
+_EXTRA_LIGHT_ERROR, _NEIGHBOR_LIGHT_ERROR = 0.4, 0.3
 """Relative to each correction."""
 _MAX_PROFILE_NEIGHBOR_LIGHT = 0.003
 """Relative to its height. A change with more does not show the profile."""
@@ -61,8 +69,8 @@ _MAX_SECOND_PEAK = 0.07
 """Coma with 20% of the light gives 0.06. The rings measure only a part of a more distinct second image."""
 
 
-class Asymmetry(NamedTuple):
-    """The light that all sources have beside the medians of their rings, as after a tracking jump."""
+class ExtraLight(NamedTuple):
+    """The light that all sources have beyond the medians of their rings: a second image, or a halo."""
 
     share: float
     """It adds to the wing factor."""
@@ -101,31 +109,36 @@ def _fit_cores(cores: NDArray[np.float64], variance: Vector) -> tuple[Points, Co
 
 
 def _list_offsets(variance: Vector) -> Points:
-    rings = _RING_OFFSETS.real * variance[0] ** 0.5 + 1j * _RING_OFFSETS.imag * variance[1] ** 0.5
+    rings = np.append(_HALO_OFFSETS, _RING_OFFSETS)
+    rings = rings.real * variance[0] ** 0.5 + 1j * rings.imag * variance[1] ** 0.5
     return np.append(_CORE_OFFSETS, rings.round())
 
 
 def _fit_shapes(samples: NDArray[np.float64], variance: Vector) -> Shapes:
     """`samples` are at `_list_offsets`. The level of a ring is a median, which ignores a neighboring star."""
-    cores, rings = samples[:, :5], samples[:, 5:].reshape(len(samples), 8, 12)
+    cores, rings = samples[:, :5], samples[:, 5:].reshape(len(samples), 10, 12)
+    (halo, distant_sky), rings = compute_median(rings[:, :2]).T, rings[:, 2:]
     sky = compute_median(rings[:, -2:]).sum(axis=1, keepdims=True) / 2
     centers, heights, widths = _fit_cores(cores - sky, variance)
-    offsets = _list_offsets(variance)[5:] - centers[:, None]
+    offsets = _list_offsets(variance)[-_RING_OFFSETS.size :] - centers[:, None]
     exponents = (offsets.real**2 / variance[0] + offsets.imag**2 / variance[1]) / (-2 * widths[:, None])
     rings = rings - (heights[:, None] * np.exp(exponents)).reshape(rings.shape)
     levels, fluxes = compute_median(rings), heights * widths
     wings, rings = (levels - sky)[:, :-2] @ _RING_AREAS, rings - levels[..., None]
     errors = _WING_ERROR_PER_NOISE * 1.6 * compute_median(np.abs(rings[:, 4:]).reshape(len(rings), 48))
     residuals = rings.reshape(offsets.shape).T / fluxes
-    return np.vstack([heights, widths, 1 + wings / fluxes, errors / np.abs(fluxes), residuals])
+    halos = _HALO_AREA * (sky[:, 0] + halo - 2 * distant_sky) - _OUTER_WING_SHARE[0] * wings
+    return np.vstack(
+        [heights, widths, 1 + wings / fluxes, errors / np.abs(fluxes), halos / fluxes, residuals]
+    )
 
 
-def _measure_asymmetry(shapes: Shapes) -> Asymmetry:
+def _measure_extra_light(shapes: Shapes) -> ExtraLight:
     """A neighboring star has another position beside each source, so a median over the sources ignores it."""
-    columns = np.argsort(shapes[WING_ERROR])[:_ASYMMETRY_SOURCE_COUNT]  # NaN sorts last.
+    columns = np.argsort(shapes[WING_ERROR])[:_EXTRA_LIGHT_SOURCE_COUNT]  # NaN sorts last.
     shapes = shapes[:, columns[np.isfinite(shapes[WING_ERROR, columns])]]
     if shapes.shape[1] < _MIN_CONFIRMING_COUNT:
-        return Asymmetry(0.0, 0.0, 0.0)
+        return ExtraLight(0.0, 0.0, 0.0)
     residuals, noise = compute_median(shapes[RESIDUALS]), shapes[WING_ERROR, shapes.shape[1] // 2]
     share = _SAMPLE_AREAS @ residuals
     scatter = compute_median(np.abs(_SAMPLE_AREAS @ shapes[RESIDUALS] - share))
@@ -133,7 +146,10 @@ def _measure_asymmetry(shapes: Shapes) -> Asymmetry:
     # Either image of a doubled star can be a source, so the sign of an excess does not count.
     halves = shapes[RESIDUALS].reshape(8, 2, 6, -1)[2:]
     second_peak = np.sort(np.abs(halves[:, 0] - halves[:, 1]))[..., 1].max() - noise
-    return Asymmetry(weight * share, _ASYMMETRY_ERROR * share, second_peak)
+    # A host or a nebula adds light around some sources, so the halo is that of the second lowest.
+    halo = max(np.sort(shapes[HALO])[1], 0)
+    halo *= halo**4 / (halo**4 + (2 * _HALO_ERROR_RATIO * noise) ** 4 + _MIN_HALO**4)
+    return ExtraLight(weight * share + halo, _EXTRA_LIGHT_ERROR * math.hypot(share, halo), second_peak)
 
 
 def measure_constant_stars(difference: Difference, match: Match) -> list[Shapes]:
@@ -162,7 +178,7 @@ def _combine_estimates(values: Column, errors: Column, prior: tuple[float, float
 def measure_total_scale(science: Shapes, reference: Shapes, refinement: Refinement) -> tuple[float, float]:
     """Return the ratio of the stars' total fluxes in the two images, and its relative error."""
     after, before = (
-        shapes[WING_FACTOR] + _measure_asymmetry(shapes).share for shapes in (science, reference)
+        shapes[WING_FACTOR] + _measure_extra_light(shapes).share for shapes in (science, reference)
     )
     ratios = (science[:WING_FACTOR] / reference[:WING_FACTOR]).prod(axis=0) * after / before
     wing_changes = after / before - 1
@@ -198,11 +214,13 @@ def _estimate_profile(difference: Difference, stars: Shapes, changes: Peaks, snr
     width_error = max(width_error, spread, _MIN_WIDTH_ERRORS[is_confirmed])
     wing_errors = np.hypot(shapes[WING_ERROR, is_narrow], _WING_SCATTER)
     factor, error = _combine_estimates(shapes[WING_FACTOR, is_narrow], wing_errors, _WING_PRIOR)
-    asymmetry = _measure_asymmetry(shapes[:, is_narrow] if is_confirmed else shapes)
-    factor = max(factor, _MIN_WING_FACTOR) + asymmetry.share
-    error = math.hypot(error, _OUTER_WING_SHARE[1] * (factor - 1), asymmetry.error)
+    extra_light = _measure_extra_light(shapes[:, is_narrow] if is_confirmed else shapes)
+    factor = max(factor, _MIN_WING_FACTOR) + extra_light.share
+    error = math.hypot(error, _OUTER_WING_SHARE[1] * (factor - 1), extra_light.error)
     factor += _OUTER_WING_SHARE[0] * max(factor - 1, 0)
-    is_confirmed = is_confirmed and factor < 1.4 and asymmetry.second_peak < _MAX_SECOND_PEAK
+    # A distant second image is a change itself, and has no second image in the difference.
+    second_peak = max(extra_light.second_peak, _measure_extra_light(stars).second_peak)
+    is_confirmed = is_confirmed and factor < 1.4 and second_peak < _MAX_SECOND_PEAK
     return Profile(math.exp(width), width_error, factor, error / factor, is_confirmed)
 
 

@@ -37,9 +37,9 @@ def test_two_changes_that_form_one_peak_are_flagged(tmp_path):
     assert "psf_uncertain" in alert.flags
 
 
-def observe_tracking_jump(directory, fraction, shift):
+def observe_tracking_jump(directory, fraction, shift, seed=0):
     """Return the alert of a change of 100,000 electrons, if `fraction` of all light is moved by `shift`."""
-    stars, change = draw_field(rng := np.random.default_rng(0)), (200, 200, 1e5)
+    stars, change = draw_field(rng := np.random.default_rng(seed)), (200, 200, 1e5)
     electrons = render_sources([*stars, change], fwhm=3.6)
     science = add_noise(rng, (1 - fraction) * electrons + fraction * np.roll(electrons, shift, (0, 1)))
     return find_alert(process_pair(directory, science, observe_sources(rng, stars, 4)), change)
@@ -52,15 +52,13 @@ def test_flux_and_magnitude_are_right_after_a_small_tracking_jump(tmp_path):
     assert alert.magnitude == pytest.approx(compute_magnitude(1e5), abs=0.04)
 
 
-def test_alert_is_flagged_if_each_star_has_a_distinct_second_image(tmp_path):
-    assert "psf_uncertain" in observe_tracking_jump(tmp_path, 0.2, (6, 6)).flags
+@pytest.mark.parametrize(("shift", "seed"), [((6, 6), 0), ((12, 3), 104), ((-1, 12), 107), ((10, -6), 117)])
+def test_alert_is_flagged_if_each_star_has_a_distinct_second_image(tmp_path, shift, seed):
+    assert "psf_uncertain" in observe_tracking_jump(tmp_path, 0.2, shift, seed).flags
 
 
-@pytest.mark.parametrize(
-    "halo_share",
-    [0, pytest.param(0.15, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K485"))],
-)
-def test_flux_includes_a_wide_halo_or_is_flagged(tmp_path, halo_share):
+@pytest.mark.parametrize("halo_share", [0, 0.15, 0.3])
+def test_flux_and_magnitude_include_a_wide_halo(tmp_path, halo_share):
     stars, change = draw_field(rng := np.random.default_rng(0)), (200, 200, 1e5)
     electrons = render_sources([*stars, change])
     science = add_noise(
@@ -68,6 +66,7 @@ def test_flux_includes_a_wide_halo_or_is_flagged(tmp_path, halo_share):
     )
     alert = find_alert(process_pair(tmp_path, science, observe_sources(rng, stars, 4)), change)
     assert alert.flags or alert.psf_flux == pytest.approx(change[2] / GAIN, abs=3 * alert.psf_flux_err)
+    assert alert.flags or alert.magnitude == pytest.approx(compute_magnitude(change[2]), abs=0.04)
 
 
 def test_neighbor_light_equals_the_sum_over_all_pairs():

@@ -1,4 +1,4 @@
-"""Open bugs K460 to K468. Each test is a strict expected failure with its trigger, and passes without it.
+"""Frames that an independent tester found difficult. Each test also has a control without its trigger.
 
 See journal/bugs/subtraction/k460-finds-after-the-variance-model.md.
 """
@@ -92,6 +92,23 @@ def test_constant_stars_under_cloud_give_no_unflagged_alert(tmp_path, cloud_rms)
         science = add_noise(rng, transparency * render_sources(stars + changes))
         batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
         false_count += count_false_alerts(batch, changes)
+    assert false_count == 0
+
+
+@pytest.mark.parametrize(
+    "step",
+    [0.0, pytest.param(0.1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K480"))],
+)
+def test_gain_step_of_a_small_amplifier_gives_no_unflagged_alert(tmp_path, step):
+    gains = np.ones((SIDE, SIDE))
+    gains[: SIDE // 2, : SIDE // 4] += step
+    false_count = 0
+    for seed in range(20):
+        rng = np.random.default_rng([1, seed])
+        stars = draw_stars(rng, 60, 1000)
+        science = add_noise(rng, gains * render_sources(stars))
+        batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
+        false_count += count_false_alerts(batch, [])
     assert false_count == 0
 
 

@@ -1,4 +1,4 @@
-# K465, K467, K103: Fluxes of blends and of unusual profiles; K468 and K485 are open
+# K465, K467, K103: Fluxes of blends and of unusual profiles; K485: halos; K468 is open
 
 All figures come from synthetic frames. A pull is (measured - true) / error, over unflagged alerts. Times are from a shared machine.
 
@@ -62,11 +62,25 @@ In 20 frames with the cluster, the stated limit has a median of 19.3 (18.6 to 20
 So a single number that keeps the promise of 95% can gain at most 0.5 magnitudes, and nebulae, at 95.1%, leave no room for a lower quantile. The value is conservative, not
 wrong, and was left alone. The depth of a typical position needs a second field in the footprint, or a coarse map of limits.
 
-## K485: Light beyond the rings (open)
+## K485: Light beyond the rings
 
 The rings end at 6.25 sigma of the filtered image, about 4 FWHM. If 15% of the science image's light is in a halo with a sigma of 8 pixels, `psfFlux` is 8% low without a flag
 (pulls -3.0 ± 2.3; 0.6.0 is 9% low). After a jump of 10 to 14 pixels, 3 of 60 frames likewise keep unflagged fluxes that are about 25% low.
-A fix needs the stars' growth curve at larger radii. `tests/pipeline/test_blended_fluxes.py` has the strict expected failure.
+
+Two more rings, at 8.5 and 12 sigma, now measure the light that the inner background had absorbed. The second lowest value of five sources corrects the flux and the flux scale alike,
+so the magnitude stays right with either image's zero point. The cells are the flux ratio and the mean pull of 25 frames.
+
+| Halo: share, sigma in pixels | None | 7%, 8 | 15%, 5 | 15%, 8 | 15%, 12 | 30%, 8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 1.011, 1.4 | 0.969, -3.8 | 0.985, -1.2 | 0.917, -8.7 | 0.883, -14.7 | 0.829, -13.5 |
+| After | 1.011, 1.4 | 0.999, -0.2 | 0.992, -0.7 | 1.010, 0.2 | 0.962, -1.3 | All flagged |
+
+The missed jumps had another cause than we guessed, which was the gaps between the rings' samples. A distant second image is itself a change in the difference, where it has no
+second image, and such changes outvoted the stars. The stars now vote alone as well: 25 of 25 frames with a jump of 12 pixels are flagged, against 21.
+
+On 200 other seeds of each kind, purity and completeness move by at most 0.1 points. In nebulae, flagged alerts rise from 34 to 42%, and the pulls of bright changes from 0.93 to 1.03; elsewhere
+the flags rise by under one point. Discounting the halo by its scatter among the sources did not help in nebulae, and made the widest halo worse (pulls of -2.0 ± 2.4). Light beyond
+12 sigma, about 8 FWHM, counts as sky.
 
 ## Checks and cost
 
