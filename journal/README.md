@@ -194,8 +194,8 @@
 - [K432, K433: A gateway's certificate expired](bugs/delivery/k432-expired-gateway-certificate.md)
 - [K434: A proxy's cut body or cached listing condemned intact objects](bugs/delivery/k434-bucket-proxy-replies.md)
 - [K435: Processes of an attempt that raised an exception survived](bugs/delivery/k435-processes-of-a-failed-attempt.md)
-- [K436 (open): A listing lacks the images that a cut-off summit holds](bugs/delivery/k436-listing-in-a-summit-outage.md)
-- [K437 (open): An `ImportError` on one detector withholds the whole batch](bugs/delivery/k437-import-error-on-one-detector.md)
+- [K436: A listing lacks the images that a cut-off summit holds](bugs/delivery/k436-listing-in-a-summit-outage.md)
+- [K437: An `ImportError` on one detector withheld the whole batch](bugs/delivery/k437-import-error-on-one-detector.md)
 
 ## bugs/ingest
 
@@ -262,9 +262,10 @@
 - [K414: A release joined detectors of different exposures (fixed)](bugs/ingest/k414-release-mixes-undated-exposures.md)
 - [K415: After a reuse of the key, a late detector was named by its file (fixed)](bugs/ingest/k415-detector-named-by-its-file.md)
 - [K416: A sidecar joined an exposure by its detector number (fixed)](bugs/ingest/k416-sidecar-joins-by-a-detector-number.md)
-- [K417: Moved files of release 0.6.0 were published again (fixed in part)](bugs/ingest/k417-moved-files-after-an-upgrade.md)
+- [K417: Moved files of release 0.6.0 were published again (fixed)](bugs/ingest/k417-moved-files-after-an-upgrade.md)
 - [K418: A withheld detector was named nowhere after a loss of the summit (fixed)](bugs/ingest/k418-withheld-file-named-nowhere.md)
-- [K419: A keyed rival image was treated as one without a key (fixed in part)](bugs/ingest/k419-keyed-rival-images.md)
+- [K419: A keyed rival image was treated as one without a key (fixed)](bugs/ingest/k419-keyed-rival-images.md)
+- [K476: One camera's clock set the age of another camera's image (fixed)](bugs/ingest/k476-one-clock-for-all-cameras.md)
 
 ## bugs/operations
 
@@ -452,6 +453,8 @@
 - [K450: An unsearched part of a detector looked like a non-detection](bugs/subtraction/k450-unsearched-area.md)
 - [K451: The zero point of an alert depended on the other alerts](bugs/subtraction/k451-zero-point-under-cloud.md)
 - [K460 to K468: Open finds after the variance model](bugs/subtraction/k460-finds-after-the-variance-model.md)
+- [K460, K466: The local scatter of the flux scale](bugs/subtraction/k460-scatter-of-the-flux-scale.md)
+- [K465, K467, K103: Fluxes of blends and of unusual profiles; K485: halos; K468 is open](bugs/subtraction/k465-blends-and-asymmetric-profiles.md)
 
 ## bugs/tests
 
@@ -475,7 +478,7 @@
 - [K23: An exposure that was compressed while unsaved lost its alerts](bugs/watcher/k23-compressed-before-loss.md)
 - [K24: A header edit of floating-point tiles published twice](bugs/watcher/k24-quantized-header-edit.md)
 - [K25: Two watchers with one journal published twice](bugs/watcher/k25-two-watchers.md)
-- [K26: A watcher without its journal published changed files again (partly open)](bugs/watcher/k26-lost-journal.md)
+- [K26: A watcher without its journal published changed files again (fixed; the rest is outside the fault model)](bugs/watcher/k26-lost-journal.md)
 - [K27: A notice named only paths](bugs/watcher/k27-notice-contents.md)
 - [K28: Short images lowered the expected count](bugs/watcher/k28-unnamed-absent-detectors.md)
 - [K29: A late file whose name was taken got no alerts (partly open)](bugs/watcher/k29-late-file-with-taken-name.md)
@@ -523,7 +526,7 @@
 - [K277: After one short exposure, every later one was split](bugs/watcher/k277-lowered-file-count.md)
 - [K278: A watched link was not followed to its next target](bugs/watcher/k278-watched-link.md)
 - [K279: A constant sidecar got its notice before its exposure arrived](bugs/watcher/k279-constant-sidecar.md)
-- [K280: Quantized exposures of one field got no alerts under a reused path (partly open)](bugs/watcher/k280-static-structure-hides-noise.md)
+- [K280: Quantized exposures of one field got no alerts under a reused path (fixed; the rest is outside the fault model)](bugs/watcher/k280-static-structure-hides-noise.md)
 - [K281: A watcher took another camera's simultaneous exposure for its own (partly open)](bugs/watcher/k281-second-channel.md)
 - [K285: The readout time of a slowly written file was its last write](bugs/watcher/k285-readout-time-of-slow-writes.md)
 - [K297: A late sidecar joined only the latest image of its night](bugs/watcher/k297-late-sidecar-of-an-earlier-image.md)
@@ -555,6 +558,7 @@
 - [K370: A sidecar that followed a slow write by over 10 s missed its image (partly open)](bugs/watcher/k370-sidecar-after-a-slow-write.md)
 - [K376: An undated dead detector is split from its image if the reference has another suffix (open)](bugs/watcher/k376-undated-dead-detector-with-another-suffix.md)
 - [K380, K383, K384: preallocated files, silent watchers and touched files](bugs/watcher/k380-k383-k384-completion-and-silence.md)
+- [K475: Two exposures with one key mix if the first lacks a detector (outside the fault model)](bugs/watcher/k475-equal-keys-and-a-missing-detector.md)
 
 ## bugs/watchlists
 
