@@ -14,11 +14,13 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 def test_time_of_a_verification_counts_toward_its_interval(
     scrub_mb_per_s, file_count, verified_bytes, expected_interval_s
 ):
-    context, verifier = MagicMock(start_time=-SCRUB_PASS_INTERVAL_S), MagicMock()
+    context, verifier = MagicMock(start_time=-SCRUB_PASS_INTERVAL_S, period_s=0.5), MagicMock()
     context.placement.list_relays.return_value = ["relay"]
     context.config.settings.scrub_mb_per_s = scrub_mb_per_s
     context.sets.unscrubbed = SequenceSet.from_numbers([SequenceNumber(1, 0), SequenceNumber(1, 1)])
-    scrubber = Scrubber(context, MagicMock(), MagicMock(), verifier)
+    manifests = MagicMock()
+    manifests.get_manifest.return_value = MagicMock(total_bytes=verified_bytes, entries=range(file_count))
+    scrubber = Scrubber(context, manifests, MagicMock(), verifier)
     scrubber.handle_tick(0.0, is_throttled=False)
     callback = verifier.start_verification.call_args.args[1]
     callback(

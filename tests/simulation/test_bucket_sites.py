@@ -295,7 +295,7 @@ def test_small_site_keeps_a_restored_file_while_it_sends_it(create_bucket_cluste
     cluster = create_bucket_cluster("base", retention_s=1e6, deadline_s=10.0)
     files, restored_files = start_restores_on_backup_link(cluster, 2)
     cluster.wait_until(lambda: count_files(cluster, "main", files) == len(files), "the backlog", 120.0)
-    assert restored_files == files
+    assert sorted(restored_files) == files
 
 
 def test_restored_file_is_released_when_its_site_is_full(create_bucket_cluster):

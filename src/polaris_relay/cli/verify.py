@@ -70,7 +70,7 @@ def verify_copies(
     Exits with status 1 on a gap, a mismatch or a site that does not answer.
     """
     request = VerifyRequest(None if since is None else parse_time(since, "--since"), image_id)
-    with show_progress("Verifying sites") as update:
+    with show_progress("Verifying objects") as update:
         verification = run_operator_query(
             load_config(config_path), lambda client: verify_cluster(client, request, sites, update)
         )

@@ -20,6 +20,7 @@ from polaris_relay.model.api import (
     PipelineActivation,
     SiteStatus,
     VerifyProblem,
+    VerifyProgress,
     VerifyReport,
     VerifyRequest,
 )
@@ -195,6 +196,10 @@ class AsyncOperatorClient(AsyncClient):
                 task.cancel()
             await asyncio.gather(*sibling_problems, return_exceptions=True)
         return report
+
+    async def get_verification_progress(self, site: str) -> VerifyProgress:
+        ledger = await self.select_ledger(site)
+        return await self.connections.request_json(ledger, Request("GET", "/v1/verify"), VerifyProgress)
 
     async def activate_pipeline(self, pipeline_id: str) -> None:
         """Pin new images to `pipeline_id`. Raises ConflictError unless both processing sites have it."""

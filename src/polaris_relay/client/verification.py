@@ -3,6 +3,8 @@
 A site reads only the files that it knows of, so its listing is also compared with that of every other site.
 """
 
+import asyncio
+import contextlib
 from collections.abc import Callable
 from functools import partial
 
@@ -15,6 +17,8 @@ from polaris_relay.model.api import BatchSummary, ObjectSummary, VerifyProblem, 
 from polaris_relay.model.batch_comparison import find_differing_batches
 from polaris_relay.model.errors import NotFoundError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+
+_PROGRESS_INTERVAL_S = 1.0
 
 
 class ClusterVerification(msgspec.Struct):
@@ -76,9 +80,12 @@ async def verify_cluster(
     client: AsyncOperatorClient,
     request: VerifyRequest,
     sites: list[str] | None = None,
-    on_progress: Callable[[int, int], None] = lambda finished_count, site_count: None,
+    on_progress: Callable[[int, int], None] = lambda finished_count, total_count: None,
 ) -> ClusterVerification:
-    """Verify `sites`, by default all. Raises NotFoundError if no site knows `request.image_id`."""
+    """Verify `sites`, by default all. Raises NotFoundError if no site knows `request.image_id`.
+
+    `on_progress` gets the numbers of verified and of selected objects, summed over the sites.
+    """
     listings = await client.query_sites(partial(_list_objects, client, request))
     if request.image_id is not None:
         select_replies(listings)
@@ -86,9 +93,21 @@ async def verify_cluster(
     sizes_by_site = {site: listing.sizes for site, listing in replies.items()}
     differing_batches = find_differing_batches({site: listing.batches for site, listing in replies.items()})
     unlisted_sites = list_unreachable_sites(listings)
-    finished_sites = []
+    total_counts = {site: len(sizes_by_site.get(site, ())) for site in sites or client.config.sites}
+    finished_counts = dict.fromkeys(total_counts, 0)
+
+    def record_progress(site: str, finished_count: int) -> None:
+        finished_counts[site] = max(finished_counts[site], min(finished_count, total_counts[site]))
+        on_progress(sum(finished_counts.values()), sum(total_counts.values()))
+
+    async def poll_progress(site: str) -> None:
+        while True:
+            await asyncio.sleep(_PROGRESS_INTERVAL_S)
+            with contextlib.suppress(PolarisError):
+                record_progress(site, (await client.get_verification_progress(site)).finished_count)
 
     async def verify_site(site: str) -> VerifyReport:
+        polling = asyncio.create_task(poll_progress(site))
         try:
             if site in unlisted_sites:
                 raise PolarisError(unlisted_sites[site])
@@ -107,8 +126,9 @@ async def verify_cluster(
         except NotFoundError:
             return VerifyReport(site, problems=[VerifyProblem(f"image/{request.image_id}", "missing")])
         finally:
-            finished_sites.append(site)
-            on_progress(len(finished_sites), len(sites or client.config.sites))
+            polling.cancel()
+            await asyncio.gather(polling, return_exceptions=True)
+            record_progress(site, total_counts[site])
 
     results = await client.query_sites(verify_site, sites)
     config = client.config

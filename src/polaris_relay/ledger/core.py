@@ -8,6 +8,7 @@ Ticks run the timers: often while there is work, and otherwise once in `LedgerCo
 import itertools
 import math
 import random
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 
@@ -68,6 +69,7 @@ from polaris_relay.protocol.custody_messages import (
     RelayReport,
     ShareReply,
 )
+from polaris_relay.protocol.flow_control import MAX_WINDOW_IMAGES
 from polaris_relay.protocol.gateway_messages import RevocationQuery
 from polaris_relay.protocol.ingest_messages import PipelineUpdate, UploadReport
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
@@ -225,6 +227,8 @@ class LedgerCore:
         self.stages = StageRecords(context, manifests)
         self.overdue_images = OverdueImageFinder(context, manifests, images, self.stages)
         self.recent_batches = RecentBatchSelector(batches)
+        self._unannounced_keys: deque[ObjectKey] = deque(maxlen=MAX_WINDOW_IMAGES)
+        """The latest batches. The active replica may fail before it tells the relays of them."""
         self._has_caught_up = False
         self._is_busy, self._news_time, self._period_time = True, now, now
         self._reconciled_inputs: object = None
@@ -414,6 +418,8 @@ class LedgerCore:
                     self.ingest.waits.handle_change(key)
                 self._announce_batch(key)
                 self._record_commit_latency(key, now)
+        while self._unannounced_keys and self.context.replicas.is_active:
+            self._announce_batch(self._unannounced_keys.pop())
         self.images.update_states(now)
         for image in self.images.open_fresh_images(now):
             if self.context.role is SiteRole.STANDBY:  # The summit may have withheld it.
@@ -502,6 +508,9 @@ class LedgerCore:
                 self._announce_batch(manifest.object_key)
 
     def _announce_batch(self, key: ObjectKey) -> None:
+        if not self.context.replicas.is_active:
+            self._unannounced_keys.append(key)
+            return
         for relay in self.holdings.reports:
             self.context.outbox.send(relay, ImageResolved(key))
 

@@ -36,6 +36,7 @@ from polaris_relay.protocol.custody_messages import (
     VerificationReply,
     VerificationRequest,
 )
+from polaris_relay.protocol.flow_control import USUAL_WINDOW_IMAGES
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.object_store_messages import BucketFault, BucketReply
 
@@ -161,7 +162,7 @@ class Custodian:
         lags.handle_tick(now)
         self._inventories.lag_s, peers.lag_s, peers.reply_lag_s = lags.lag_s, lags.lag_s, lags.reply_lag_s
         self._holdings.handle_tick(now)
-        self._share_queries.verify_claims(self._manifests)
+        self._share_queries.handle_tick(self._manifests)
         self._update_throttling()
         if self._offloader:
             self._offloader.handle_tick(now)
@@ -178,11 +179,12 @@ class Custodian:
             self._rebalancer.handle_tick(
                 self._inventories.get_inventory(self._context.site).under_replicated, now
             )
-            self._scrubber.handle_tick(now, is_throttled=self._is_throttled)
+            is_bursting = len(self._images.fresh_manifests) >= USUAL_WINDOW_IMAGES / 2
+            self._scrubber.handle_tick(now, is_throttled=self._is_throttled or is_bursting)
         else:
             self._scrubber.scrub_batches(now)
         self._inventories.scrub_progress = self._scrubber.progress
-        self.verifier.handle_tick(now)
+        self.verifier.handle_tick(now, has_fresh_images=bool(self._images.fresh))
 
     def finish_step(self, now: float) -> None:
         self._holdings.finish_step()

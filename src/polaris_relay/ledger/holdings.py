@@ -242,6 +242,10 @@ class SiteHoldings:
         """Return the files that no relay claims, whether or not it has looked for them."""
         return self._get_derived().calculator.list_unclaimed_entries(manifest)
 
+    def list_claimed_shares(self, manifest: Manifest) -> dict[str, RangeSet]:
+        """Return the indexes of the entries that each answering relay claims."""
+        return self._get_derived().calculator.list_shares(manifest)
+
     def list_stored_entries(self, manifest: Manifest) -> list[FileEntry]:
         """Return the files that the site is known to hold."""
         if manifest.sequence in self.receipts:

@@ -69,7 +69,10 @@ class ManifestSync:
             )
         self._manifests.add_manifest(manifest)
         is_remote = self._context.config.nodes[envelope.source].site != self._context.site
-        if is_remote and self._context.replicas.is_active:
+        has_reached_siblings = (
+            self._context.role is SiteRole.STANDBY and manifest.sequence not in self._requested
+        )
+        if is_remote and self._context.replicas.is_active and not has_reached_siblings:
             for sibling in self._context.replicas.siblings:
                 self._send_manifest(sibling, manifest, now)
 

@@ -13,7 +13,7 @@ Invariants:
 """
 
 import itertools
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from functools import partial
 
@@ -28,10 +28,12 @@ from polaris_relay.model.manifest import Manifest, scale_retry_interval
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles, Urgency
+from polaris_relay.protocol.flow_control import MIN_LOAD, estimate_load
 from polaris_relay.protocol.timers import get_next_period_time
 
 WINDOW_OBJECTS = 16
 QUERY_INTERVAL_S = 0.5
+_CLAIM_TIMEOUT_S = 2.0
 STALL_TIMEOUT_S = 30.0
 """An object leaves the window if no file is copied or released for this long."""
 
@@ -47,6 +49,8 @@ class _Job:
     """How many files each relay held at the last query."""
     object_key: ObjectKey | None = None
     """Known from the first query on."""
+    targets: tuple[str, ...] = ()
+    """The relays that have been sent copies without a query, and have yet to claim them."""
 
 
 class Rebalancer:
@@ -100,11 +104,30 @@ class Rebalancer:
             manifest = self._manifests.get_manifest(sequence) if is_due else None
             if manifest and manifest.object_key not in busy_keys:
                 busy_keys.add(manifest.object_key)
-                job.query_time, job.object_key = None, manifest.object_key
+                is_new, job.object_key = job.object_key is None, manifest.object_key
+                if self._copy_without_query(job, manifest, now, is_new=is_new):
+                    continue
+                job.query_time = None
                 callback = partial(self._handle_shares, job, None)
                 # A new object's second copy is due within a minute, so its queries wait for no slot.
                 slot_urgency = None if job.urgency is Urgency.BACKLOG else job.urgency
                 self._share_queries.start_query(manifest, callback, urgency=slot_urgency)
+
+    def _copy_without_query(self, job: _Job, manifest: Manifest, now: float, *, is_new: bool) -> bool:
+        """Make the second copy of a small object from the claims: request it, and next have it claimed."""
+        if job.targets:
+            self._share_queries.request_claim(manifest, job.targets)
+            job.targets, job.query_time = (), now + _CLAIM_TIMEOUT_S + self._context.lags.reply_lag_s
+            return True
+        is_addition = manifest.sequence in self._second_copies.additions
+        if not (is_new and is_addition and estimate_load(manifest) <= MIN_LOAD):
+            return False
+        shares, assigned = (
+            self._holdings.list_claimed_shares(manifest),
+            self._holdings.assign_shares(manifest, True),
+        )
+        job.targets = self._request_copies(manifest, shares, assigned, job.urgency, now)
+        return bool(job.targets)
 
     def _list_work(self, under_replicated: SequenceSet) -> Iterator[tuple[SequenceNumber, bool, Urgency]]:
         """Yield each object to work on, whether it is to have a second copy, and its urgency."""
@@ -159,7 +182,7 @@ class Rebalancer:
         }
         # Only acquisition can supply a file that no relay has.
         if any(lacking.intersection(indexes) for indexes in shares.values()) and not is_for_space:
-            self._request_copies(result, assigned, job.urgency, now)
+            self._request_copies(manifest, shares, assigned, job.urgency, now)
         elif not surplus:
             if lacking:
                 self._record_stall(manifest.sequence, now)
@@ -213,9 +236,14 @@ class Rebalancer:
         self.stalled = self.stalled.with_number(sequence)
 
     def _request_copies(
-        self, result: ShareQueryResult, assigned: Mapping[str, RangeSet], urgency: Urgency, now: float
-    ) -> None:
-        manifest, shares = result.manifest, result.shares
+        self,
+        manifest: Manifest,
+        shares: Mapping[str, Iterable[int]],
+        assigned: Mapping[str, RangeSet],
+        urgency: Urgency,
+        now: float,
+    ) -> tuple[str, ...]:
+        """Return the relays that are sent a file."""
         holders = {index: relay for relay, indexes in shares.items() for index in indexes}
         requests: dict[str, dict[str, list[FileKey]]] = {}
         for owner, indexes in assigned.items():
@@ -227,3 +255,4 @@ class Rebalancer:
         age_s = self._timeline.estimate_manifest_age(manifest, now)
         for holder, files_by_target in requests.items():
             self._context.outbox.send(holder, FileRequest(files_by_target, urgency, age_s))
+        return tuple({target: None for files_by_target in requests.values() for target in files_by_target})

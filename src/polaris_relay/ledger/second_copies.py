@@ -28,6 +28,7 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.flow_control import estimate_load
 from polaris_relay.protocol.timers import get_next_period_time
 
 PLAN_INTERVAL_S = 0.5
@@ -43,6 +44,7 @@ RESTART_DELAY_S = 10.0
 """A second copy that is no longer reported is replaced this much later than a new one is made."""
 NEW_WINDOW_OBJECTS = 16
 OLD_WINDOW_OBJECTS = 4
+"""Of large objects. See `estimate_load`."""
 MAX_CONCURRENT_RELEASES = 16
 RECENT_OBJECT_COUNT = 64
 """This many of the newest images from before an upgrade, and of the other objects, count as new."""
@@ -223,16 +225,19 @@ class SecondCopyPlanner:
             due = inventories.group_by_copy_count(candidates - started - delayed)
             ordered = itertools.chain(started, *map(reversed, due), candidates & (delayed - started))
             spare_bytes, fitting = self._compute_spare_bytes(limit), EMPTY_SEQUENCES
-            for manifest in filter(
-                None, map(self._manifests.get_manifest, itertools.islice(ordered, window_size))
-            ):
+            free_share = float(window_size)
+            for manifest in filter(None, map(self._manifests.get_manifest, ordered)):
                 sequence = manifest.sequence
                 if sequence not in started and added_bytes + manifest.total_bytes > spare_bytes:
                     break
                 fitting = candidates
-                if sequence in started or sequence not in delayed:
-                    self.additions[sequence] = urgency
-                    added_bytes += manifest.total_bytes
+                if sequence in delayed and sequence not in started:
+                    break
+                self.additions[sequence] = urgency
+                added_bytes += manifest.total_bytes
+                free_share -= estimate_load(manifest)
+                if free_share <= 0:
+                    break
             self.planned |= fitting
             self.lacking_space |= candidates - fitting
         self.lacking_space = (self.lacking_space & self.unprotected) - join_sequences(plans.values())

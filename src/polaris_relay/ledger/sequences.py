@@ -1,23 +1,38 @@
 """Draws the sequence numbers of the manifests that one ledger process seals.
 
 Invariant: a sequence number is never reused, because each process draws new epochs and counts from 0.
+
+Relays claim the images of each set of owners as one set of ranges. If images with different owners alternate
+in one epoch, every report grows with the history. After MAX_OWNER_CHANGES, each set therefore gets an epoch.
+See journal/decisions/ledger-step.md.
 """
+
+from collections.abc import Hashable, Sequence
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.model.manifest import FileEntry
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
+
+MAX_OWNER_CHANGES = 64
+_MAX_EPOCHS = 32
+_MAX_DISTINGUISHED_FILES = 32
+"""An image with more files has the same owners as any other such image, unless a site has many relays."""
 
 
 class SequenceAllocator:
     def __init__(self, context: LedgerContext, manifests: ManifestIndex) -> None:
         self._context = context
         self._manifests = manifests
-        self._next_numbers: dict[bool, SequenceNumber] = {}
+        self._next_numbers: dict[Hashable, SequenceNumber] = {}
         """Only manifests that yield a batch share an epoch, which keeps subscribers' cursors free of gaps."""
+        self._last_owners: Hashable = None
+        self._owner_change_count = 0
 
-    def create_sequence(self, *, needs_batch: bool) -> SequenceNumber:
+    def create_sequence(self, *, needs_batch: bool, entries: Sequence[FileEntry] = ()) -> SequenceNumber:
         """Sequence order breaks ties between references, so a new one follows the known ones."""
-        number = self._next_numbers.get(needs_batch)
+        key = self._choose_epoch_key(entries) if needs_batch and entries else needs_batch
+        number = self._next_numbers.get(key)
         if number is None or (
             not needs_batch and number.epoch < max(self._manifests.references.epochs, default=0)
         ):
@@ -25,5 +40,17 @@ class SequenceAllocator:
             number = SequenceNumber(
                 create_epoch(self._context.get_wall_time(), self._context.rng, newest_epoch), 0
             )
-        self._next_numbers[needs_batch] = SequenceNumber(number.epoch, number.counter + 1)
+        self._next_numbers[key] = SequenceNumber(number.epoch, number.counter + 1)
         return number
+
+    def _choose_epoch_key(self, entries: Sequence[FileEntry]) -> Hashable:
+        placement = self._context.placement
+        indexes = sorted({entry.placement_index for entry in entries})[:_MAX_DISTINGUISHED_FILES]
+        owners = tuple(
+            frozenset(placement.rank_relays(site, index)[0] for index in indexes)
+            for site in self._context.config.sites
+        )
+        self._owner_change_count += owners != self._last_owners
+        self._last_owners = owners
+        has_epoch = owners in self._next_numbers or len(self._next_numbers) < _MAX_EPOCHS
+        return owners if self._owner_change_count > MAX_OWNER_CHANGES and has_epoch else True

@@ -78,10 +78,13 @@ class ShareQueryTracker:
         self._context = context
         self._holdings = holdings
         self._queries: dict[int, _Query] = {}
+        self._changed: dict[int, _Query] = {}
+        """The queries to advance in this step."""
+        self._checked_processes: object = None
         self._queued: dict[Urgency, deque[_Query]] = {urgency: deque() for urgency in MAX_RUNNING_QUERIES}
         self._reply_times: dict[str, tuple[float, float]] = {}
         """By relay, when its last reply arrived, and when the query of that reply was sent."""
-        self._claims: dict[SequenceNumber, Manifest] = {}
+        self._claims: dict[SequenceNumber, tuple[Manifest, Collection[str] | None]] = {}
         self._claim_time = -math.inf
         is_awaited = context.role in (SiteRole.SOURCE, SiteRole.STANDBY)
         self._claim_interval_s = _AWAITED_CLAIM_INTERVAL_S if is_awaited else _CLAIM_INTERVAL_S
@@ -114,21 +117,22 @@ class ShareQueryTracker:
     def has_unsent_claims(self) -> bool:
         return bool(self._claims)
 
-    def request_claim(self, manifest: Manifest) -> None:
-        """Have the relays claim their shares. Nothing is repeated, and the outcome is in their reports."""
+    def request_claim(self, manifest: Manifest, relays: Collection[str] | None = None) -> None:
+        """Have `relays`, by default all, claim their shares. It is not repeated, and has no reply."""
         if self._context.replicas.is_active:
-            self._claims[manifest.sequence] = manifest
+            self._claims[manifest.sequence] = manifest, relays
 
     def handle_reply(self, relay: str, reply: ShareReply, now: float) -> None:
         self._holdings.handle_report(relay, reply.report, now)
         if (query := self._queries.get(reply.query_id)) and not self._has_reply(query, relay):
-            query.replies[relay] = reply
+            query.replies[relay], self._changed[reply.query_id] = reply, query
             self._reply_times[relay] = now, query.send_times.get((relay, reply.report.incarnation), -math.inf)
             if query.verify and self._has_reply(query, relay):
                 self._holdings.record_verification(relay, query.manifest.sequence)
 
-    def verify_claims(self, manifests: ManifestIndex) -> None:
-        """Start the verifications that `holdings` waits for."""
+    def handle_tick(self, manifests: ManifestIndex) -> None:
+        """Have the timers of every query checked, and start the verifications that `holdings` waits for."""
+        self._checked_processes = None
         if not (unverified := self._holdings.find_unverified()):
             return
         running = [query.manifest.sequence for query in self._queries.values() if query.verify]
@@ -146,15 +150,19 @@ class ShareQueryTracker:
             self._send_claims(now)
         if not self._queries and not self.has_queued_queries:
             return
-        for query_id, query in list(self._queries.items()):
+        processes = [(relay, report.incarnation) for relay, report in reports.items()]
+        if processes != self._checked_processes:
+            self._checked_processes, self._changed = processes, self._queries.copy()
+        for query_id, query in list(self._changed.items()):
             if query.verify:
                 self._expire_reads(query_id, query, now)
             if all(self._has_reply(query, relay) for relay in reports):
-                del self._queries[query_id]
+                del self._queries[query_id], self._changed[query_id]
                 replies = {relay: query.replies[relay] for relay in reports}
                 result = ShareQueryResult(query.manifest, query_id, replies)
                 query.callback(result, now)
-        running_counts = Counter(query.urgency for query in self._queries.values())
+        running = self._queries.values() if self.has_queued_queries else ()
+        running_counts = Counter(query.urgency for query in running)
         for urgency, queued in self._queued.items():
             limit = MAX_RUNNING_QUERIES[urgency] if has_overdue_alerts else MAX_RUNNING_QUERIES_WITHOUT_ALERTS
             if urgency in throttled:
@@ -164,7 +172,8 @@ class ShareQueryTracker:
                     self._admission_times[urgency] = now
                     running_counts[urgency] += 1
                     self._admit_query(query)
-        for query_id, query in self._queries.items():
+        changed, self._changed = self._changed, {}
+        for query_id, query in changed.items():
             for relay, report in reports.items():
                 process = (relay, report.incarnation)
                 if not self._has_reply(query, relay) and self._is_send_due(query, process, now):
@@ -175,13 +184,13 @@ class ShareQueryTracker:
 
     def _send_claims(self, now: float) -> None:
         claims, self._claims, self._claim_time = self._claims, {}, now + self._claim_interval_s
-        query_ids = [self._context.rng.getrandbits(63) for _ in claims]
-        absent = self._holdings.absent_relays
+        first_id, absent = self._context.rng.getrandbits(62), self._holdings.absent_relays
         for relay, report in self._holdings.reports.items():
             acknowledged = report.incarnation, report.version
-            for query_id, manifest in zip(query_ids, claims.values(), strict=True):
-                query = ShareQuery(query_id, manifest, acknowledged, absent_relays=absent, needs_reply=False)
-                self._context.outbox.send(relay, query)
+            for query_id, (manifest, relays) in enumerate(claims.values(), first_id):
+                if relays is None or relay in relays:
+                    query = ShareQuery(query_id, manifest, acknowledged, False, absent, needs_reply=False)
+                    self._context.outbox.send(relay, query)
 
     def _is_send_due(self, query: _Query, process: tuple[str, bytes], now: float) -> bool:
         if (send_time := query.send_times.get(process)) is None:
@@ -204,7 +213,8 @@ class ShareQueryTracker:
                 query.replies[relay] = ShareReply(query_id, [], [], report, faults)
 
     def _admit_query(self, query: _Query) -> None:
-        self._queries[self._context.rng.getrandbits(63)] = query
+        query_id = self._context.rng.getrandbits(63)
+        self._queries[query_id] = self._changed[query_id] = query
 
     def _has_reply(self, query: _Query, relay: str) -> bool:
         reply, report = query.replies.get(relay), self._holdings.reports.get(relay)

@@ -4,6 +4,7 @@ A damaged file is quarantined by its relay, which withdraws the site's receipt, 
 """
 
 import itertools
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
@@ -22,12 +23,15 @@ from polaris_relay.model.manifest import BatchManifest, Manifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import ScrubProgress
+from polaris_relay.protocol.flow_control import MIN_LOAD, estimate_load
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind
 from polaris_relay.protocol.timers import get_next_period_time
 
 CONCURRENT_OBJECTS = 4
+"""A verification reads this many large objects at a time, or small ones of as much load."""
+_FRESH_LOAD_SHARE = 1 / 4
+"""Batches are read within a step, so fewer are while fresh images wait for the ledger."""
 MAX_REPORTED_PROBLEMS = 10_000
-BATCHES_PER_TICK = 8
 BATCH_SCRUB_INTERVAL_S = 0.5
 BATCHES_PER_SCRUB = 5
 SCRUB_PASS_INTERVAL_S = 10.0
@@ -50,6 +54,9 @@ class Verification:
     """Whether the object store is read only for files that the relays lack."""
     verified: SequenceSet = field(default_factory=SequenceSet)
     running_count: int = 0
+    load: float = 0.0
+    """Of the running objects."""
+    finished_count: int = 0
     file_count: int = 0
 
 
@@ -104,6 +111,7 @@ class Verifier:
         self._bucket_requests = bucket_requests
         self._check_batch = check_batch
         self._batch_verifications: list[Verification] = []
+        self._max_load: float = CONCURRENT_OBJECTS
 
     @property
     def has_pending_batches(self) -> bool:
@@ -116,36 +124,43 @@ class Verifier:
         now: float,
         *,
         needs_one_copy: bool = False,
-    ) -> None:
-        self._start_queries(
-            Verification(iter(sequences), callback, VerifyReport(self._site), needs_one_copy), now
-        )
+    ) -> Verification:
+        verification = Verification(iter(sequences), callback, VerifyReport(self._site), needs_one_copy)
+        self._start_queries(verification, now)
+        return verification
 
     def start_batch_verification(
         self, sequences: Iterable[SequenceNumber], callback: Callable[[Verification, float], None]
-    ) -> None:
+    ) -> Verification:
         """Read only this replica's batches. The site's files are the same for every replica."""
         self._batch_verifications.append(Verification(iter(sequences), callback, VerifyReport(self._site)))
+        return self._batch_verifications[-1]
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, *, has_fresh_images: bool) -> None:
+        self._max_load = CONCURRENT_OBJECTS * (_FRESH_LOAD_SHARE if has_fresh_images else 1.0)
         for verification in list(self._batch_verifications):
-            sequences = list(itertools.islice(verification.remaining, BATCHES_PER_TICK))
-            for manifest in map(self._manifests.get_manifest, sequences):
+            load = 0.0
+            while load < self._max_load and (sequence := next(verification.remaining, None)) is not None:
+                manifest = self._manifests.get_manifest(sequence)
+                load += estimate_load(manifest) if manifest else MIN_LOAD
+                verification.finished_count += 1
                 if isinstance(manifest, BatchManifest):
                     self._check_batch(manifest, verification.report)
             del verification.report.problems[MAX_REPORTED_PROBLEMS:]
-            if len(sequences) < BATCHES_PER_TICK:
+            if load < self._max_load:
                 self._batch_verifications.remove(verification)
                 verification.callback(verification, now)
 
     def _start_queries(self, verification: Verification, now: float) -> None:
-        while verification.running_count < CONCURRENT_OBJECTS:
+        while verification.load < self._max_load or verification.running_count < CONCURRENT_OBJECTS:
             if (sequence := next(verification.remaining, None)) is None:
                 break
             if (manifest := self._manifests.get_manifest(sequence)) is None:
+                verification.finished_count += 1
                 verification.report.problems.append(VerifyProblem(f"manifest/{sequence}", "missing"))
             else:
                 verification.running_count += 1
+                verification.load += estimate_load(manifest)
                 self._share_queries.start_query(
                     manifest, partial(self._check_bucket, verification), verify=True
                 )
@@ -209,11 +224,13 @@ class Verifier:
         if isinstance(manifest, BatchManifest):
             self._check_batch(manifest, report)
         verification.running_count -= 1
+        verification.finished_count += 1
+        verification.load -= estimate_load(manifest)
         self._start_queries(verification, now)
 
 
 class Scrubber:
-    """Verifies one object at a time, at `scrub_mb_per_s` per relay. A pass continues across restarts.
+    """Verifies objects at `scrub_mb_per_s` per relay, small ones in groups. A pass continues across restarts.
 
     The pass waits for an absent relay until the site gives that relay up, because the relay's files are not
     read. The other relays are scrubbed in separate passes meanwhile.
@@ -230,12 +247,13 @@ class Scrubber:
         self._holdings = holdings
         self._sets = context.sets
         self._verifier = verifier
+        self._period_s = context.period_s
         relay_count = len(context.placement.list_relays(context.site))
         self._rate_bytes_per_s = context.config.settings.scrub_mb_per_s * 1e6 * relay_count
         self.progress: ScrubProgress | None = None
         self._has_started_absence_pass = False
         self._interval_s = 0.0
-        """The time that the last object takes at the configured rate."""
+        """The time that the last objects take at the configured rate."""
         self._next_scrub_time = self._next_batch_time = context.start_time + SCRUB_PASS_INTERVAL_S
 
     def handle_tick(self, now: float, *, is_throttled: bool) -> None:
@@ -246,10 +264,14 @@ class Scrubber:
         if has_absence and not self._has_started_absence_pass:
             sets.unscrubbed_during_absence = sets.unscrubbed_during_absence or sets.unscrubbed
         self._has_started_absence_pass = has_absence
-        sequence = next(iter(sets.unscrubbed_during_absence if has_absence else sets.unscrubbed), None)
-        if sequence is not None:
-            self._next_scrub_time = float("inf")
-            self._verifier.start_verification([sequence], partial(self._schedule_next, sequence, now), now)
+        if sequences := self._select_objects(
+            sets.unscrubbed_during_absence if has_absence else sets.unscrubbed
+        ):
+            # An idle ledger ticks only on the period, which must not lower the rate.
+            start_time, self._next_scrub_time = max(self._next_scrub_time, now - self._period_s), math.inf
+            self._verifier.start_verification(
+                sequences, partial(self._schedule_next, sequences, start_time), now
+            )
             return
         self._next_scrub_time = now + SCRUB_PASS_INTERVAL_S
         if has_absence:
@@ -278,18 +300,36 @@ class Scrubber:
             self._next_batch_time = get_next_period_time(now, BATCH_SCRUB_INTERVAL_S)
             self._verifier.start_batch_verification(sequences, lambda verification, now: None)
 
+    def _select_objects(self, remaining: SequenceSet) -> list[SequenceNumber]:
+        """Return the next objects that take one period, or else the next one."""
+        sequences: list[SequenceNumber] = []
+        total_s = 0.0
+        for sequence in remaining:
+            manifest = self._manifests.get_manifest(sequence)
+            size = (manifest.total_bytes, len(manifest.entries)) if manifest else (0, 0)
+            total_s += self._estimate_interval(*size)
+            if sequences and total_s > self._period_s:
+                break
+            sequences.append(sequence)
+        return sequences
+
+    def _estimate_interval(self, byte_count: int, file_count: int, object_count: int = 1) -> float:
+        return max(
+            byte_count / self._rate_bytes_per_s,
+            file_count / MAX_SCRUBBED_FILES_PER_S,
+            object_count * MIN_SCRUB_INTERVAL_S,
+        )
+
     def _schedule_next(
-        self, sequence: SequenceNumber, start_time: float, verification: Verification, now: float
+        self, sequences: list[SequenceNumber], start_time: float, verification: Verification, now: float
     ) -> None:
         """The interval runs from `start_time`, so that slow replies do not lower the configured rate."""
-        sets = self._sets
-        sets.unscrubbed_during_absence = sets.unscrubbed_during_absence.without_number(sequence)
+        sets, scrubbed = self._sets, SequenceSet.from_numbers(sequences)
+        sets.unscrubbed_during_absence -= scrubbed
         if self._holdings.has_no_pending_relays and not self._has_started_absence_pass:
-            sets.unscrubbed = sets.unscrubbed.without_number(sequence)
-            self.progress = ScrubProgress(self.progress.object_count + 1 if self.progress else 1, sequence)
-        self._interval_s = max(
-            verification.report.verified_bytes / self._rate_bytes_per_s,
-            verification.file_count / MAX_SCRUBBED_FILES_PER_S,
-            MIN_SCRUB_INTERVAL_S,
-        )
+            sets.unscrubbed -= scrubbed
+            object_count = len(sequences) + (self.progress.object_count if self.progress else 0)
+            self.progress = ScrubProgress(object_count, sequences[-1])
+        byte_count = verification.report.verified_bytes
+        self._interval_s = self._estimate_interval(byte_count, verification.file_count, len(sequences))
         self._next_scrub_time = start_time + self._interval_s

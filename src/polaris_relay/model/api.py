@@ -437,5 +437,12 @@ class VerifyReport(msgspec.Struct):
     problems: list[VerifyProblem] = []
 
 
+class VerifyProgress(msgspec.Struct, frozen=True):
+    """Counts the manifests of the verifications that are running at one ledger."""
+
+    finished_count: int
+    total_count: int
+
+
 class PipelineActivation(msgspec.Struct):
     pipeline_id: str

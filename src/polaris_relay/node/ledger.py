@@ -24,6 +24,7 @@ from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.reference_api import ReferenceApi
+from polaris_relay.node.verification_api import VerificationApi
 from polaris_relay.node.watcher_api import WatcherApi
 from polaris_relay.protocol.admission import Admission
 from polaris_relay.protocol.custody_messages import RelayTelemetry
@@ -153,6 +154,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     lister = LedgerLister(ledger.driver, node_name, directory)
     app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
+    app.add_routes(VerificationApi(ledger.driver).list_routes())
     app.add_routes([create_attestation_route(ledger.driver)])
     if ledger.is_summit:  # The summit takes pixels while it waits for its admission.
         app.add_routes(ledger.watchers.list_routes())

@@ -13,7 +13,6 @@ from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.core import IngestCore
 from polaris_relay.ledger.ingest.waits import Session
-from polaris_relay.ledger.verification import Verification
 from polaris_relay.model.api import (
     Abandonment,
     Declaration,
@@ -21,9 +20,6 @@ from polaris_relay.model.api import (
     PipelineActivation,
     SiteStatus,
     SummitIdentity,
-    VerifyProblem,
-    VerifyReport,
-    VerifyRequest,
 )
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -84,7 +80,6 @@ class LedgerApi:
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
             web.get("/v1/status", require_role(self._get_status)),
             web.get("/v1/outages", require_role(self._list_outages)),
-            web.post("/v1/verify", require_role(self._verify_site)),
             web.put("/v1/pipeline", require_role(self._activate_pipeline)),
         ]
 
@@ -207,28 +202,6 @@ class LedgerApi:
         return create_json_response(
             await self._driver.call_core(lambda core, now: core.outages.list_outages())
         )
-
-    async def _verify_site(self, request: web.Request) -> web.Response:
-        verify_request = await read_json_body(request, VerifyRequest)
-        loop = asyncio.get_running_loop()
-        reports: asyncio.Queue[VerifyReport] = asyncio.Queue()
-
-        def start_verification(core: LedgerCore, now: float) -> None:
-            def send_report(verification: Verification, now: float) -> None:
-                verification.report.problems += ledger_status.list_partial_images(core, verify_request)
-                if not core.inventories.reachable_sites:
-                    # Without a peer's inventory, this site cannot tell which manifests it lacks.
-                    verification.report.problems.append(VerifyProblem("site/every other", "unreachable"))
-                loop.call_soon_threadsafe(reports.put_nowait, verification.report)
-
-            sequences = ledger_status.select_for_verification(core, verify_request)
-            if verify_request.batches_only:
-                core.verifier.start_batch_verification(sequences, send_report)
-            else:
-                core.verifier.start_verification(sequences, send_report, now)
-
-        await self._driver.call_core(start_verification)
-        return create_json_response(await reports.get())
 
     async def _activate_pipeline(self, request: web.Request) -> web.Response:
         activation = await read_json_body(request, PipelineActivation)

@@ -11,6 +11,7 @@ from collections.abc import Hashable
 from typing import Generic, TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.manifest import Manifest
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.scheduling import SchedulingKey
 
@@ -26,7 +27,17 @@ _RESERVED_SHARE = 1 / 8
 LATE_SHARE = 1 / 5
 """Of a queue that fresh work has occupied for a whole deadline while late work was waiting."""
 
+MIN_LOAD = 1 / 32
+_LARGE_FILE_COUNT, _LARGE_BYTES = 128, 256 * 10**6
+
 _Key = TypeVar("_Key", bound=Hashable)
+
+
+def estimate_load(manifest: Manifest) -> float:
+    """Return what an object counts in a window of copies or reads: 1 if it is large, and down to MIN_LOAD."""
+    return min(
+        max(len(manifest.entries) / _LARGE_FILE_COUNT, manifest.total_bytes / _LARGE_BYTES, MIN_LOAD), 1.0
+    )
 
 
 class ImageWindow(Generic[_Key]):

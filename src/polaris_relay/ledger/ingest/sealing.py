@@ -237,7 +237,9 @@ class Sealer:
         absent_names = tuple(sorted([*missing_names, *abandoned_names]))
         entries = submission.create_entries(contents)
         is_image = key.kind is ObjectKind.IMAGE
-        sequence = self._sequences.create_sequence(needs_batch=is_image and not contents.is_sealed)
+        sequence = self._sequences.create_sequence(
+            needs_batch=is_image and not contents.is_sealed, entries=entries
+        )
         manifest: Manifest
         if not is_image:
             manifest = ReferenceManifest(

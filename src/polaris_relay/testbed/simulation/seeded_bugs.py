@@ -106,10 +106,10 @@ def _publish_before_commit(original: Original, publisher: Publisher, image: Any)
     return value
 
 
-def _continue_sequence(original: Original, allocator: SequenceAllocator, *, needs_batch: bool) -> object:
+def _continue_sequence(original: Original, allocator: SequenceAllocator, **options: object) -> object:
     if newest := next(reversed(allocator._manifests.images), None):
         allocator._next_numbers[True] = SequenceNumber(newest.epoch, newest.counter + 1)
-    return original(allocator, needs_batch=needs_batch)
+    return original(allocator, **options)
 
 
 def _use_local_sequence(original: Original, publisher: Publisher, *arguments: object) -> None:

@@ -1,0 +1,55 @@
+"""The routes of `polaris verify` on a ledger."""
+
+import asyncio
+
+from aiohttp import web
+
+from polaris_relay.ledger import status as ledger_status
+from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.verification import Verification
+from polaris_relay.model.api import VerifyProblem, VerifyProgress, VerifyReport, VerifyRequest
+from polaris_relay.node.http_server import read_json_body, require_role
+from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.runtime.http import create_json_response
+
+
+class VerificationApi:
+    def __init__(self, driver: LedgerDriver) -> None:
+        self._driver = driver
+        self._total_counts: dict[Verification, int] = {}
+        """Of the running verifications."""
+
+    def list_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/verify", require_role(self._verify_site)),
+            web.get("/v1/verify", require_role(self._get_progress)),
+        ]
+
+    async def _verify_site(self, request: web.Request) -> web.Response:
+        verify_request = await read_json_body(request, VerifyRequest)
+        loop = asyncio.get_running_loop()
+        reports: asyncio.Queue[VerifyReport] = asyncio.Queue()
+
+        def start_verification(core: LedgerCore, now: float) -> tuple[Verification, int]:
+            def send_report(verification: Verification, now: float) -> None:
+                verification.report.problems += ledger_status.list_partial_images(core, verify_request)
+                if not core.inventories.reachable_sites:
+                    # Without a peer's inventory, this site cannot tell which manifests it lacks.
+                    verification.report.problems.append(VerifyProblem("site/every other", "unreachable"))
+                loop.call_soon_threadsafe(reports.put_nowait, verification.report)
+
+            sequences = ledger_status.select_for_verification(core, verify_request)
+            if verify_request.batches_only:
+                return core.verifier.start_batch_verification(sequences, send_report), len(sequences)
+            return core.verifier.start_verification(sequences, send_report, now), len(sequences)
+
+        verification, total_count = await self._driver.call_core(start_verification)
+        self._total_counts[verification] = total_count
+        try:
+            return create_json_response(await reports.get())
+        finally:
+            del self._total_counts[verification]
+
+    async def _get_progress(self, request: web.Request) -> web.Response:
+        finished_count = sum(verification.finished_count for verification in self._total_counts)
+        return create_json_response(VerifyProgress(finished_count, sum(self._total_counts.values())))
