@@ -15,7 +15,7 @@ from polaris_relay.client.subscriber import GatewayAccess
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.storage.batch_store import get_batch_path
+from polaris_relay.storage.batch_files import get_batch_path
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.sky import PROFILES, SyntheticExposure, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results

@@ -30,7 +30,8 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet, create_epo
 from polaris_relay.model.shares import ShareClaims
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.runtime.local_files import compute_file_key
-from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
+from polaris_relay.storage.batch_files import get_batch_path
+from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.files.file_index import FileIndex, IndexEntry, ObjectRow, Summary
 from polaris_relay.storage.files.layout import StoreLayout

@@ -13,7 +13,7 @@ import pytest
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.config.cluster import Settings
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.storage.batch_store import get_batch_path
+from polaris_relay.storage.batch_files import get_batch_path
 from polaris_relay.testbed.gateway_harness import GatewayHarness
 from tests.gateway.session import GatewaySession
 from tests.polling import wait_until

@@ -11,7 +11,7 @@ from astropy.table import Table
 
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.security.tokens import issue_token
-from polaris_relay.storage.batch_store import get_batch_path
+from polaris_relay.storage.batch_files import get_batch_path
 from tests.gateway.session import TIMEOUT_S, list_processes
 from tests.polling import wait_until
 

@@ -22,7 +22,7 @@ from polaris_relay.client import InvalidInputError, NotFoundError
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.gateway_api.alert_search import MAX_UNLIMITED_ALERTS
 from polaris_relay.model.times import format_time
-from polaris_relay.storage.batch_store import get_batch_path
+from polaris_relay.storage.batch_files import get_batch_path
 from tests.gateway.conftest import gateway as gateway
 from tests.polling import wait_until
 from tests.search.batches import CENTERS, create_batch

@@ -6,7 +6,8 @@ import pytest
 
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.storage import batch_store
-from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
+from polaris_relay.storage.batch_files import get_batch_path
+from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.database import DatabaseLostError
 from tests.publication.samples import create_batch
 
@@ -57,8 +58,9 @@ def test_corrupt_index_row_stops_the_store_and_is_rebuilt_at_the_next_start(stor
     connection = sqlite3.connect(tmp_path / "batches.sqlite", isolation_level=None)
     connection.execute("UPDATE batches SET header = x'00'")
     connection.close()
+    store.close()  # It has the row in memory.
     with pytest.raises(DatabaseLostError):
-        store.find_header("image-0")
+        FileBatchStore(tmp_path).find_header("image-0")
     assert FileBatchStore(tmp_path).find_sequence("image-0") == SEQUENCES[0]
 
 

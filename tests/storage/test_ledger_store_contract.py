@@ -13,7 +13,8 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.publication_messages import Ballot, BatchHeader, Register
 from polaris_relay.runtime import durable
 from polaris_relay.storage import batch_store
-from polaris_relay.storage.batch_store import FileBatchStore, get_batch_path
+from polaris_relay.storage.batch_files import get_batch_path
+from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.database import Database
 from polaris_relay.storage.register_store import FileRegisterStore

@@ -148,6 +148,7 @@ class GatewayBackend:
 
 
 def _take_snapshot(known: SequenceSet, is_current: bool, store: FileBatchStore) -> StoreSnapshot:
+    store.commit()
     unstored = filter(None, map(store.get_header, store.sequences - store.durable))
     headers = [store.find_listed_header(header.image_id) or header for header in unstored]
     counts = len(known - store.durable), len(known - store.sequences)

@@ -56,6 +56,7 @@ class BatchReplica:
         self._replicator = BatchReplicator(self._config, self._node_name, self._store, self._outbox)
 
     async def close(self) -> None:
+        await self.query_store(FileBatchStore.commit)
         await self.query_store(FileBatchStore.close)
         self._executor.shutdown()
 
@@ -126,7 +127,7 @@ class BatchReplica:
             replicator.handle_tick(now)
             self._next_tick_time = now + _TICK_INTERVAL_S
         fresh_batches = self._take_fresh_batches(now)
-        self._needs_commit = self._store.has_uncommitted_changes
+        self._needs_commit = self._store.is_commit_due(now)
         held, fresh = self._store.sequences, tuple(sorted(self._deadlines))
         expiry_time, partial_expiry_time = (
             # Without the rounding, each advertisement would send the state to every worker.

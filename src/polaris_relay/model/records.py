@@ -20,6 +20,7 @@ class _ZstandardContexts(threading.local):
     """Creating a context takes longer than a small frame does, and a context is not thread-safe."""
 
     def __init__(self) -> None:
+        self.compressor = zstandard.ZstdCompressor(level=1)
         self.decompressor = zstandard.ZstdDecompressor()
 
 
@@ -36,7 +37,7 @@ def _create_header(body: bytes) -> bytes:
 
 
 def encode_record(value: object) -> bytes:
-    body = zstandard.compress(msgspec.msgpack.encode(value), 1)
+    body = _contexts.compressor.compress(msgspec.msgpack.encode(value))
     return _create_header(body) + body
 
 

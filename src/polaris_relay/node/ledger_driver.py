@@ -106,6 +106,7 @@ class LedgerDriver:
         await asyncio.to_thread(self._thread.join)
         self._catalog.close()
         self._registers.close()
+        self._batches.commit()
         self._batches.close()
 
     def post_event(self, event: Event) -> None:
@@ -194,7 +195,8 @@ class LedgerDriver:
         if messages:
             self._loop.call_soon_threadsafe(self._send, messages)
         # No message waits for this sync: a committed batch is already durable at two voters.
-        self._batches.commit()
+        if self._batches.is_commit_due(time.monotonic()):
+            self._batches.commit()
 
     def _evaluate_conditions(self) -> None:
         start_time = time.monotonic()

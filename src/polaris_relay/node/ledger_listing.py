@@ -17,6 +17,7 @@ from aiohttp import web
 
 from polaris_relay.ledger import status
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.summaries import CustodySnapshot
 from polaris_relay.model.api import ObjectSummary
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKind
@@ -37,6 +38,11 @@ _UPLOAD_GAP_S = 0.5
 def _is_between_images(core: LedgerCore) -> bool:
     is_uploading = time.monotonic() - core.context.timeline.latest_arrival_time < _UPLOAD_GAP_S
     return not (is_uploading or core.images.fresh_manifests)
+
+
+def _take_snapshot(core: LedgerCore) -> CustodySnapshot:
+    core.batches.commit()  # The query process reads only what is committed.
+    return core.milestones.take_snapshot()
 
 
 class LedgerLister:
@@ -91,7 +97,7 @@ class LedgerLister:
     ) -> tuple[object, ...]:
         snapshot, summaries = await self._driver.call_core(
             lambda core, now: (
-                core.milestones.take_snapshot(),
+                _take_snapshot(core),
                 status.list_stalled_objects(core, kind, since, until),
             )
         )

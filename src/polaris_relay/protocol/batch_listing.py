@@ -21,11 +21,13 @@ def get_batch_inputs(manifest: BatchManifest) -> BatchInputs:
 def create_listed_header(
     batch: CommittedBatch, commit_time: float | None, delivery: Delivery | None = None
 ) -> BatchHeader:
-    header = BatchHeader.from_batch(batch)
     manifest, content = batch.manifest, batch.decode_batch()
     dated = (result for result in content.results if result.time_source is not TimeSource.READOUT)
-    summary = replace(
-        header.summary,
+    summary = BatchSummary(
+        batch.digest,
+        content.alert_count,
+        batch.processing_site,
+        batch.publication_time,
         commit_time=commit_time,
         outcome=summarize_outcome(manifest, content),
         failover_reason=batch.failover_reason,
@@ -34,7 +36,7 @@ def create_listed_header(
         inputs=get_batch_inputs(manifest),
         delivery=delivery,
     )
-    return replace(header, summary=summary)
+    return BatchHeader(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
 
 
 def replace_delivery(header: BatchHeader, delivery: Delivery) -> BatchHeader:

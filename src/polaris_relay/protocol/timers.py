@@ -53,3 +53,17 @@ class Timers(Generic[T]):
                 del self._due_times[item]
                 items.append(item)
         return items
+
+
+class RateLimit:
+    """Admits `burst_count` events at once, and then one in each period of `interval_s`."""
+
+    def __init__(self, interval_s: float, burst_count: int) -> None:
+        self._interval_s = interval_s
+        self._burst_s = (burst_count - 1) * interval_s
+        self._refill_time = -math.inf
+
+    def admit_event(self, now: float) -> bool:
+        if is_admitted := now >= self._refill_time - self._burst_s:
+            self._refill_time = get_next_period_time(max(self._refill_time, now), self._interval_s)
+        return is_admitted

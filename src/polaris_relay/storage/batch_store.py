@@ -1,8 +1,8 @@
-"""Committed batches: one checksummed file for each, and an SQLite index that is rebuilt from the files.
+"""Committed batches: checksummed files (see `batch_files`), and an SQLite index that is rebuilt from them.
 
 Invariants:
-- A file is durable before its index row is.
-- Quarantine removes the file and keeps the row, so the image stays decided and replication fetches it again.
+- The bytes of a batch are durable before its index row is.
+- Quarantine removes the bytes and keeps the row, so the image stays decided and replication fetches it again.
 - A catch-up may copy decisions ahead of their batches. Each has a separate row until its batch is here.
 - Commit and delivery times are in the index only, because they differ between nodes and the files must not.
 - A failed write is not an error. The batch is served from memory until a later `commit` stores it.
@@ -14,9 +14,11 @@ import functools
 import logging
 import math
 from collections import Counter
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Protocol
 
+import msgspec
 from msgspec.structs import astuple, replace
 
 from polaris_relay.model.api import BatchSummary
@@ -29,14 +31,30 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.model.supplements import format_supplement_id, is_supplement_id
 from polaris_relay.protocol.batch_listing import create_listed_header, remove_listing_fields, replace_delivery
 from polaris_relay.protocol.publication_messages import BatchHeader
-from polaris_relay.runtime.durable import drop_cached_pages, quarantine_file, write_atomically
+from polaris_relay.protocol.timers import RateLimit
+from polaris_relay.runtime.durable import quarantine_file, write_atomically
 from polaris_relay.runtime.host import get_boot_id
+from polaris_relay.storage.batch_files import (
+    BatchFileReader,
+    SegmentLocation,
+    SegmentWriter,
+    get_batch_path,
+    list_segment_numbers,
+    read_batch_file,
+    scan_segment,
+)
 from polaris_relay.storage.database import Database
 
 logger = logging.getLogger(__name__)
 
 MAX_UNWRITTEN_BYTES = 256 * 1024**2
-_FILES_PER_DIRECTORY = 1000
+_MAX_SEGMENT_BATCH_BYTES = 64 * 1024
+_MIN_SEGMENT_BATCH_COUNT = 4
+"""A commit with fewer small batches gives each its own file, which is easier to inspect and to restore."""
+_COMMIT_INTERVAL_S, _COMMIT_BURST_COUNT = 0.25, 32
+_MAX_APPENDED_BATCHES = 128
+_MAX_DEFERRED_BYTES = 1024**2
+_MAX_CACHED_ENTRIES = 4096
 _MAX_CACHED_OUTCOMES = 1024
 INDEX_FILE_NAME = "batches.sqlite"
 _RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
@@ -57,6 +75,10 @@ CREATE TABLE IF NOT EXISTS decisions (
 ) WITHOUT ROWID
 """
 """The first `put_decisions` creates this table. Row 1 of `sequence_sets` lists its keys."""
+_UPDATE_HEADER = """
+INSERT INTO batches VALUES (?, ?, ?, ?, ?) ON CONFLICT (epoch, counter) DO UPDATE SET header = excluded.header
+"""
+"""Leaves the secondary indexes alone. It may replace the pending insertion of a failed commit."""
 
 
 _Readout = tuple[str, float]
@@ -67,6 +89,27 @@ class _IndexRecord(BatchHeader, frozen=True):
     """The stored form of a header. It also decodes as a BatchHeader."""
 
     readout: _Readout | None = None
+    location: SegmentLocation | None = None
+
+
+class _Entry(msgspec.Struct, gc=False):
+    """An index row in memory."""
+
+    listed_header: BatchHeader
+    header: BatchHeader
+    """Without the listing fields."""
+    readout: _Readout | None = None
+    location: SegmentLocation | None = None
+    """None if the batch has its own file."""
+
+    @classmethod
+    def from_header(
+        cls, header: BatchHeader, readout: _Readout | None = None, location: SegmentLocation | None = None
+    ) -> "_Entry":
+        return cls(header, remove_listing_fields(header), readout, location)
+
+    def encode_row(self) -> bytes:
+        return encode_record((*astuple(self.listed_header), self.readout, self.location))
 
 
 class BatchStore(Protocol):
@@ -109,7 +152,10 @@ class BatchStore(Protocol):
         """Return the batch, or None if it is absent or has just been quarantined."""
 
     def verify_batch(self, sequence: SequenceNumber) -> bool:
-        """Read the batch from the device, and quarantine it if it is corrupt."""
+        return bool(self.verify_batches([sequence]))
+
+    def verify_batches(self, sequences: Iterable[SequenceNumber]) -> list[SequenceNumber]:
+        """Read the batches from the device, quarantine the corrupt ones, and return the intact ones."""
 
     def get_listed_header(self, sequence: SequenceNumber) -> BatchHeader | None: ...
 
@@ -141,21 +187,6 @@ class BatchStore(Protocol):
     def commit(self) -> None: ...
 
 
-def get_batch_path(directory: Path, sequence: SequenceNumber) -> Path:
-    group = f"{sequence.epoch:016x}-{sequence.counter // _FILES_PER_DIRECTORY}"
-    return directory / "batches" / group / f"{sequence}.batch"
-
-
-def read_batch_file(path: Path, *, from_device: bool = False) -> CommittedBatch:
-    with path.open("rb") as stream:
-        if from_device:
-            drop_cached_pages(stream.fileno())
-        batch = decode_record(stream.read(), CommittedBatch)
-    if str(batch.manifest.sequence) != path.stem:
-        raise CorruptDataError(f"misnamed batch file: path={path} sequence={batch.manifest.sequence}")
-    return batch
-
-
 @functools.lru_cache(_MAX_CACHED_OUTCOMES)
 def _read_outcome(path: Path) -> BatchOutcome:
     batch = read_batch_file(path)
@@ -168,10 +199,17 @@ class FileBatchStore(BatchStore):
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self._database = Database(directory / INDEX_FILE_NAME, _SCHEMA, _SCHEMA_VERSION)
-        self._unwritten: dict[SequenceNumber, tuple[BatchHeader, CommittedBatch]] = {}
+        self._segments = SegmentWriter(directory)
+        self._unwritten: dict[SequenceNumber, tuple[_Entry, CommittedBatch]] = {}
+        self._unwritten_bytes = 0
+        self._changed_entries: dict[SequenceNumber, _Entry] = {}
+        """Those whose rows have an older delivery record."""
+        self._entries_by_sequence: dict[SequenceNumber, _Entry] = {}
+        self._entries_by_id: dict[str, _Entry | None] = {}
+        """Caches, which include all unwritten and changed entries. None is an image without a row."""
         self._written = self._indexed = self._copied = EMPTY_SEQUENCES
-        self._unwritten_readouts: dict[SequenceNumber, _Readout] = {}
         self._is_dirty = False
+        self._commit_limit = RateLimit(_COMMIT_INTERVAL_S, _COMMIT_BURST_COUNT)
         self.counters: Counter[str] = Counter()
         self.is_writable = True
         self._load_index()
@@ -188,21 +226,23 @@ class FileBatchStore(BatchStore):
     ) -> None:
         sequence = batch.manifest.sequence
         if sequence not in self.sequences:
-            self._unwritten[sequence] = create_listed_header(batch, commit_time, delivery), batch
+            readout = None if readout_monotonic is None else (get_boot_id(), readout_monotonic)
+            entry = _Entry.from_header(create_listed_header(batch, commit_time, delivery), readout)
+            self._changed_entries.pop(sequence, None)
+            self._cache_entry(entry)
+            self._unwritten[sequence] = entry, batch
+            self._unwritten_bytes += len(batch.data)
             self.sequences = self.sequences.with_number(sequence)
-            if readout_monotonic is not None:
-                self._unwritten_readouts[sequence] = get_boot_id(), readout_monotonic
 
     def put_delivery(self, sequence: SequenceNumber, delivery: Delivery) -> None:
-        if sequence in self._unwritten:
-            header, batch = self._unwritten[sequence]
-            self._unwritten[sequence] = replace_delivery(header, delivery), batch
-        elif stored := self.get_listed_header(sequence):
-            self._insert_header(replace_delivery(stored, delivery), self._get_readout(sequence))
-            self._is_dirty = True
+        if entry := self._get_entry(sequence):
+            entry.listed_header = replace_delivery(entry.listed_header, delivery)
+            if sequence not in self._unwritten:
+                self._cache_entry(entry)
+                self._changed_entries[sequence] = entry
 
     def get_readout_monotonic(self, sequence: SequenceNumber) -> float | None:
-        readout = self._unwritten_readouts.get(sequence) or self._get_readout(sequence)
+        readout = entry.readout if (entry := self._get_entry(sequence)) else None
         return readout[1] if readout and readout[0] == get_boot_id() else None
 
     def put_decisions(self, headers: list[BatchHeader]) -> None:
@@ -212,15 +252,18 @@ class FileBatchStore(BatchStore):
             row = header.sequence.epoch, header.sequence.counter, header.image_id, encode_record(header)
             self._database.write("INSERT OR REPLACE INTO decisions VALUES (?, ?, ?, ?)", row)
         self._set_copied(self._copied | SequenceSet.from_numbers(header.sequence for header in headers))
+        self._is_dirty = True
 
     def get_decision(self, sequence: SequenceNumber) -> BatchHeader | None:
         table = "decisions" if sequence in self._copied else "batches"
-        headers = self._read_headers(table, "epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
-        return remove_listing_fields(headers[0]) if headers else None
+        entries = self._read_entries(table, "epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
+        return entries[0].header if entries else None
 
     def find_decision(self, image_id: str) -> BatchHeader | None:
-        headers = self._read_headers("decisions", "image_id = ?", image_id) if self.copied_decisions else []
-        return headers[0] if headers else self.find_header(image_id)
+        if entry := self._find_entry(image_id):
+            return entry.header
+        entries = self._read_entries("decisions", "image_id = ?", image_id) if self.copied_decisions else []
+        return entries[0].header if entries else None
 
     def list_decided_ids(self, after_id: str, limit: int) -> list[str]:
         tables = ("batches", "decisions") if self._copied else ("batches",)
@@ -229,31 +272,43 @@ class FileBatchStore(BatchStore):
         return [image_id for (image_id,) in rows]
 
     def get_batch(self, sequence: SequenceNumber) -> CommittedBatch | None:
-        return self._load_batch(sequence, from_device=False)
+        with BatchFileReader(self._directory) as reader:
+            return self._load_batch(sequence, reader)
 
-    def verify_batch(self, sequence: SequenceNumber) -> bool:
-        return self._load_batch(sequence, from_device=True) is not None
+    def verify_batches(self, sequences: Iterable[SequenceNumber]) -> list[SequenceNumber]:
+        with BatchFileReader(self._directory, from_device=True) as reader:
+            return [sequence for sequence in sequences if self._load_batch(sequence, reader)]
 
     def get_listed_header(self, sequence: SequenceNumber) -> BatchHeader | None:
-        if sequence in self._unwritten:
-            return self._unwritten[sequence][0]
-        headers = self._select_headers("epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
-        return headers[0] if headers else None
+        return self._add_file_names(entry.listed_header) if (entry := self._get_entry(sequence)) else None
 
     def find_listed_header(self, image_id: str) -> BatchHeader | None:
-        unwritten = [header for header, _ in self._unwritten.values() if header.image_id == image_id]
-        return next(iter(unwritten or self._select_headers("image_id = ?", image_id)), None)
+        return self._add_file_names(entry.listed_header) if (entry := self._find_entry(image_id)) else None
+
+    def find_header(self, image_id: str) -> BatchHeader | None:
+        return entry.header if (entry := self._find_entry(image_id)) else None
+
+    def get_location(self, sequence: SequenceNumber) -> SegmentLocation | None:
+        """Return None unless the batch was written to a segment."""
+        return entry.location if (entry := self._get_entry(sequence)) else None
 
     def list_headers(self, since: float | None, until: float | None, limit: int) -> list[BatchHeader]:
         start, stop = since or 0, math.inf if until is None else until
         clause = "readout_time >= ? AND readout_time < ? ORDER BY readout_time DESC LIMIT ?"
-        headers = [header for header, _ in self._unwritten.values() if start <= header.readout_time < stop]
-        headers += self._select_headers(clause, start, stop, limit)
-        return sorted(dict.fromkeys(headers), key=lambda header: -header.readout_time)[:limit]
+        entries = [
+            entry for entry, _ in self._unwritten.values() if start <= entry.header.readout_time < stop
+        ]
+        for entry in self._read_entries("batches", clause, start, stop, limit):
+            if entry.header.sequence not in self._unwritten:
+                entries.append(self._changed_entries.get(entry.header.sequence, entry))
+        entries.sort(key=lambda entry: -entry.header.readout_time)
+        return [self._add_file_names(entry.listed_header) for entry in entries[:limit]]
 
-    @property
-    def has_uncommitted_changes(self) -> bool:
-        return bool(self._unwritten) or self._is_dirty or not self.is_writable
+    def is_commit_due(self, now: float) -> bool:
+        """Return whether to call `commit` now. A busy store defers it, so that small batches share syncs."""
+        has_changes = self._unwritten or self._changed_entries or self._is_dirty or not self.is_writable
+        is_large = self.is_writable and self._unwritten_bytes >= _MAX_DEFERRED_BYTES
+        return bool(has_changes) and (is_large or self._commit_limit.admit_event(now))
 
     def commit(self) -> None:
         """Store the new batches durably, as far as the disk allows."""
@@ -271,22 +326,48 @@ class FileBatchStore(BatchStore):
     def close(self) -> None:
         self._database.close()
 
-    def _select_headers(self, clause: str, *parameters: object) -> list[BatchHeader]:
-        return list(map(self._add_file_names, self._read_headers("batches", clause, *parameters)))
+    def _get_entry(self, sequence: SequenceNumber) -> _Entry | None:
+        entry = self._entries_by_sequence.get(sequence)
+        if entry is None and sequence in self._indexed and (entry := self._read_entry(sequence)):
+            self._cache_entry(entry)
+        return entry
 
-    def _read_headers(self, table: str, clause: str, *parameters: object) -> list[BatchHeader]:
+    def _find_entry(self, image_id: str) -> _Entry | None:
+        if image_id in self._entries_by_id:
+            return self._entries_by_id[image_id]
+        for entry in self._read_entries("batches", "image_id = ?", image_id):
+            self._cache_entry(entry)
+            return entry
+        self._limit_caches()
+        self._entries_by_id[image_id] = None
+        return None
+
+    def _cache_entry(self, entry: _Entry) -> None:
+        self._limit_caches()
+        self._entries_by_sequence[entry.header.sequence] = self._entries_by_id[entry.header.image_id] = entry
+
+    def _limit_caches(self) -> None:
+        if len(self._entries_by_id) >= _MAX_CACHED_ENTRIES + len(self._unwritten) + len(
+            self._changed_entries
+        ):
+            kept = self._changed_entries | {key: entry for key, (entry, _) in self._unwritten.items()}
+            self._entries_by_sequence = kept
+            self._entries_by_id = {entry.header.image_id: entry for entry in kept.values()}
+
+    def _read_entry(self, sequence: SequenceNumber) -> _Entry | None:
+        entries = self._read_entries("batches", "epoch = ? AND counter = ?", sequence.epoch, sequence.counter)
+        return entries[0] if entries else None
+
+    def _read_entries(self, table: str, clause: str, *parameters: object) -> list[_Entry]:
         rows = self._database.query(f"SELECT CAST(header AS BLOB) FROM {table} WHERE {clause}", parameters)
         try:
-            return [decode_record(record, BatchHeader) for (record,) in rows]
+            records = [astuple(decode_record(record, _IndexRecord)) for (record,) in rows]
         except CorruptDataError as error:
             raise self._database.discard(str(error)) from error
-
-    def _get_readout(self, sequence: SequenceNumber) -> _Readout | None:
-        statement = "SELECT CAST(header AS BLOB) FROM batches WHERE epoch = ? AND counter = ?"
-        for (record,) in self._database.query(statement, (sequence.epoch, sequence.counter)):
-            with contextlib.suppress(CorruptDataError):  # A read of the header reports it.
-                return decode_record(record, _IndexRecord).readout
-        return None
+        return [
+            _Entry.from_header(BatchHeader(*fields), readout, location)
+            for *fields, readout, location in records
+        ]
 
     def _set_copied(self, copied: SequenceSet) -> None:
         self._copied, record = copied, encode_record(copied)
@@ -306,10 +387,7 @@ class FileBatchStore(BatchStore):
         return header
 
     def _has_supplement(self, image_id: str) -> bool:
-        supplement_id = format_supplement_id(image_id, 1)
-        return any(header.image_id == supplement_id for header, _ in self._unwritten.values()) or bool(
-            self._database.query("SELECT 1 FROM batches WHERE image_id = ?", (supplement_id,))
-        )
+        return self._find_entry(format_supplement_id(image_id, 1)) is not None
 
     def _load_index(self) -> None:
         records = dict(self._database.query("SELECT id, record FROM sequence_sets"))
@@ -325,36 +403,68 @@ class FileBatchStore(BatchStore):
         self._is_dirty = True
         self._database.write("DELETE FROM batches")
         for group_directory in self._directory.glob("batches/*"):
-            sequences = []
+            entries = []
             for path in group_directory.glob("*.batch"):
                 try:
-                    header = create_listed_header(read_batch_file(path), None)
+                    entries.append(_Entry.from_header(create_listed_header(read_batch_file(path), None)))
                 except (OSError, CorruptDataError) as error:
                     self._quarantine_file(path, error)
-                else:
-                    self._insert_header(header)
-                    sequences.append(header.sequence)
-            self._written = self._indexed = self._written | SequenceSet.from_numbers(sequences)
+            self._index_entries(entries)
             self._database.commit()
+        for number in list_segment_numbers(self._directory):
+            try:
+                entries = [
+                    _Entry.from_header(create_listed_header(batch, None), None, location)
+                    for batch, location in scan_segment(self._directory, number)
+                ]
+            except OSError as error:
+                logger.error("skipping an unreadable batch segment: %s", error)
+            else:
+                self._index_entries(entries)
+                self._database.commit()
 
-    def _insert_header(self, header: BatchHeader, readout: _Readout | None = None) -> None:
-        key = header.sequence.epoch, header.sequence.counter
-        row = (*key, header.image_id, header.readout_time, encode_record((*astuple(header), readout)))
-        self._database.write("INSERT OR REPLACE INTO batches VALUES (?, ?, ?, ?, ?)", row, key=key)
-        if header.sequence in self._copied:
-            self._database.write("DELETE FROM decisions WHERE epoch = ? AND counter = ?", key)
-            self._set_copied(self._copied.without_number(header.sequence))
+    def _index_entries(self, entries: list[_Entry]) -> None:
+        """Add the rows of batches whose bytes are durable."""
+        for entry in entries:
+            header = entry.header
+            key = header.sequence.epoch, header.sequence.counter
+            row = (*key, header.image_id, header.readout_time, entry.encode_row())
+            self._database.write("INSERT OR REPLACE INTO batches VALUES (?, ?, ?, ?, ?)", row, key=key)
+            if unwritten := self._unwritten.pop(header.sequence, None):
+                self._unwritten_bytes -= len(unwritten[1].data)
+        sequences = SequenceSet.from_numbers(entry.header.sequence for entry in entries)
+        self._written, self._indexed, self._is_dirty = (
+            self._written | sequences,
+            self._indexed | sequences,
+            True,
+        )
+        if copied := sequences & self._copied:
+            for sequence in copied:
+                self._database.write(
+                    "DELETE FROM decisions WHERE epoch = ? AND counter = ?", astuple(sequence)
+                )
+            self._set_copied(self._copied - copied)
 
     def _write_files(self) -> None:
-        for sequence, (header, batch) in list(self._unwritten.items()):
+        small = [item for item in self._unwritten.values() if len(item[1].data) <= _MAX_SEGMENT_BATCH_BYTES]
+        if len(small) >= _MIN_SEGMENT_BATCH_COUNT:
+            # A full disk fails the first append, so its retries do not encode every batch in memory.
+            for start in range(0, len(small), _MAX_APPENDED_BATCHES):
+                entries, batches = zip(*small[start : start + _MAX_APPENDED_BATCHES], strict=True)
+                locations = self._segments.append_records(list(map(encode_record, batches)))
+                for entry, location in zip(entries, locations, strict=True):
+                    entry.location = location
+                self._index_entries(list(entries))
+        for sequence, (entry, batch) in list(self._unwritten.items()):
             write_atomically(get_batch_path(self._directory, sequence), encode_record(batch))
-            self._insert_header(header, self._unwritten_readouts.pop(sequence, None))
-            self._written = self._written.with_number(sequence)
-            self._indexed = self._indexed.with_number(sequence)
-            self._is_dirty = True
-            del self._unwritten[sequence]
+            self._index_entries([entry])
 
     def _commit_index(self) -> None:
+        changed, self._changed_entries = self._changed_entries, {}
+        for sequence, entry in changed.items():
+            key = sequence.epoch, sequence.counter
+            row = (*key, entry.header.image_id, entry.header.readout_time, entry.encode_row())
+            self._database.write(_UPDATE_HEADER, row, key=key)
         if self._is_dirty:
             record = encode_record((self._written, self._indexed))
             self._database.write("INSERT OR REPLACE INTO sequence_sets VALUES (0, ?)", (record,), key="sets")
@@ -364,27 +474,32 @@ class FileBatchStore(BatchStore):
 
     def _limit_unwritten(self) -> None:
         """Drop the oldest batches above MAX_UNWRITTEN_BYTES. Replication fetches them when space returns."""
-        while sum(len(batch.data) for _, batch in self._unwritten.values()) > MAX_UNWRITTEN_BYTES:
-            sequence = next(iter(self._unwritten))
-            del self._unwritten[sequence]
-            self._unwritten_readouts.pop(sequence, None)
+        while self._unwritten_bytes > MAX_UNWRITTEN_BYTES:
+            entry, batch = self._unwritten.pop(sequence := next(iter(self._unwritten)))
+            self._unwritten_bytes -= len(batch.data)
+            del self._entries_by_sequence[sequence], self._entries_by_id[entry.header.image_id]
             self.sequences = self.sequences.without_number(sequence)
 
-    def _load_batch(self, sequence: SequenceNumber, *, from_device: bool) -> CommittedBatch | None:
+    def _load_batch(self, sequence: SequenceNumber, reader: BatchFileReader) -> CommittedBatch | None:
         if sequence in self._unwritten:
             return self._unwritten[sequence][1]
         if sequence not in self.sequences:
             return None
-        path = get_batch_path(self._directory, sequence)
+        location = self.get_location(sequence)
         try:
-            return read_batch_file(path, from_device=from_device)
+            return reader.read_batch(sequence, location)
         except (OSError, CorruptDataError) as error:
-            if getattr(error, "errno", None) not in _RESOURCE_ERRORS:
-                self._quarantine_file(path, error)
-                self.sequences = self.sequences.without_number(sequence)
-                self.durable = self.durable.without_number(sequence)
-                self._written = self._written.without_number(sequence)
-                self._is_dirty = True
+            if getattr(error, "errno", None) in _RESOURCE_ERRORS:
+                return None
+            if location is None:
+                self._quarantine_file(get_batch_path(self._directory, sequence), error)
+            else:
+                logger.error("quarantining batch: sequence=%s location=%s: %s", sequence, location, error)
+                self.counters["quarantined_batches"] += 1
+            self.sequences = self.sequences.without_number(sequence)
+            self.durable = self.durable.without_number(sequence)
+            self._written = self._written.without_number(sequence)
+            self._is_dirty = True
             return None
 
     def _quarantine_file(self, path: Path, error: Exception) -> None:

@@ -3,6 +3,7 @@
 A reader never repairs or quarantines anything. It reports every failure as a RetryableError.
 """
 
+import contextlib
 import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
@@ -12,7 +13,8 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.storage.batch_store import INDEX_FILE_NAME, FileBatchStore, get_batch_path, read_batch_file
+from polaris_relay.storage.batch_files import BatchFileReader, get_batch_path
+from polaris_relay.storage.batch_store import INDEX_FILE_NAME, FileBatchStore, _Entry
 from polaris_relay.storage.catalog import CATALOG_FILE_NAME, SqliteCatalog
 from polaris_relay.storage.database import Database
 
@@ -74,7 +76,13 @@ class BatchReader(FileBatchStore):
 
     def __init__(self, directory: Path) -> None:
         self._database = _ReadOnlyDatabase(directory / INDEX_FILE_NAME)
-        self._directory, self._unwritten = directory, {}
+        self._directory, self._unwritten, self._changed_entries = directory, {}, {}
+
+    def _get_entry(self, sequence: SequenceNumber) -> _Entry | None:
+        return self._read_entry(sequence)
+
+    def _find_entry(self, image_id: str) -> _Entry | None:
+        return next(iter(self._read_entries("batches", "image_id = ?", image_id)), None)
 
     def read_durable_sequences(self) -> SequenceSet:
         rows = self._database.query("SELECT record FROM sequence_sets WHERE id = 0")
@@ -83,7 +91,12 @@ class BatchReader(FileBatchStore):
 
 def read_batch(directory: Path, sequence: SequenceNumber) -> CommittedBatch:
     try:
-        return read_batch_file(get_batch_path(directory, sequence))
+        location = None
+        if not get_batch_path(directory, sequence).exists():
+            with contextlib.closing(BatchReader(directory)) as index:
+                location = index.get_location(sequence)
+        with BatchFileReader(directory) as reader:
+            return reader.read_batch(sequence, location)
     except (OSError, CorruptDataError) as error:
         raise RetryableError(
             f"batch {sequence} is unreadable at this node: {type(error).__name__}"

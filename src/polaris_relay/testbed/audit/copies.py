@@ -14,6 +14,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
 from polaris_relay.model.records import decode_record
+from polaris_relay.storage.batch_files import list_segment_numbers, scan_segment
 from polaris_relay.storage.files.layout import StoreLayout
 
 BATCH_PATTERN = "batches/*/*.batch"
@@ -180,10 +181,15 @@ class CopyInspector:
         """Return by image ID the batches that each living ledger of `site` has once, intact and identical."""
         stores = []
         for ledger in set(self._config.list_ledgers(site)) - self.dead_nodes:
-            paths = Path(self._config.nodes[ledger].data_directory).glob(BATCH_PATTERN)
+            directory = Path(self._config.nodes[ledger].data_directory)
             stores.append(store := defaultdict[str, list[CommittedBatch]](list))
-            for batch in filter(None, map(read_batch, paths)):
+            for batch in filter(None, map(read_batch, directory.glob(BATCH_PATTERN))):
                 store[batch.manifest.object_id].append(batch)
+            for number in list_segment_numbers(directory):
+                for batch, _ in scan_segment(directory, number):
+                    # A crash between an append and its index row leaves an equal copy.
+                    if batch not in store[batch.manifest.object_id]:
+                        store[batch.manifest.object_id].append(batch)
         return {
             image_id: batches[0]
             for image_id, batches in list(stores[0].items())

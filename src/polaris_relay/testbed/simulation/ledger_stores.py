@@ -256,8 +256,8 @@ class MemoryBatchStore(BatchStore):
             self.sequences = self.sequences.without_number(sequence)
         return batch
 
-    def verify_batch(self, sequence: SequenceNumber) -> bool:
-        return self.get_batch(sequence) is not None
+    def verify_batches(self, sequences: Iterable[SequenceNumber]) -> list[SequenceNumber]:
+        return list(filter(self.get_batch, sequences))
 
     def get_listed_header(self, sequence: SequenceNumber) -> BatchHeader | None:
         return self._headers.get(sequence)
