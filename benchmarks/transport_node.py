@@ -103,7 +103,10 @@ class BenchmarkNode:
             queue.appendleft(msgspec.structs.replace(chunk, start_block=stop_block))
         return msgspec.structs.replace(chunk, stop_block=stop_block)
 
-    async def read_chunk(self, chunk: Chunk) -> ChunkData:
+    async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData]:
+        return list(map(self._read_chunk, chunks))
+
+    def _read_chunk(self, chunk: Chunk) -> ChunkData:
         offset = get_content_offset(int(chunk.file.name)) + chunk.offset
         return ChunkData(
             bytes(BLOCK_DIGEST_BYTES * len(chunk.blocks)), memoryview(CONTENT)[offset : offset + chunk.size]
@@ -112,7 +115,13 @@ class BenchmarkNode:
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         self._queues[peer, chunk.urgency.priority].appendleft(chunk)
 
-    async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
+    async def receive_chunks(
+        self, peer: str, writes: list[tuple[Chunk, ChunkData]], sent_time: float
+    ) -> None:
+        for chunk, data in writes:
+            self._record_chunk(chunk, data)
+
+    def _record_chunk(self, chunk: Chunk, data: ChunkData) -> None:
         offset = get_content_offset(int(chunk.file.name)) + chunk.offset
         self._mismatch_count += not CONTENT.startswith(data.payload, offset)
         held = self._blocks.get(chunk.file, EMPTY_RANGES)

@@ -70,7 +70,7 @@ def create_driver(monkeypatch, core):
     """Return a base relay's driver, and its message handler."""
     monkeypatch.setattr(relay_driver, "Mesh", mesh_class := Mock())
     monkeypatch.setattr(relay_driver, "RelayCore", Mock(return_value=core))
-    config, store = plan_cluster(ClusterOptions()).config, Mock(write_chunk=AsyncMock())
+    config, store = plan_cluster(ClusterOptions()).config, Mock(write_chunks=AsyncMock(return_value=[Mock()]))
     store.serve_from_memory.return_value = contextlib.nullcontext(False)
     monkeypatch.setattr(relay_driver, "RevocationSet", Mock())
     driver = relay_driver.RelayDriver(config, "base-relay-0", store, Mock(), Mock())
@@ -86,7 +86,7 @@ async def test_violated_invariant_is_fatal_in_a_message_and_in_a_chunk(monkeypat
     with pytest.raises(InvariantError):
         send_message(Envelope("base-ledger", ProcessRequest([], 0.0), 0.0))
     with pytest.raises(InvariantError):
-        await driver.receive_chunk("summit-relay-0", chunk, ChunkData(b"", b""), 0.0)
+        await driver.receive_chunks("summit-relay-0", [(chunk, ChunkData(b"", b""))], 0.0)
     assert [(context["exception"], context[FATAL_CONTEXT_KEY]) for context in contexts] == [(error, True)] * 2
 
 

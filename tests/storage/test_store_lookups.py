@@ -21,5 +21,5 @@ async def test_path_lookup_precedes_queued_chunk_reads(open_store, started_calls
     assert all(
         await started_calls.gather_queued(*map(store.read_chunk, [chunk] * 20), store.get_path(sample.key))
     )
-    method_names = [name for name, _ in started_calls if name in ("read_chunk", "get_paths")]
+    method_names = [name for name, _ in started_calls if name in ("read_chunks", "get_paths")]
     assert method_names.index("get_paths") == THREAD_COUNTS[PoolName.URGENT_READ]

@@ -103,4 +103,4 @@ async def test_lookup_does_not_wait_for_queued_confirmations(open_store, started
     confirmations = [store.confirm_share(manifest, False, {}) for _ in range(FILE_COUNT)]
     await started_calls.gather_queued(*confirmations, store.get_custody([samples[0].key], order=1.0))
     names = [name for name, arguments in started_calls if arguments]
-    assert names.index("get_custody") == THREAD_COUNTS[PoolName.CONFIRMATION]
+    assert names[:2] == ["confirm_shares", "get_custody"]

@@ -56,14 +56,16 @@ class MemoryChunkHandler:
         queue = self.queues.get((peer, priority))
         return queue.popleft() if queue else None
 
-    async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
-        return ChunkData(b"", create_payload(chunk))
+    async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
+        return [ChunkData(b"", create_payload(chunk)) for chunk in chunks]
 
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         self.lost.append(chunk)
 
-    async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
-        self.received[chunk] = bytes(data.payload)
+    async def receive_chunks(
+        self, peer: str, writes: list[tuple[Chunk, ChunkData]], sent_time: float
+    ) -> None:
+        self.received |= {chunk: bytes(data.payload) for chunk, data in writes}
 
 
 class MeshNode:

@@ -18,7 +18,7 @@ async def test_unfinished_bytes_stop_bulk_before_fresh_and_are_bounded() -> None
         chunk = create_chunk(0, urgency, block_count=64)
         data = ChunkData(b"", bytes(chunk.size))
         accepted_bytes.append(
-            chunk.size * sum(receiver.accept_chunk("peer", chunk, data, 0.0) for _ in range(500))
+            chunk.size * sum(receiver.accept_chunks("peer", [(chunk, data)], 0.0) for _ in range(500))
         )
     assert all(accepted_bytes) and sum(accepted_bytes) == FRESH_LIMIT_BYTES + OVERSHOOT_BYTES
     await wait_until(lambda: not tasks)
@@ -28,4 +28,4 @@ async def test_unfinished_bytes_stop_bulk_before_fresh_and_are_bounded() -> None
 def test_payload_of_the_wrong_size_is_a_protocol_error() -> None:
     receiver = ChunkReceiver(MemoryChunkHandler(), TaskSet(), lambda: None)
     with pytest.raises(ProtocolError, match="expected=65536 actual=3"):
-        receiver.accept_chunk("peer", create_chunk(0), ChunkData(b"", b"abc"), 0.0)
+        receiver.accept_chunks("peer", [(create_chunk(0), ChunkData(b"", b"abc"))], 0.0)

@@ -79,7 +79,7 @@ async def test_small_files_share_frames_and_arrive_whole(cluster: MeshCluster) -
     samples = [SampleFile(f"{index}.bin", size=index * 10) for index in range(200)]
     contents = dict(sample.create_chunk() for sample in samples)
     del contents[unreadable := next(iter(contents))]
-    sender.handler.read_chunk = AsyncMock(side_effect=contents.get)
+    sender.handler.read_chunks = AsyncMock(side_effect=lambda chunks: list(map(contents.get, chunks)))
     sender.mesh._scheduler._start_read = start_read = Mock(wraps=sender.mesh._scheduler._start_read)
     sender.handler.add_chunks("main-relay-0", [unreadable, *contents])
     sender.mesh.notify_chunks("main-relay-0")
@@ -149,11 +149,11 @@ async def test_pool_shrinks_after_a_transfer_without_a_channel_failure(
     def count_streams() -> set[int]:
         return {len(channel.data_streams) + len(channel.retirement.streams) for channel in channels}
 
-    async def read_after_growth(chunk: Chunk) -> ChunkData:
+    async def read_after_growth(chunks: list[Chunk]) -> list[ChunkData]:
         await wait_until(lambda: min(count_streams()) > 1)
-        return ChunkData(b"", create_payload(chunk))
+        return [ChunkData(b"", create_payload(chunk)) for chunk in chunks]
 
-    monkeypatch.setattr(acceptor.handler, "read_chunk", read_after_growth)
+    monkeypatch.setattr(acceptor.handler, "read_chunks", read_after_growth)
     acceptor.handler.add_chunks("base-relay-0", [create_chunk(index) for index in range(8)])
     await wait_until(lambda: len(dialer.handler.received) == 8)
     await wait_until(lambda: count_streams() == {1})

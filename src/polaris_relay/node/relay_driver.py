@@ -47,6 +47,7 @@ from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.scheduler_statistics import read_cpu_wait_s
 from polaris_relay.runtime.tasks import exit_on_error
 from polaris_relay.storage.file_store import FileStore
+from polaris_relay.storage.files.partial_file import ChunkWrite
 from polaris_relay.transport.mesh import Mesh
 
 if TYPE_CHECKING:
@@ -147,29 +148,30 @@ class RelayDriver:
     def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
         return self._core.take_chunk(peer, max_bytes, priority, time.monotonic())
 
-    async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
-        data = await self._store.read_chunk(chunk)
-        if data is None:
-            exit_on_error(self._core.handle_chunk_unreadable)(chunk)
-        return data
+    async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
+        contents = await self._store.read_chunks(chunks)
+        for chunk, data in zip(chunks, contents, strict=True):
+            if data is None:
+                exit_on_error(self._core.handle_chunk_unreadable)(chunk)
+        return contents
 
     @exit_on_error
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         self._core.handle_chunk_lost(peer, chunk)
         self._has_output.set()
 
-    async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
-        if self._pool and chunk.start_block == 0 and chunk.file.object_key.kind is ObjectKind.IMAGE:
-            self._pool.prepare_worker(chunk.file.size)
-        if chunk.forwarding is not None:
-            self._store.set_forwarding(exit_on_error(self._core.is_forwarded)(chunk))
-        with self._store.serve_from_memory(chunk, data) as is_served:
+    async def receive_chunks(self, peer: str, writes: list[ChunkWrite], sent_time: float) -> None:
+        """Only the first chunk of a frame can have more than one block."""
+        chunks, (first, data) = [chunk for chunk, _ in writes], writes[0]
+        if self._pool and first.start_block == 0 and first.file.object_key.kind is ObjectKind.IMAGE:
+            self._pool.prepare_worker(first.file.size)
+        self._store.set_forwarding(self._core.is_forwarding)
+        with self._store.serve_from_memory(first, data) as is_served:
             if is_served:
-                self._forward_file(peer, chunk, sent_time)
-            custody = await self._store.write_chunk(chunk, data, is_copy=peer in self._site_relays)
-        self._handle_chunk_stored(
-            peer, replace(chunk, forwarding=None) if is_served else chunk, custody, sent_time
-        )
+                self._forward_file(peer, first, sent_time)
+                chunks[0] = replace(first, forwarding=None)
+            custodies = await self._store.write_chunks(writes, is_copy=peer in self._site_relays)
+        self._handle_chunks_stored(peer, chunks, custodies, sent_time)
 
     @exit_on_error
     def _forward_file(self, peer: str, chunk: Chunk, sent_time: float) -> None:
@@ -178,9 +180,13 @@ class RelayDriver:
         self._has_output.set()
 
     @exit_on_error
-    def _handle_chunk_stored(self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float) -> None:
-        self._core.handle_chunk_stored(peer, chunk, custody, sent_time, time.monotonic())
-        self._pause_object_store(chunk.urgency)
+    def _handle_chunks_stored(
+        self, peer: str, chunks: list[Chunk], custodies: list[FileCustody], sent_time: float
+    ) -> None:
+        now = time.monotonic()
+        for chunk, custody in zip(chunks, custodies, strict=True):
+            self._core.handle_chunk_stored(peer, chunk, custody, sent_time, now)
+        self._pause_object_store(chunks[0].urgency)
         self._has_output.set()
 
     def _pause_object_store(self, urgency: Urgency) -> None:

@@ -16,6 +16,8 @@ Buffer = bytes | bytearray | memoryview
 
 def compute_block_digests(payload: Buffer) -> bytes:
     """Return the concatenated digests of the blocks of `payload`. An empty payload is one empty block."""
+    if len(payload) <= BLOCK_BYTES:
+        return xxh3_128_digest(payload)
     return b"".join(map(xxh3_128_digest, _split_blocks(payload)))
 
 

@@ -35,7 +35,7 @@ def sync_file(descriptor: int) -> None:
     getattr(os, "fdatasync", os.fsync)(descriptor)
 
 
-def sync_directory(directory: Path) -> None:
+def sync_directory(directory: Path | str) -> None:
     with open_descriptor(directory) as descriptor:
         os.fsync(descriptor)
 

@@ -20,7 +20,7 @@ BYTES_PER_WORKER = 64 * 1024**2
 TRANSFER_HEADROOM_BYTES = 128 * 1024**2
 
 
-class MemoryUse(enum.Enum):
+class MemoryUse(enum.IntEnum):
     """Every use but TRANSFER is optional: without memory, the relay reads the file or refuses the chunk."""
 
     TRANSFER = enum.auto()

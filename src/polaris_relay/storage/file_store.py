@@ -6,11 +6,12 @@ A cancelled call may still take effect. Calls that wait for a thread start in as
 import asyncio
 import contextlib
 import fcntl
+import itertools
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import TypeVar
 
 from blake3 import blake3
 
@@ -26,11 +27,12 @@ from polaris_relay.protocol.scheduling import ReadoutTracker
 from polaris_relay.runtime.durable import create_directory, open_descriptor
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files import shares
-from polaris_relay.storage.files.chunk_cache import count_blocks, join_parts, slice_blocks
-from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.chunk_cache import join_parts, slice_blocks
+from polaris_relay.storage.files.chunk_store import ChunkStore, UnwrittenFile
 from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
 from polaris_relay.storage.files.maintenance import Maintenance
 from polaris_relay.storage.files.memory_copies import MemoryCopy
+from polaris_relay.storage.files.partial_file import ChunkWrite
 from polaris_relay.storage.files.staging import StagedFile, WholeFile, WholeFileWriter
 from polaris_relay.storage.reserve import SpaceReserve
 from polaris_relay.storage.thread_pools import PoolName, ThreadPools
@@ -39,17 +41,26 @@ MAINTENANCE_INTERVAL_S = 1.0
 _RESERVE_BYTES = 4 * 1024**2
 _THREADS_PER_FILE = 2
 """One writes while the other syncs or hashes. More would wait for the inode, and starve other files."""
-_SMALL_FILE_THREADS = 3
+_SMALL_FILE_THREADS = 2
 """More threads would spend their time passing the interpreter lock at each system call."""
 _MAX_BATCHED_ENTRIES = 16
 """The confirmations of manifests up to this size share a call and a commit."""
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
+T = TypeVar("T")
 
-class _UnwrittenFile(NamedTuple):
-    data: ChunkData
-    has_write_ended: asyncio.Event
+
+def _get_batch_key(write: ChunkWrite) -> tuple[Urgency, FileKey | None]:
+    """The file is None for the small whole files, which are written together."""
+    chunk, size = write[0], len(write[1].payload)
+    return chunk.urgency, None if size == chunk.file.size == chunk.size < MIN_DIRECT_BYTES else chunk.file
+
+
+async def _join_results(futures: "list[asyncio.Future[list[T]]]") -> list[T]:
+    if len(futures) == 1:
+        return await futures[0]
+    return list(itertools.chain.from_iterable(await asyncio.gather(*futures)))
 
 
 class FileStore:
@@ -78,7 +89,7 @@ class FileStore:
         self._pools = pools
         self._whole_files = WholeFileWriter(self._store)
         self._cache = self._store.forwarding_cache
-        self._unwritten_files: dict[FileKey, _UnwrittenFile] = {}
+        self._unwritten_files = self._store.unwritten_files
         self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
         self._tasks = TaskSet(is_essential=True)
 
@@ -152,29 +163,37 @@ class FileStore:
         unlisted = self._store.unlisted_files
         return {key: unlisted.pop(key) for key in list(unlisted)}
 
-    async def write_chunk(self, chunk: Chunk, data: ChunkData, *, is_copy: bool = False) -> FileCustody:
-        """Verify and store `chunk`, and return every block now held. A failure is a refusal, not an error.
+    async def write_chunks(self, writes: Sequence[ChunkWrite], *, is_copy: bool = False) -> list[FileCustody]:
+        """Verify and store each chunk, and return every block now held. A failure is a refusal, not an error.
 
-        The queued chunks of a file share one sync, and small files share the sync of their directory.
-        Queued fresh chunks are written oldest image first. `is_copy` means that a sibling sent the chunk.
+        The queued chunks of a file share one sync, and queued small files share a call, whatever their image.
+        Fresh chunks are written oldest image first. `is_copy` means that a sibling sent the chunks.
         """
-        pool, order, image_key = PoolName.BULK_WRITE, 0.0, None
-        if chunk.urgency is Urgency.FRESH:
-            pool, image_key = PoolName.URGENT_WRITE, chunk.file.object_key
-            order = self._readouts.record_readout(image_key, time.monotonic() - chunk.age_s)
-        is_whole = chunk.size == chunk.file.size
-        is_small = is_whole and chunk.size < MIN_DIRECT_BYTES
-        return await self._pools.submit_item(
-            pool,
-            self._whole_files.write_chunks if is_whole else self._store.write_chunks,
-            (chunk, data),
-            is_copy,
-            batch_key=(image_key if is_small else chunk.file, chunk.urgency),
-            payload_bytes=chunk.size,
-            limit_key=None if is_small else chunk.file,
-            max_running_count=_SMALL_FILE_THREADS if is_small else _THREADS_PER_FILE,
-            order=order,
-        )
+        futures = []
+        for (urgency, file), group in itertools.groupby(writes, _get_batch_key):
+            pool, order, items = PoolName.BULK_WRITE, 0.0, list(group)
+            chunk = items[0][0]
+            if urgency is Urgency.FRESH:
+                pool = PoolName.URGENT_WRITE
+                order = self._readouts.record_readout(chunk.file.object_key, time.monotonic() - chunk.age_s)
+            is_whole = file is None or chunk.size == file.size
+            futures.append(
+                self._pools.submit_items(
+                    pool,
+                    self._whole_files.write_chunks if is_whole else self._store.write_chunks,
+                    items,
+                    is_copy,
+                    batch_key=(file, urgency),
+                    payload_bytes=sum(len(data.payload) for _, data in items),
+                    limit_key=file,
+                    max_running_count=_SMALL_FILE_THREADS if file is None else _THREADS_PER_FILE,
+                    order=order,
+                )
+            )
+        return await _join_results(futures)
+
+    async def write_chunk(self, chunk: Chunk, data: ChunkData, *, is_copy: bool = False) -> FileCustody:
+        return (await self.write_chunks([(chunk, data)], is_copy=is_copy))[0]
 
     @contextlib.contextmanager
     def serve_from_memory(self, chunk: Chunk, data: ChunkData) -> Iterator[bool]:
@@ -197,7 +216,7 @@ class FileStore:
             return
         if self._store.is_read_by_workers(chunk):
             self._store.memory_copies.offer_content(file, data.payload)
-        self._unwritten_files[file] = _UnwrittenFile(data, asyncio.Event())
+        self._unwritten_files[file] = UnwrittenFile(data, asyncio.Event())
         try:
             yield True
         finally:
@@ -208,10 +227,14 @@ class FileStore:
         self._store.is_forwarding = is_forwarding
 
     async def write_files(self, files: Sequence[tuple[FileKey, Buffer]]) -> list[PolarisError | None]:
-        """Store each file's content durably, as one batch. Returns what `write_file` would raise for each."""
-        whole_files = [WholeFile(file, content) for file, content in files]
-        return await self._pools.submit_call(
-            PoolName.URGENT_WRITE, self._whole_files.write_files, whole_files
+        """Store each file's content durably, in a shared batch. Returns what `write_file` would raise."""
+        return await self._pools.submit_items(
+            PoolName.URGENT_WRITE,
+            self._whole_files.write_files,
+            [WholeFile(file, content) for file, content in files],
+            payload_bytes=sum(file.size for file, _ in files),
+            max_running_count=_SMALL_FILE_THREADS,
+            order=0.0,
         )
 
     async def write_file(
@@ -242,7 +265,9 @@ class FileStore:
             if identify_file is not None:
                 upload.file = identify_file()
             if last_call is None and file.size < MIN_DIRECT_BYTES:
-                return await self._write_small_upload(upload.file, last_part)
+                if error := (await self.write_files([(upload.file, last_part)]))[0]:
+                    raise error
+                return
             last_call = self._pools.submit_call(pool, upload.finish_file, last_part)
             await asyncio.shield(last_call)
         except BaseException:
@@ -250,22 +275,33 @@ class FileStore:
                 await asyncio.shield(self._abort_upload(upload, last_call))
             raise
 
-    async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
-        """Read from a complete, partial or transit file. Returns None if a block is absent or unreadable.
+    async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
+        """Read from complete, partial or transit files. A chunk with an absent or unreadable block is None.
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
-        if unwritten := self._unwritten_files.get(chunk.file):
-            return slice_blocks(unwritten.data, chunk.start_block, chunk.stop_block)
-        pool = PoolName.URGENT_READ if chunk.urgency is Urgency.FRESH else PoolName.BULK_READ
-        parts = self._cache.take_parts(chunk.file, chunk.start_block, chunk.stop_block)
-        if sum(map(count_blocks, parts)) < chunk.stop_block - chunk.start_block:
-            if chunk.file.block_count > 1:
-                return await self._pools.submit_call(pool, self._store.read_chunk, chunk)
-            return await self._pools.submit_item(
-                pool, self._store.read_chunks, chunk, batch_key=pool, max_running_count=2, order=0.0
+        pool = PoolName.URGENT_READ if chunks[0].urgency is Urgency.FRESH else PoolName.BULK_READ
+        contents: list[ChunkData | None] = []
+        for chunk, parts in zip(chunks, self._cache.take_chunks(chunks), strict=True):
+            if self._unwritten_files and (unwritten := self._unwritten_files.get(chunk.file)):
+                contents.append(slice_blocks(unwritten.data, chunk.start_block, chunk.stop_block))
+            elif len(parts) > 1:
+                contents.append(await self._pools.submit_call(pool, join_parts, parts))
+            else:
+                contents.append(parts[0] if parts else None)
+        if not (unread := [chunk for chunk, data in zip(chunks, contents, strict=True) if data is None]):
+            return contents
+        if unread[0].file.block_count > 1:
+            future = self._pools.submit_call(pool, self._store.read_chunks, unread)
+        else:
+            future = self._pools.submit_items(
+                pool, self._store.read_chunks, unread, max_running_count=_SMALL_FILE_THREADS, order=0.0
             )
-        return parts[0] if len(parts) == 1 else await self._pools.submit_call(pool, join_parts, parts)
+        stored = iter(await future)
+        return [next(stored) if data is None else data for data in contents]
+
+    async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        return (await self.read_chunks([chunk]))[0]
 
     async def get_custody(
         self, files: Iterable[FileKey], accepts_transit: bool = True, *, order: float = 0.0
@@ -282,9 +318,10 @@ class FileStore:
         """
         if unwritten := self._unwritten_files.get(file):
             await unwritten.has_write_ended.wait()
-        return await self._pools.submit_item(
-            PoolName.URGENT_READ, self._store.get_paths, file, max_running_count=2, order=_PATH_LOOKUP_ORDER
+        (path,) = await self._pools.submit_items(
+            PoolName.URGENT_READ, self._store.get_paths, [file], max_running_count=2, order=_PATH_LOOKUP_ORDER
         )
+        return path
 
     def get_usual_path(self, file: FileKey) -> Path:
         """Return where `file` is unless it is absent, in transit or one of two with its name. No I/O."""
@@ -314,10 +351,10 @@ class FileStore:
             not verify and len(manifest.entries) <= _MAX_BATCHED_ENTRIES and not self._may_read_files()
         )
         item: tuple[Manifest, Mapping[ShareRule, RangeSet]] = manifest, candidates
-        return await self._pools.submit_item(
+        (share,) = await self._pools.submit_items(
             PoolName.VERIFICATION if verify else PoolName.CONFIRMATION,
             shares.confirm_shares,
-            item,
+            [item],
             self._store,
             verify,
             batch_key=None if is_batched else object(),
@@ -325,6 +362,7 @@ class FileStore:
             max_running_count=1 if is_batched else math.inf,
             order=order,
         )
+        return share
 
     async def assign_to_relay(self, relay_name: str, apply_rule: shares.ShareFunction) -> None:
         """Record whose store this is. Another relay's claims are revoked, because they imply other files."""
@@ -344,17 +382,6 @@ class FileStore:
     def _may_read_files(self) -> bool:
         """After the loss of the catalog a confirmation hashes its files, and must not hold up others."""
         return self._store.index.summary.may_have_unindexed_files
-
-    async def _write_small_upload(self, file: FileKey, content: Buffer) -> None:
-        if error := await self._pools.submit_item(
-            PoolName.URGENT_WRITE,
-            self._whole_files.write_files,
-            WholeFile(file, content),
-            payload_bytes=file.size,
-            max_running_count=_SMALL_FILE_THREADS,
-            order=0.0,
-        ):
-            raise error
 
     async def _abort_upload(self, upload: StagedFile, last_call: "asyncio.Future[None]") -> None:
         with contextlib.suppress(PolarisError):

@@ -8,7 +8,7 @@ Invariants:
 - The calls of a pool start in ascending `order`, then in the order in which they were made.
 - At most `max_running_count` calls of one `limit_key` run at once. The others let later calls pass.
 - No bulk write starts while an urgent write is queued.
-- No item waits for its batch to fill, so batches form only while no thread can take them.
+- A batch forms when a thread is free, from the first items that are queued then. None waits for it to fill.
 """
 
 import asyncio
@@ -18,16 +18,16 @@ import heapq
 import itertools
 import math
 import threading
-from collections import Counter
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from queue import SimpleQueue
-from typing import Any, TypeVar, TypeVarTuple
+from typing import Any, NamedTuple, TypeVar, TypeVarTuple
 
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.runtime.durable import convert_os_error
 
-MAX_BATCH_ITEMS = 64
+MAX_BATCH_ITEMS = 128
+"""A batch exceeds this, or MAX_BATCH_BYTES, only if its first request does."""
 MAX_BATCH_BYTES = 16 * 1024**2
 _CLOSED_MESSAGE = "the file store is closed"
 
@@ -36,7 +36,7 @@ Item = TypeVar("Item")
 Arguments = TypeVarTuple("Arguments")
 
 
-class PoolName(enum.Enum):
+class PoolName(enum.IntEnum):
     """Each pool has its own threads, so that none queues behind the syncs or long reads of another."""
 
     URGENT_WRITE = enum.auto()
@@ -59,51 +59,90 @@ THREAD_COUNTS = {
 }
 
 
+class _Request(NamedTuple):
+    order: float
+    arrival_index: int
+    future: "asyncio.Future[Any]"
+    items: list[Any] | None = None
+    """None for a call that is no batch."""
+    payload_bytes: int = 0
+
+
 @dataclass(eq=False, slots=True)
-class Call:
+class _RequestQueue:
+    """The requests that may share a call."""
+
+    function: Callable[..., Any]
+    arguments: tuple[Any, ...]
+    key: Hashable = None
+    limit_key: Hashable = None
+    max_running_count: float = math.inf
+    requests: list[_Request] = field(default_factory=list)
+    """A heap."""
+
+    def take_call(self) -> "Call":
+        requests = [first := heapq.heappop(self.requests)]
+        if first.items is None:
+            return Call(self.function, self.arguments, requests, self.limit_key)
+        items, payload_bytes = [*first.items], first.payload_bytes
+        while self.requests:
+            next_items, next_bytes = self.requests[0].items or [], self.requests[0].payload_bytes
+            if len(items) + len(next_items) > MAX_BATCH_ITEMS or payload_bytes + next_bytes > MAX_BATCH_BYTES:
+                break
+            requests.append(heapq.heappop(self.requests))
+            items += next_items
+            payload_bytes += next_bytes
+        return Call(self.function, (items, *self.arguments), requests, self.limit_key)
+
+
+class Call(NamedTuple):
     function: Callable[..., Any]
     arguments: tuple[Any, ...]
     """The first argument of a batch is the list of its items."""
-    futures: list["asyncio.Future[Any]"]
-    """A batch has one future for each item."""
-    batch_key: Hashable = None
-    payload_bytes: int = 0
-    limit_key: Hashable = None
-    max_running_count: float = math.inf
+    requests: list[_Request]
+    limit_key: Hashable
 
-    def set_results(self, results: list[Any]) -> None:
-        for future, result in zip(self.futures, results, strict=True):
-            if not future.cancelled():
-                future.set_result(result)
+    def set_outcome(self, outcome: Any) -> None:
+        """`outcome` is the function's exception or result. A batch returns one result for each item."""
+        start = 0
+        for _, _, future, items, _ in self.requests:
+            stop = start + len(items or ())
+            if future.cancelled():
+                pass
+            elif isinstance(outcome, Exception):
+                future.set_exception(outcome)
+            else:
+                future.set_result(outcome if items is None else outcome[start:stop])
+            start = stop
 
-    def set_error(self, error: Exception) -> None:
-        for future in self.futures:
-            if not future.cancelled():
-                future.set_exception(error)
 
-
-_QueueEntry = tuple[float, int, Call]
-"""The order, the arrival index and the call."""
+_QueueEntry = tuple[float, int, _RequestQueue]
+"""The order and the arrival index of a request. The entry is stale unless that is first in its queue."""
 
 
 @dataclass
 class _Pool:
     idle_count: int
-    queued_calls: list[_QueueEntry] = field(default_factory=list)
+    queued_entries: list[_QueueEntry] = field(default_factory=list)
     """A heap."""
-    deferred_calls: dict[Hashable, list[_QueueEntry]] = field(default_factory=dict)
-    """By limit key, the calls that wait for a running call of that key."""
-    running_counts: Counter[Hashable] = field(default_factory=Counter)
+    deferred_entries: dict[Hashable, list[_QueueEntry]] = field(default_factory=dict)
+    """By limit key, the entries that wait for a running call of that key."""
+    running_counts: dict[Hashable, int] = field(default_factory=dict)
+    waiting_count: int = 0
+    """The number of requests that have not started."""
     started_calls: SimpleQueue[Call | None] = field(default_factory=SimpleQueue)
     """Calls for which a thread is reserved. None ends one thread."""
 
+    def add_entry(self, queue: _RequestQueue) -> None:
+        first = queue.requests[0]
+        heapq.heappush(self.queued_entries, (first.order, first.arrival_index, queue))
+
     def release_thread(self, limit_key: Hashable) -> None:
         self.idle_count += 1
-        self.running_counts[limit_key] -= 1
-        if not self.running_counts[limit_key]:
-            del self.running_counts[limit_key]
-        for entry in self.deferred_calls.pop(limit_key, ()):
-            heapq.heappush(self.queued_calls, entry)
+        if (running_count := self.running_counts.pop(limit_key)) > 1:
+            self.running_counts[limit_key] = running_count - 1
+        for entry in self.deferred_entries.pop(limit_key, ()):
+            heapq.heappush(self.queued_entries, entry)
 
 
 class ThreadPools:
@@ -112,7 +151,7 @@ class ThreadPools:
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._pools = {name: _Pool(count) for name, count in THREAD_COUNTS.items()}
-        self._open_batches: dict[Hashable, Call] = {}
+        self._batch_queues: dict[Hashable, _RequestQueue] = {}
         self._arrival_indexes = itertools.count()
         self._is_closed = False
         self._threads = [
@@ -127,62 +166,35 @@ class ThreadPools:
         self, name: PoolName, function: Callable[[*Arguments], T], *arguments: *Arguments, order: float = 0.0
     ) -> "asyncio.Future[T]":
         """Queue a call. Cancelling its future prevents the call only until it starts."""
-        future: asyncio.Future[T] = self._loop.create_future()
-        self._queue_call(name, Call(function, arguments, [future]), order)
-        return future
+        return self._queue_request(name, _RequestQueue(function, arguments), order)
 
-    def submit_item(
+    def submit_items(
         self,
         name: PoolName,
         function: Callable[[list[Item], *Arguments], list[T]],
-        item: Item,
+        items: list[Item],
         *arguments: *Arguments,
         batch_key: Hashable = None,
         payload_bytes: int = 0,
         limit_key: Hashable = None,
         max_running_count: float = math.inf,
         order: float,
-    ) -> "asyncio.Future[T]":
-        """Add `item` to a queued call of `function` with the same `arguments` and `batch_key`, or queue one.
-
-        The first item of a batch sets its `order`.
-        """
-        key = (function, arguments, batch_key)
-        future: asyncio.Future[T] = self._loop.create_future()
-        call = self._open_batches.get(key)
-        if (
-            call is None
-            or len(call.futures) >= MAX_BATCH_ITEMS
-            or call.payload_bytes + payload_bytes > MAX_BATCH_BYTES
-        ):
-            self._queue_call(
-                name,
-                Call(
-                    function,
-                    ([item], *arguments),
-                    [future],
-                    key,
-                    payload_bytes,
-                    (function, limit_key),
-                    max_running_count,
-                ),
-                order,
-            )
-        else:
-            call.arguments[0].append(item)
-            call.futures.append(future)
-            call.payload_bytes += payload_bytes
-        return future
+    ) -> "asyncio.Future[list[T]]":
+        """Queue `items` for a call that others with the same `arguments` and `batch_key` may share."""
+        key = (name, function, arguments, batch_key)
+        if (queue := self._batch_queues.get(key)) is None:
+            queue = _RequestQueue(function, arguments, key, (function, limit_key), max_running_count)
+            self._batch_queues[key] = queue
+        return self._queue_request(name, queue, order, items, payload_bytes)
 
     def stop(self) -> None:
         """Fail the queued calls, and end each thread after its current call."""
         self._is_closed = True
-        self._open_batches.clear()
+        self._batch_queues.clear()
         for name, pool in self._pools.items():
-            for *_, call in itertools.chain(pool.queued_calls, *pool.deferred_calls.values()):
-                call.set_error(RetryableError(_CLOSED_MESSAGE))
-            pool.queued_calls.clear()
-            pool.deferred_calls.clear()
+            for *_, queue in itertools.chain(pool.queued_entries, *pool.deferred_entries.values()):
+                while queue.requests:
+                    queue.take_call().set_outcome(RetryableError(_CLOSED_MESSAGE))
             for _ in range(THREAD_COUNTS[name]):
                 pool.started_calls.put(None)
 
@@ -191,43 +203,57 @@ class ThreadPools:
         for thread in self._threads:
             thread.join()
 
-    def _queue_call(self, name: PoolName, call: Call, order: float) -> None:
+    def _queue_request(
+        self,
+        name: PoolName,
+        queue: _RequestQueue,
+        order: float,
+        items: list[Any] | None = None,
+        payload_bytes: int = 0,
+    ) -> "asyncio.Future[Any]":
         if self._is_closed:
             raise RetryableError(_CLOSED_MESSAGE)
-        if call.batch_key is not None:
-            self._open_batches[call.batch_key] = call
-        heapq.heappush(self._pools[name].queued_calls, (order, next(self._arrival_indexes), call))
-        self._start_calls(self._pools[name])
+        pool, future = self._pools[name], self._loop.create_future()
+        request = _Request(order, next(self._arrival_indexes), future, items, payload_bytes)
+        heapq.heappush(queue.requests, request)
+        pool.waiting_count += 1
+        if queue.requests[0] is request:
+            pool.add_entry(queue)
+            self._start_calls(pool)
+        return future
 
     def _start_calls(self, pool: _Pool) -> None:
-        """Start the calls that a new call or a newly idle thread of `pool` allows."""
+        """Start the calls that a new request or a newly idle thread of `pool` allows."""
         urgent_pool, bulk_pool = self._pools[PoolName.URGENT_WRITE], self._pools[PoolName.BULK_WRITE]
         if pool is not bulk_pool:
             self._fill_pool(pool)
-        if not (urgent_pool.queued_calls or urgent_pool.deferred_calls):
+        if bulk_pool.waiting_count and not urgent_pool.waiting_count:
             self._fill_pool(bulk_pool)
 
     def _fill_pool(self, pool: _Pool) -> None:
-        while pool.queued_calls and pool.idle_count:
-            *_, call = entry = heapq.heappop(pool.queued_calls)
-            if pool.running_counts[call.limit_key] >= call.max_running_count:
-                pool.deferred_calls.setdefault(call.limit_key, []).append(entry)
+        while pool.queued_entries and pool.idle_count:
+            _, arrival_index, queue = entry = heapq.heappop(pool.queued_entries)
+            if not queue.requests or queue.requests[0].arrival_index != arrival_index:
                 continue
-            if self._open_batches.get(call.batch_key) is call:
-                del self._open_batches[call.batch_key]
-            if not all(future.cancelled() for future in call.futures):
+            if pool.running_counts.get(queue.limit_key, 0) >= queue.max_running_count:
+                pool.deferred_entries.setdefault(queue.limit_key, []).append(entry)
+                continue
+            call = queue.take_call()
+            pool.waiting_count -= len(call.requests)
+            if queue.requests:
+                pool.add_entry(queue)
+            else:
+                self._batch_queues.pop(queue.key, None)
+            if not all(request.future.cancelled() for request in call.requests):
                 self._start_call(pool, call)
 
     def _start_call(self, pool: _Pool, call: Call) -> None:
         pool.idle_count -= 1
-        pool.running_counts[call.limit_key] += 1
+        pool.running_counts[call.limit_key] = pool.running_counts.get(call.limit_key, 0) + 1
         pool.started_calls.put(call)
 
-    def _finish_call(self, pool: _Pool, call: Call, outcome: list[Any] | Exception) -> None:
-        if isinstance(outcome, Exception):
-            call.set_error(outcome)
-        else:
-            call.set_results(outcome)
+    def _finish_call(self, pool: _Pool, call: Call, outcome: object) -> None:
+        call.set_outcome(outcome)
         pool.release_thread(call.limit_key)
         self._start_calls(pool)
 
@@ -240,11 +266,10 @@ class ThreadPools:
                 raise outcome  # The store's state is unknown, and `threading.excepthook` ends a node.
             del call, outcome  # An idle thread references no payload.
 
-    def _run_call(self, call: Call) -> list[Any] | Exception:
+    def _run_call(self, call: Call) -> object:
         try:
-            result = call.function(*call.arguments)
+            return call.function(*call.arguments)
         except OSError as error:
             return convert_os_error(error, "files")
         except Exception as error:
             return error
-        return [result] if call.batch_key is None else list(result)

@@ -18,14 +18,16 @@ class ChunkHandler(Protocol):
     def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
         """Dequeue a chunk to be sent in class `priority`: one or more blocks of a file, up to `max_bytes`."""
 
-    async def read_chunk(self, chunk: Chunk) -> ChunkData | None:
-        """Return the bytes of a taken chunk. After None, the transport drops the chunk without a callback."""
+    async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
+        """Return the bytes of a frame's chunks. The transport drops one with None, without a callback."""
 
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         """The stream or link failed before `peer` acknowledged `chunk`. The transport does not resend it."""
 
-    async def receive_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
-        """Store a chunk, and return when it is durable. Calls are concurrent.
+    async def receive_chunks(
+        self, peer: str, writes: list[tuple[Chunk, ChunkData]], sent_time: float
+    ) -> None:
+        """Store the chunks of one frame, and return when they are durable. Calls are concurrent.
 
-        `sent_time` is when `peer` took the chunk, on the local monotonic clock.
+        `sent_time` is when `peer` took the chunks, on the local monotonic clock.
         """

@@ -32,27 +32,33 @@ class ChunkReceiver:
         self._on_backpressure_change = on_backpressure_change
         self._unfinished_bytes = 0
 
-    def accept_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> bool:
-        """Start storing `chunk`, or return False if too many bytes are unfinished."""
-        if len(data.payload) != chunk.size:
-            raise ProtocolError(
-                f"chunk size mismatch: file={chunk.file} expected={chunk.size} actual={len(data.payload)}"
-            )
-        limit_bytes = FRESH_LIMIT_BYTES if chunk.urgency.priority is Priority.FRESH else BULK_LIMIT_BYTES
+    def accept_chunks(self, peer: str, writes: list[tuple[Chunk, ChunkData]], sent_time: float) -> bool:
+        """Start storing the chunks of one frame, or return False if too many bytes are unfinished."""
+        byte_count = 0
+        for chunk, data in writes:
+            if (size := len(data.payload)) != chunk.size:
+                raise ProtocolError(
+                    f"chunk size mismatch: file={chunk.file} expected={chunk.size} actual={size}"
+                )
+            byte_count += max(size, BLOCK_BYTES)
+        is_fresh = writes[0][0].urgency.priority is Priority.FRESH
+        limit_bytes = FRESH_LIMIT_BYTES if is_fresh else BULK_LIMIT_BYTES
         if self._unfinished_bytes >= limit_bytes + OVERSHOOT_BYTES:
             return False
-        if not self._memory.try_reserve(MemoryUse.TRANSFER, max(chunk.size, BLOCK_BYTES)):
+        if not self._memory.try_reserve(MemoryUse.TRANSFER, byte_count):
             return False
-        self._add_bytes(max(chunk.size, BLOCK_BYTES))
-        self._tasks.start_task(self._store_chunk(peer, chunk, data, sent_time))
+        self._add_bytes(byte_count)
+        self._tasks.start_task(self._store_chunks(peer, writes, sent_time, byte_count))
         return True
 
-    async def _store_chunk(self, peer: str, chunk: Chunk, data: ChunkData, sent_time: float) -> None:
+    async def _store_chunks(
+        self, peer: str, writes: list[tuple[Chunk, ChunkData]], sent_time: float, byte_count: int
+    ) -> None:
         try:
-            await self._handler.receive_chunk(peer, chunk, data, sent_time)
+            await self._handler.receive_chunks(peer, writes, sent_time)
         finally:
-            self._memory.release_bytes(MemoryUse.TRANSFER, max(chunk.size, BLOCK_BYTES))
-            self._add_bytes(-max(chunk.size, BLOCK_BYTES))
+            self._memory.release_bytes(MemoryUse.TRANSFER, byte_count)
+            self._add_bytes(-byte_count)
 
     def _add_bytes(self, byte_count: int) -> None:
         self._unfinished_bytes += byte_count

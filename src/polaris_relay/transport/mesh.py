@@ -221,8 +221,7 @@ class Mesh:
             sent_time = channel.monitor.convert_peer_time(header.sent_time, now)
             if header.chunk.urgency.priority is Priority.FRESH:
                 self._scheduler.policy.handle_fresh_chunk(sent_time - header.chunk.age_s, now)
-            writes = header.split_payload(frame.payload)
-            return all(self._receiver.accept_chunk(peer, chunk, data, sent_time) for chunk, data in writes)
+            return self._receiver.accept_chunks(peer, header.split_payload(frame.payload), sent_time)
         elif isinstance(header, LinkReport) and self._is_relay(peer):
             self._link_state.put_report(channel.spec, header)
             self._refresh_view()
@@ -337,8 +336,7 @@ class Mesh:
         contents: list[ChunkData | None] = []
         try:
             if self._handler is not None:
-                reads = [self._handler.read_chunk(chunk) for chunk in chunks]
-                contents = await asyncio.gather(*reads) if len(reads) > 1 else [await reads[0]]
+                contents = await self._handler.read_chunks(chunks)
         finally:
             self._scheduler.handle_chunk_read(channel, transfer_id, contents, time.monotonic())
             self.notify_chunks(channel.spec.peer)

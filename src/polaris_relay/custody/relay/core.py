@@ -207,9 +207,10 @@ class RelayCore:
         queue = self._sender.queues.get(peer)
         return None if queue is None else queue.get_pending_priority()
 
-    def is_forwarded(self, chunk: Chunk) -> bool:
-        """Return whether a received chunk will be sent on once it is stored."""
-        return chunk.forwarding is not None and self._sender.has_downstream_sites
+    @property
+    def is_forwarding(self) -> bool:
+        """Whether a pushed chunk will be sent on once it is stored."""
+        return self._sender.has_downstream_sites
 
     def list_pending_peers(self) -> list[str]:
         return [peer for peer in self._sender.queues if self.get_pending_priority(peer) is not None]

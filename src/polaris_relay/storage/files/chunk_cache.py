@@ -3,14 +3,15 @@
 A block leaves the cache when it is read. A full cache refuses new chunks, because the oldest are read next.
 """
 
+import itertools
 import threading
 import time
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 
-from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES
+from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey
 from polaris_relay.protocol.block_digests import get_digest_slice
-from polaris_relay.protocol.custody_messages import ChunkData
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.runtime.memory_budget import MemoryBudget, MemoryUse
 
@@ -44,6 +45,11 @@ class _Entry:
     data: ChunkData
     expiry_time: float
 
+    def is_exactly(self, start_block: int, stop_block: int, now: float) -> bool:
+        """Whether the entry has just these blocks, unread and unexpired."""
+        is_unread = self.start_block == self.unread_block == start_block
+        return is_unread and self.stop_block == stop_block and self.expiry_time > now
+
     def get_blocks(self, start_block: int, stop_block: int) -> ChunkData:
         return slice_blocks(self.data, start_block - self.start_block, stop_block - self.start_block)
 
@@ -68,20 +74,40 @@ class ChunkCache:
                 entry = _Entry(start_block, start_block + block_count, start_block, data, expiry_time)
                 self._entries.setdefault(key, []).append(entry)
 
+    def add_files(self, contents: Mapping[FileKey, ChunkData]) -> None:
+        """Add all of these whole files, or none."""
+        expiry_time = time.monotonic() + BLOCK_TIMEOUT_S
+        entries = {
+            file: [_Entry(0, count_blocks(data), 0, data, expiry_time)] for file, data in contents.items()
+        }
+        with self._mutex:
+            if self._memory.try_reserve(self._use, _measure_entries(itertools.chain(*entries.values()))):
+                for file in entries:
+                    if file in self._entries:
+                        self._keep_entries(file, [])
+                    self._entries[file] = entries[file]
+
+    def take_chunks(self, chunks: Iterable[Chunk]) -> list[list[ChunkData]]:
+        """Return the consecutive parts of each chunk, or no part unless all of its blocks are cached."""
+        results, freed_block_count, now = [], 0, time.monotonic()
+        with self._mutex:
+            for chunk in chunks:
+                start_block, stop_block = chunk.start_block, chunk.stop_block
+                entries = self._entries.get(chunk.file, ())
+                if len(entries) == 1 and entries[0].is_exactly(start_block, stop_block, now):
+                    results.append([self._entries.pop(chunk.file)[0].data])
+                    freed_block_count += stop_block - start_block
+                    continue
+                parts = self._take_parts(chunk.file, start_block, stop_block) if entries else []
+                results.append(parts if sum(map(count_blocks, parts)) == stop_block - start_block else [])
+            if freed_block_count:
+                self._memory.release_bytes(self._use, freed_block_count * BLOCK_BYTES)
+        return results
+
     def take_parts(self, key: Hashable, start_block: int, stop_block: int) -> list[ChunkData]:
         """Return the consecutive cached parts from `start_block` on. They may end before `stop_block`."""
-        parts, next_block, now = [], start_block, time.monotonic()
         with self._mutex:
-            entries = sorted(self._entries.get(key, ()), key=lambda entry: entry.unread_block)
-            for entry in entries:
-                end_block = min(entry.stop_block, stop_block)
-                if entry.unread_block <= next_block < end_block and entry.expiry_time > now:
-                    parts.append(entry.get_blocks(next_block, end_block))
-                    next_block = end_block
-                if max(entry.unread_block, start_block) < end_block <= next_block:
-                    entry.unread_block = end_block
-            self._keep_entries(key, [entry for entry in entries if entry.unread_block < entry.stop_block])
-        return parts
+            return self._take_parts(key, start_block, stop_block)
 
     def rename_key(self, old_key: Hashable, new_key: Hashable) -> None:
         with self._mutex:
@@ -99,6 +125,19 @@ class ChunkCache:
         with self._mutex:
             for key, entries in list(self._entries.items()):
                 self._keep_entries(key, [entry for entry in entries if entry.expiry_time > now])
+
+    def _take_parts(self, key: Hashable, start_block: int, stop_block: int) -> list[ChunkData]:
+        parts, next_block, now = [], start_block, time.monotonic()
+        entries = sorted(self._entries.get(key, ()), key=lambda entry: entry.unread_block)
+        for entry in entries:
+            end_block = min(entry.stop_block, stop_block)
+            if entry.unread_block <= next_block < end_block and entry.expiry_time > now:
+                parts.append(entry.get_blocks(next_block, end_block))
+                next_block = end_block
+            if max(entry.unread_block, start_block) < end_block <= next_block:
+                entry.unread_block = end_block
+        self._keep_entries(key, [entry for entry in entries if entry.unread_block < entry.stop_block])
+        return parts
 
     def _keep_entries(self, key: Hashable, kept: list[_Entry]) -> None:
         if freed_bytes := _measure_entries(self._entries.pop(key, ())) - _measure_entries(kept):

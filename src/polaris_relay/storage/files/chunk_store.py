@@ -8,6 +8,7 @@ Invariants:
 - Every state change of a file happens under its FileLock.
 """
 
+import asyncio
 import contextlib
 import itertools
 import logging
@@ -15,6 +16,7 @@ import os
 import time
 from collections.abc import Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -22,7 +24,7 @@ from msgspec.structs import replace
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
-from polaris_relay.protocol.block_digests import compute_block_digests
+from polaris_relay.protocol.block_digests import Buffer, compute_block_digests
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.runtime.buffers import BUFFER_POOL
 from polaris_relay.runtime.durable import convert_os_error, open_descriptor
@@ -55,6 +57,11 @@ _STORAGE_ERRORS = (OSError, RetryableError, CorruptDataError)
 _BLOCKS_PER_COPY = 64
 
 
+class UnwrittenFile(NamedTuple):
+    data: ChunkData
+    has_write_ended: asyncio.Event
+
+
 class ChunkStore:
     """FileStore documents the methods that it exposes."""
 
@@ -75,6 +82,8 @@ class ChunkStore:
         self.reorder_cache = ChunkCache(self.memory, MemoryUse.REORDERING)
         self.forwarding_cache = ChunkCache(self.memory, MemoryUse.FORWARDING)
         """Under a FileKey, it has only blocks that are verified and synced."""
+        self.unwritten_files: dict[FileKey, UnwrittenFile] = {}
+        """Only the event loop changes it."""
         self.memory_copies = MemoryCopies(self.memory)
         self.partials = PartialStore(self.layout, self.locks, self.reorder_cache)
         self.transit = TransitCache(self.locks, self.reorder_cache, self.memory)
@@ -208,6 +217,11 @@ class ChunkStore:
             return False
         with self.locks.get_lock(file):
             return self.complete.find_path(file) is not None
+
+    def is_served(self, file: FileKey, content: Buffer) -> bool:
+        """Whether `content` is served from memory as `file`, and has therefore matched its digest."""
+        unwritten = self.unwritten_files.get(file)
+        return unwritten is not None and unwritten.data.payload is content
 
     def install_files(self, verified_files: Sequence[VerifiedFile]) -> set[str]:
         """Install the files that are not held yet, and return their source paths."""

@@ -21,10 +21,11 @@ from cachetools import FIFOCache
 from msgspec.structs import replace
 
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
 from polaris_relay.runtime import durable
 from polaris_relay.storage.files.counters import StoreCounters
 from polaris_relay.storage.files.digests import FileDigests, hash_file
+from polaris_relay.storage.files.directories import DirectoryTree
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.unindexed_files import UnindexedFiles
@@ -34,7 +35,6 @@ logger = logging.getLogger(__name__)
 _DIGEST_CACHE_BYTES = 32 * 1024**2
 _MIN_DIGEST_CACHE_ENTRY_BYTES = 16 * 1024
 """Limits the cache to 2,048 files. The digests of small files are cheap to compute again."""
-_MAX_KNOWN_DIRECTORIES = 256
 _MTIME_INCREMENT_NS = 2 * 10**9
 """The coarsest timestamp resolution of a file system."""
 
@@ -44,6 +44,14 @@ class VerifiedFile(NamedTuple):
     source: str
     """The path of synced content that has the digest of `file`."""
     block_digests: bytes
+
+
+def _is_absent(path: str) -> bool:
+    try:
+        os.stat(path)
+    except FileNotFoundError:
+        return True
+    return False
 
 
 class CompleteFiles:
@@ -60,8 +68,7 @@ class CompleteFiles:
             _DIGEST_CACHE_BYTES, lambda digests: max(len(digests), _MIN_DIGEST_CACHE_ENTRY_BYTES)
         )
         self._digest_cache_mutex = threading.Lock()
-        self._synced_directories: set[Path] = set()
-        self._directory_mutex = threading.Lock()
+        self._directories = DirectoryTree(layout.root)
 
     @contextlib.contextmanager
     def invalidate_on_error(self, file: FileKey) -> Iterator[None]:
@@ -108,29 +115,37 @@ class CompleteFiles:
 
     def install_files(self, verified_files: Sequence[VerifiedFile]) -> list[VerifiedFile]:
         """Give each file its final name, with one sync of each directory. Returns the new ones."""
-        moves: dict[FileKey, tuple[VerifiedFile, Path, bool]] = {}
-        moved_names: set[tuple[ObjectKey, str]] = set()
+        moves: dict[FileKey, tuple[VerifiedFile, str, bool]] = {}
+        primary_paths: set[str] = set()
+        indexed_files = self._index.find_indexed_names([item.file for item in verified_files])
         try:
             for item in verified_files:
-                file, name = item.file, (item.file.object_key, item.file.name)
-                is_alternate = name in moved_names or self.find_primary_content(file) is not None
-                may_be_held = is_alternate or self._index.get_entry(file, True) is not None
-                path = self._layout.get_file_path(file, is_alternate)
-                if file in moves or (may_be_held and self._is_held(file, skips_primary=name in moved_names)):
-                    continue
-                self._move_file(item.source, path)
+                file, is_alternate = item.file, False
+                path = primary_path = f"{self._layout.format_object_directory(file.object_key)}/{file.name}"
+                is_name_moved = path in primary_paths
+                if is_name_moved or file in indexed_files or not _is_absent(path):
+                    is_alternate = is_name_moved or self.find_primary_content(file) is not None
+                    if file in moves or self._is_held(file, skips_primary=is_name_moved):
+                        continue
+                    path = str(self._layout.get_file_path(file, is_alternate))
+                self._directories.move_file(item.source, path)
                 moves[file] = item, path, is_alternate
-                moved_names.add(name)
-            for directory in {os.path.dirname(path) for _, path, _ in moves.values()}:
-                durable.sync_directory(Path(directory))
+                primary_paths.add(primary_path)
+            self._directories.sync_names(path for _, path, _ in moves.values())
         except (OSError, RetryableError):
             # The names may not be on the device, and a later sync would not say so.
             for _, path, _ in moves.values():
-                path.unlink(missing_ok=True)
+                Path(path).unlink(missing_ok=True)
             raise
-        for file, (item, path, is_alternate) in moves.items():
-            self._index.add_entry(file, is_alternate, path.stat().st_mtime_ns)
-            self._cache_digests(file, item.block_digests)
+        self._index.add_entries(
+            [
+                (item.file, is_alternate, os.stat(path).st_mtime_ns)
+                for item, path, is_alternate in moves.values()
+            ]
+        )
+        for item, _, _ in moves.values():
+            if item.file.size > BLOCK_BYTES:  # A smaller file is hashed whenever it is read.
+                self._cache_digests(item.file, item.block_digests)
         self._counters.increment("stored_files", len(moves))
         return [item for item, _, _ in moves.values()]
 
@@ -149,9 +164,7 @@ class CompleteFiles:
             self._index.remove_entry(file, self._is_alternate(file, path))
             path.unlink()
             self._counters.increment("deleted_files")
-            with self._directory_mutex, contextlib.suppress(OSError):
-                path.parent.rmdir()
-                self._synced_directories.discard(path.parent)
+            self._directories.remove_if_empty(str(path.parent))
 
     def _is_held(self, file: FileKey, *, skips_primary: bool) -> bool:
         """With `skips_primary`, the primary path has another file of the batch, which is not indexed yet."""
@@ -193,7 +206,7 @@ class CompleteFiles:
         if content != indexed:
             self._index.remove_entry(file, is_alternate)
             self._counters.increment("adopted_files")
-        self._index.add_entry(content, is_alternate, status.st_mtime_ns)
+        self._index.add_entries([(content, is_alternate, status.st_mtime_ns)])
         if entry is None:
             self._unindexed.record_adoption(content)
         self._cache_digests(content, actual.block_digests)
@@ -203,9 +216,7 @@ class CompleteFiles:
         """Sync a file that a killed process or an operator may have left only in the page cache."""
         with durable.open_descriptor(path) as descriptor:
             durable.sync_file(descriptor)
-        with self._directory_mutex:
-            self._prepare_directory(path.parent)
-        durable.sync_directory(path.parent)
+        self._directories.sync_names([str(path)])
 
     def _hash_file(self, path: Path, *, from_device: bool) -> FileDigests | None:
         """Return None for a media error. Other errors, such as EMFILE, say nothing about the file."""
@@ -238,30 +249,7 @@ class CompleteFiles:
 
     def _relocate_file(self, file: FileKey, *, to_alternate: bool) -> None:
         path = self._layout.get_file_path(file, to_alternate)
-        self._move_file(self._layout.get_file_path(file, not to_alternate), path)
+        self._directories.move_file(str(self._layout.get_file_path(file, not to_alternate)), str(path))
         self._index.remove_entry(file, not to_alternate)
-        durable.sync_directory(path.parent)
-        self._index.add_entry(file, to_alternate, path.stat().st_mtime_ns)
-
-    def _move_file(self, source: Path | str, destination: Path) -> None:
-        directory = destination.parent
-        with self._directory_mutex:
-            self._prepare_directory(directory)
-        try:
-            os.rename(source, destination)
-        except FileNotFoundError:  # The directory has been removed since it was synced.
-            with self._directory_mutex:
-                self._synced_directories.clear()
-                self._prepare_directory(directory)
-                os.rename(source, destination)
-
-    def _prepare_directory(self, directory: Path) -> None:
-        """Create `directory` durably. Existence is not enough: its creator may have died before the sync."""
-        if directory == self._layout.root or directory in self._synced_directories:
-            return
-        self._prepare_directory(directory.parent)
-        directory.mkdir(exist_ok=True)
-        durable.sync_directory(directory.parent)
-        if len(self._synced_directories) >= _MAX_KNOWN_DIRECTORIES:
-            self._synced_directories.clear()
-        self._synced_directories.add(directory)
+        self._directories.sync_names([str(path)])
+        self._index.add_entries([(file, to_alternate, path.stat().st_mtime_ns)])

@@ -2,7 +2,7 @@
 
 import os
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
@@ -57,28 +57,35 @@ class DiskSpace:
         return self._compute_usage(self.measure_file_system())
 
     @contextmanager
-    def admit_file(
-        self, file: FileKey, urgency: Urgency, file_system: FileSystemSpace | None = None
-    ) -> Iterator[None]:
-        """Count `file` against the limit while the context is active, or raise StorageFullError.
+    def admit_file(self, file: FileKey, urgency: Urgency) -> Iterator[None]:
+        """Count `file` against the limit while the context is active, or raise StorageFullError."""
+        with self.admit_files([(file, urgency)]) as errors:
+            if errors:
+                raise errors[0]
+            yield
 
-        The files of a batch may share one `file_system` from `measure_file_system`.
-        """
-        file_system = file_system or self.measure_file_system()
+    @contextmanager
+    def admit_files(self, files: Iterable[tuple[FileKey, Urgency]]) -> Iterator[dict[int, StorageFullError]]:
+        """Count the files that fit while the context is active. Yields the errors of the others, by index."""
+        file_system, errors, admitted_bytes = self.measure_file_system(), {}, 0
         with self._mutex:
             free_bytes, capacity_bytes = self._compute_usage(file_system)
-            reserved_bytes = 0 if is_needed_for_alerts(urgency) else get_reserved_bytes(capacity_bytes)
-            if file.size > free_bytes - reserved_bytes:
-                raise StorageFullError(
-                    f"no space for {file}: size={file.size} free_bytes={free_bytes} "
-                    f"reserved_bytes={reserved_bytes}"
-                )
-            self._admitted_bytes += file.size
+            bulk_reserved_bytes = get_reserved_bytes(capacity_bytes)
+            for index, (file, urgency) in enumerate(files):
+                reserved_bytes = 0 if is_needed_for_alerts(urgency) else bulk_reserved_bytes
+                if file.size <= free_bytes - admitted_bytes - reserved_bytes:
+                    admitted_bytes += file.size
+                else:
+                    errors[index] = StorageFullError(
+                        f"no space for {file}: size={file.size} free_bytes={free_bytes - admitted_bytes} "
+                        f"reserved_bytes={reserved_bytes}"
+                    )
+            self._admitted_bytes += admitted_bytes
         try:
-            yield
+            yield errors
         finally:
             with self._mutex:
-                self._admitted_bytes -= file.size
+                self._admitted_bytes -= admitted_bytes
 
     def measure_file_system(self) -> FileSystemSpace:
         try:

@@ -17,7 +17,7 @@ import logging
 import os
 import sqlite3
 import threading
-from collections.abc import Collection, Container, Iterator, Mapping
+from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -133,8 +133,8 @@ class FileIndex:
 
     def get_entry(self, file: FileKey, is_alternate: bool) -> IndexEntry | None:
         """Return the entry for a path of `file`. The primary path may hold another digest."""
-        with self._mutex:  # The usual case, without the cost of `_lock_row`.
-            if row := self._cached_rows.get(file.object_key):
+        with self._mutex:  # The usual case, without the cost of `_lock_rows`.
+            if row := self._dirty_rows.get(file.object_key) or self._cached_rows.get(file.object_key):
                 return row.entries.get(_get_entry_key(file, is_alternate))
         with self._lock_row(file.object_key) as row:
             return row.entries.get(_get_entry_key(file, is_alternate))
@@ -155,14 +155,28 @@ class FileIndex:
             files = enumerate(entry.file for entry in manifest.entries)
             return RangeSet.from_values(i for i, file in files if (file.name, file.digest) in row.lost_files)
 
-    def add_entry(self, file: FileKey, is_alternate: bool, mtime_ns: int) -> None:
-        entry_key = _get_entry_key(file, is_alternate)
-        with self._lock_row(file.object_key) as row:
-            used_bytes = self.summary.used_bytes + (0 if entry_key in row.entries else file.size)
+    def find_indexed_names(self, files: Sequence[FileKey]) -> set[FileKey]:
+        """Return the files whose primary or alternate path has an entry. It may be of other bytes."""
+        with self._lock_rows({file.object_key for file in files}) as rows:
+            return {
+                file
+                for file in files
+                if (entries := rows[file.object_key].entries)
+                and (file.name in entries or _get_entry_key(file, True) in entries)
+            }
+
+    def add_entries(self, additions: Sequence[tuple[FileKey, bool, int]]) -> None:
+        """Each addition has the file, `is_alternate` and `mtime_ns`."""
+        with self._lock_rows({file.object_key for file, _, _ in additions}) as rows:
+            used_bytes = self.summary.used_bytes
+            for file, is_alternate, mtime_ns in additions:
+                row, entry_key = rows[file.object_key], _get_entry_key(file, is_alternate)
+                used_bytes += 0 if entry_key in row.entries else file.size
+                row.entries[entry_key] = IndexEntry(file.name, file.size, file.digest, is_alternate, mtime_ns)
+                if row.lost_files:
+                    row.lost_files.discard((file.name, file.digest))
             self.summary = replace(self.summary, used_bytes=used_bytes)
-            row.entries[entry_key] = IndexEntry(file.name, file.size, file.digest, is_alternate, mtime_ns)
-            row.lost_files.discard((file.name, file.digest))
-            self._dirty_rows[row.key] = row
+            self._dirty_rows |= rows
 
     def remove_entry(self, file: FileKey, is_alternate: bool, *, is_lost: bool = False) -> None:
         with self._lock_row(file.object_key) as row:
@@ -173,7 +187,7 @@ class FileIndex:
                 self._revoke_row(row)
 
     def invalidate_file(self, file: FileKey) -> list[IndexEntry]:
-        """Revoke the claims on `file` durably. It cannot be claimed until `add_entry` is called again.
+        """Revoke the claims on `file` durably. It cannot be claimed until it is added again.
 
         Returns the entries that this call has invalidated, with their previous `mtime_ns`.
         """
@@ -334,15 +348,28 @@ class FileIndex:
 
     @contextlib.contextmanager
     def _lock_row(self, key: ObjectKey) -> Iterator[ObjectRow]:
+        with self._lock_rows([key]) as rows:
+            yield rows[key]
+
+    @contextlib.contextmanager
+    def _lock_rows(self, keys: Collection[ObjectKey]) -> Iterator[dict[ObjectKey, ObjectRow]]:
+        """The rows that are not in memory share one query."""
         with self._mutex:
-            if row := self._cached_rows.get(key):
-                yield row
+            if len(rows := self._get_loaded_rows(keys)) == len(keys):
+                yield rows
                 return
         with self._database_mutex:
-            stored = self._query_records(ObjectRow, "objects WHERE key = ?", str(key))
+            source = f"objects WHERE key IN ({', '.join('?' * len(keys))})"
+            stored = {row.key: row for _, row in self._query_records(ObjectRow, source, *map(str, keys))}
             with self._mutex:
-                row = self._dirty_rows.get(key) or (stored[0][1] if stored else ObjectRow(key))
-                yield self._cached_rows.setdefault(key, row)
+                rows = self._get_loaded_rows(keys)
+                for key in keys:
+                    if key not in rows:
+                        rows[key] = self._cached_rows[key] = stored.get(key) or ObjectRow(key)
+                yield rows
+
+    def _get_loaded_rows(self, keys: Collection[ObjectKey]) -> dict[ObjectKey, ObjectRow]:
+        return {key: row for key in keys if (row := self._dirty_rows.get(key) or self._cached_rows.get(key))}
 
     def _query_records(self, record_type: type[T], source: str, *parameters: object) -> list[tuple[int, T]]:
         if self._database is None:

@@ -2,8 +2,6 @@
 
 import functools
 import os
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import msgspec
@@ -49,24 +47,20 @@ def list_directory(directory: Path | str) -> set[str]:
         return set()
 
 
-@contextmanager
-def create_file(path: Path | str) -> Iterator[int]:
-    """Open a new file for writing. Its directory is created durably if it is missing."""
+def create_file(path: Path | str) -> int:
+    """Open a new file for writing, and return its descriptor. A missing directory is created durably."""
     flags = os.O_WRONLY | os.O_CREAT | os.O_EXCL
     try:
-        descriptor = os.open(path, flags, 0o666)
+        return os.open(path, flags, 0o666)
     except FileNotFoundError:
         create_directory(Path(path).parent)
-        descriptor = os.open(path, flags, 0o666)
-    try:
-        yield descriptor
-    finally:
-        os.close(descriptor)
+        return os.open(path, flags, 0o666)
 
 
 class StoreLayout:
     def __init__(self, root: Path) -> None:
-        self.root = root
+        self.root = root = root.absolute()
+        self._prefix = f"{root}/"
         self.partial_directory = root / "partial"
         self.manifest_directory = root / "manifests"
         self.quarantine_directory = root / "quarantine"
@@ -78,11 +72,11 @@ class StoreLayout:
 
     def format_object_directory(self, key: ObjectKey) -> str:
         """Like `get_object_directory`, without the cost of a Path."""
-        return f"{self.root}/{_format_object_path(key)}"
+        return self._prefix + _format_object_path(key)
 
     def list_file_names(self, key: ObjectKey) -> set[str]:
         """Return the names of the object's files on disk, at primary and alternate paths."""
-        alternates = f"{self.root}/alternates/{_format_object_path(key)}"
+        alternates = f"{self._prefix}alternates/{_format_object_path(key)}"
         directories = [f"{alternates}/{digest}" for digest in list_directory(alternates)]
         return list_directory(self.format_object_directory(key)).union(*map(list_directory, directories))
 

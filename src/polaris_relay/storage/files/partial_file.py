@@ -114,7 +114,7 @@ class PartialFile:
         """Return whether the content has the file's digest, or None if it is incomplete or closed."""
         while self.has_all_blocks and not self.is_closed:
             if self._is_hashing:
-                self.lock.wait()
+                self.lock.wait_for(lambda: not self._is_hashing)
             elif self._needs_verification:
                 # A failed sync can leave pages that are clean in the cache and absent from the device.
                 self.verify_blocks()

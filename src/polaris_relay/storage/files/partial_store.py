@@ -1,6 +1,7 @@
 """The partial files on a relay's disk: creation, recovery on first use, and garbage collection."""
 
 import contextlib
+import os
 import threading
 import time
 
@@ -60,8 +61,8 @@ class PartialStore:
 
     def create_partial(self, file: FileKey) -> PartialFile:
         path = self._layout.get_partial_path(file)
-        with create_file(path):
-            sync_directory(self._layout.partial_directory)
+        os.close(create_file(path))
+        sync_directory(self._layout.partial_directory)
         return self._add_partial(
             PartialFile(file, path, self._locks.get_lock(file), self._reorder_cache, is_durable=True)
         )

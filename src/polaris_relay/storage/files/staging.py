@@ -10,16 +10,17 @@ import os
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from blake3 import blake3
+
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
-from polaris_relay.protocol.block_digests import Buffer
+from polaris_relay.protocol.block_digests import Buffer, compute_block_digests
 from polaris_relay.protocol.custody_messages import ChunkData, FileCustody, Urgency
 from polaris_relay.runtime import durable
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.complete_files import VerifiedFile
 from polaris_relay.storage.files.digests import FileHasher
-from polaris_relay.storage.files.direct_io import write_payload
-from polaris_relay.storage.files.disk_space import FileSystemSpace
+from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, write_payload
 from polaris_relay.storage.files.layout import create_file
 from polaris_relay.storage.files.partial_file import ChunkWrite
 
@@ -27,50 +28,50 @@ _staging_indexes = itertools.count()
 """A store deletes the temporary files of earlier processes when it opens."""
 
 
-class WritePolicy(NamedTuple):
-    urgency: Urgency = Urgency.FRESH
-    is_direct: bool = True
-    """Whether large writes bypass the page cache."""
-    is_forwarded: bool = True
-    """Whether the content stays in memory for the next hop."""
-    is_copy: bool = False
-    """Whether the content comes from a relay of the same site."""
+def _create_staging_path(store: ChunkStore) -> str:
+    return f"{store.layout.partial_directory}/{next(_staging_indexes)}{durable.TEMPORARY_SUFFIX}"
 
 
-UPLOAD_POLICY = WritePolicy()
+def _delete_staged_file(path: str) -> None:
+    with contextlib.suppress(OSError):  # The next start deletes it.
+        os.unlink(path)
+
+
+def _check_digest(file: FileKey, size: int, digest: bytes) -> None:
+    if size != file.size or digest != file.digest:
+        raise CorruptDataError(
+            f"checksum mismatch: file={file} expected={file.digest.hex()} "
+            f"actual={digest.hex()} expected_size={file.size} actual_size={size}"
+        )
 
 
 class StagedFile:
-    """Methods block, and only one may run at a time. `close` deletes the file unless it was installed."""
+    """An upload in parts. Methods block, one at a time. `close` deletes the file unless it was installed."""
 
-    def __init__(self, store: ChunkStore, file: FileKey, policy: WritePolicy = UPLOAD_POLICY) -> None:
+    def __init__(self, store: ChunkStore, file: FileKey) -> None:
         self.file = file
         self._store = store
-        self._policy = policy
         self._hasher = FileHasher()
-        self._path = f"{store.layout.partial_directory}/{next(_staging_indexes)}{durable.TEMPORARY_SUFFIX}"
+        self._path = _create_staging_path(store)
         self._descriptor: int | None = None
         """Stays None if the store already holds the file: the content is then only checked."""
         self._is_installed = False
         self._resources = contextlib.ExitStack()
 
-    def append_part(self, part: Buffer, file_system: FileSystemSpace | None = None) -> None:
-        """The files of a batch may share one `file_system` from `DiskSpace.measure_file_system`."""
+    def append_part(self, part: Buffer) -> None:
         store, offset = self._store, self._hasher.size
         if offset == 0 and self._descriptor is None and not store.is_indexed_and_held(self.file):
-            self._resources.enter_context(
-                store.space.admit_file(self.file, self._policy.urgency, file_system)
-            )
+            self._resources.enter_context(store.space.admit_file(self.file, Urgency.FRESH))
             self._resources.callback(self._discard_content)
-            self._descriptor = self._resources.enter_context(create_file(self._path))
+            self._descriptor = create_file(self._path)
+            self._resources.callback(os.close, self._descriptor)
         self._hasher.add_part(part)
         if self._descriptor is None:
             return
-        write_payload(self._descriptor, part, offset, is_direct=self._policy.is_direct)
-        is_aligned = offset % BLOCK_BYTES == 0 and (
+        write_payload(self._descriptor, part, offset, is_direct=True)
+        if offset % BLOCK_BYTES == 0 and (
             len(part) % BLOCK_BYTES == 0 or self._hasher.size == self.file.size
-        )
-        if self._policy.is_forwarded and is_aligned:
+        ):
             data = ChunkData(self._hasher.get_block_digests(offset // BLOCK_BYTES), part)
             store.forwarding_cache.add_chunk(self, offset // BLOCK_BYTES, data)
 
@@ -78,16 +79,15 @@ class StagedFile:
         """Append `last_part`, check the digest and make the file durable under its final name."""
         with contextlib.closing(self):
             self.append_part(last_part)
-            self.check_digest()
-            install_staged_files(self._store, [self])
-
-    def check_digest(self) -> None:
-        file, actual = self.file, self._hasher.get_digests()
-        if not actual.matches_file(file):
-            raise CorruptDataError(
-                f"checksum mismatch: file={file} expected={file.digest.hex()} "
-                f"actual={actual.digest.hex()} expected_size={file.size} actual_size={actual.size}"
-            )
+            store, actual = self._store, self._hasher.get_digests()
+            _check_digest(self.file, actual.size, actual.digest)
+            if self._descriptor is None:
+                return
+            durable.sync_file(self._descriptor)
+            if store.install_files([VerifiedFile(self.file, self._path, actual.block_digests)]):
+                self._is_installed = True
+                store.counters.add_written_bytes(self.file.size, is_copy=False)
+                store.forwarding_cache.rename_key(self, self.file)
 
     def close(self) -> None:
         self._resources.close()
@@ -95,35 +95,19 @@ class StagedFile:
     def _discard_content(self) -> None:
         if not self._is_installed:
             self._store.forwarding_cache.remove_keys([self])
-            with contextlib.suppress(OSError):  # The next start deletes it.
-                os.unlink(self._path)
-
-
-def install_staged_files(store: ChunkStore, staged_files: Sequence[StagedFile]) -> None:
-    """Sync and install files whose digests have been checked."""
-    written = [(staged, staged._descriptor) for staged in staged_files if staged._descriptor is not None]
-    for _, descriptor in written[1:]:
-        # This starts writeback, so that the first sync's journal commit covers every file.
-        durable.drop_cached_pages(descriptor)
-    for _, descriptor in written:
-        durable.sync_file(descriptor)
-    installed_paths = store.install_files(
-        [
-            VerifiedFile(staged.file, staged._path, staged._hasher.get_block_digests(0))
-            for staged, _ in written
-        ]
-    )
-    for staged, _ in written:
-        if staged._path in installed_paths:
-            staged._is_installed = True
-            store.counters.add_written_bytes(staged.file.size, is_copy=staged._policy.is_copy)
-            store.forwarding_cache.rename_key(staged, staged.file)
+            _delete_staged_file(self._path)
 
 
 class WholeFile(NamedTuple):
     file: FileKey
     content: Buffer
-    policy: WritePolicy = UPLOAD_POLICY
+    urgency: Urgency = Urgency.FRESH
+    is_direct: bool = True
+    """Whether a large write bypasses the page cache."""
+    is_forwarded: bool = True
+    """Whether the content stays in memory for the next hop."""
+    is_verified: bool = False
+    """Whether the caller has compared `content` with the digest of `file`."""
 
 
 class WholeFileWriter:
@@ -131,59 +115,111 @@ class WholeFileWriter:
         self._store = store
 
     def write_files(self, whole_files: Sequence[WholeFile]) -> list[PolarisError | None]:
-        """Store the files as one batch. Returns the error of each, or None if it is durable."""
-        store = self._store
-        errors: list[PolarisError | None] = [None] * len(whole_files)
-        staged_files: dict[int, StagedFile] = {}
-        file_system = store.space.measure_file_system()
-        with contextlib.ExitStack() as resources:
-            for index, (file, content, policy) in enumerate(whole_files):
-                staged = StagedFile(store, file, policy)
-                resources.callback(staged.close)
-                try:
-                    staged.append_part(content, file_system)
-                    staged.check_digest()
-                    staged_files[index] = staged
-                except (OSError, RetryableError, CorruptDataError) as error:
-                    errors[index] = _convert_error(error, file)
+        """Store uploads as one batch. Returns the error of each, or None if it is durable."""
+        errors: dict[int, PolarisError] = {}
+        unwritten = dict(enumerate(whole_files))
+        indexed_files: set[FileKey] = set()
+        with contextlib.suppress(RetryableError):  # The installation then returns it for each file.
+            indexed_files = self._store.index.find_indexed_names([item.file for item in whole_files])
+        for index, item in enumerate(whole_files) if indexed_files else ():
             try:
-                install_staged_files(store, list(staged_files.values()))
-                return errors
-            except (OSError, RetryableError) as error:
-                batch_error = error
-        for index in staged_files:  # One unusable path must not fail the other files.
-            errors[index] = (
-                self.write_files([whole_files[index]])[0]
-                if len(staged_files) > 1
-                else _convert_error(batch_error, whole_files[index].file)
-            )
-        return errors
+                if item.file in indexed_files and self._store.is_indexed_and_held(item.file):
+                    del unwritten[index]
+                    _check_digest(item.file, len(item.content), blake3(item.content).digest())
+            except (OSError, RetryableError, CorruptDataError) as error:
+                unwritten.pop(index, None)
+                errors[index] = _convert_error(error, item.file)
+        errors |= self._write_batch(unwritten, is_copy=False)
+        return [errors.get(index) for index in range(len(whole_files))]
 
     def write_chunks(self, writes: Sequence[ChunkWrite], is_copy: bool = False) -> list[FileCustody]:
         """Store chunks that are whole files. A known or failed file takes the path of partial chunks."""
         store = self._store
+        indexed_files = store.index.find_indexed_names([chunk.file for chunk, _ in writes])
         whole_files = {
             index: WholeFile(
                 chunk.file,
                 data.payload,
-                WritePolicy(
-                    chunk.urgency,
-                    is_direct=not store.is_read_by_workers(chunk),
-                    is_forwarded=store.is_forwarding and chunk.forwarding is not None,
-                    is_copy=is_copy,
-                ),
+                chunk.urgency,
+                chunk.file.size >= MIN_DIRECT_BYTES and not store.is_read_by_workers(chunk),
+                store.is_forwarding and chunk.forwarding is not None,
+                store.is_served(chunk.file, data.payload),
             )
             for index, (chunk, data) in enumerate(writes)
-            if not (store.partials.may_exist(chunk.file) or store.complete.get_indexed_path(chunk.file))
+            if not (chunk.file in indexed_files or store.partials.may_exist(chunk.file))
         }
-        errors = self.write_files(list(whole_files.values()))
-        stored_indexes = {index for index, error in zip(whole_files, errors, strict=True) if error is None}
+        errors = self._write_batch(whole_files, is_copy=is_copy)
         return [
-            FileCustody(chunk.file, chunk.blocks)
-            if index in stored_indexes
+            FileCustody(chunk.file, chunk.file.all_blocks)
+            if index in whole_files and index not in errors
             else store.write_chunks([(chunk, data)], is_copy)[0]
             for index, (chunk, data) in enumerate(writes)
         ]
+
+    def _write_batch(self, whole_files: dict[int, WholeFile], *, is_copy: bool) -> dict[int, PolarisError]:
+        """Return the errors, by the keys of `whole_files`. One unusable path does not fail the others."""
+        store, indexes = self._store, list(whole_files)
+        staged: dict[int, VerifiedFile] = {}
+        descriptors: list[int] = []
+        installed_paths: set[str] = set()
+        batch_error = None
+        with store.space.admit_files((item.file, item.urgency) for item in whole_files.values()) as refusals:
+            errors: dict[int, PolarisError] = {indexes[index]: error for index, error in refusals.items()}
+            try:
+                for index, item in whole_files.items():
+                    try:
+                        if index not in errors:
+                            staged[index] = self._stage_file(item, descriptors)
+                    except (OSError, CorruptDataError) as error:
+                        errors[index] = _convert_error(error, item.file)
+                for descriptor in descriptors[1:]:
+                    # This starts writeback, so that the first sync's journal commit covers every file.
+                    durable.drop_cached_pages(descriptor)
+                for descriptor in descriptors:
+                    durable.sync_file(descriptor)
+                installed_paths = store.install_files(list(staged.values()))
+            except (OSError, RetryableError) as error:
+                batch_error = error
+            finally:
+                for descriptor in descriptors:
+                    os.close(descriptor)
+                for verified in staged.values():
+                    if verified.source not in installed_paths:
+                        _delete_staged_file(verified.source)
+        if batch_error is None:
+            installed = [
+                (whole_files[i], item) for i, item in staged.items() if item.source in installed_paths
+            ]
+            self._record_installed(installed, is_copy)
+        elif len(staged) == 1:
+            errors |= {index: _convert_error(batch_error, item.file) for index, item in staged.items()}
+        else:
+            for index in staged:
+                errors |= self._write_batch({index: whole_files[index]}, is_copy=is_copy)
+        return errors
+
+    def _stage_file(self, item: WholeFile, descriptors: list[int]) -> VerifiedFile:
+        """Check and write `item`, and add its open descriptor to `descriptors`."""
+        if not item.is_verified:
+            _check_digest(item.file, len(item.content), blake3(item.content).digest())
+        descriptor = create_file(path := _create_staging_path(self._store))
+        try:
+            write_payload(descriptor, item.content, 0, is_direct=item.is_direct)
+        except OSError:
+            _delete_staged_file(path)
+            os.close(descriptor)
+            raise
+        descriptors.append(descriptor)
+        return VerifiedFile(item.file, path, compute_block_digests(item.content))
+
+    def _record_installed(self, installed: list[tuple[WholeFile, VerifiedFile]], is_copy: bool) -> None:
+        self._store.counters.add_written_bytes(sum(item.file.size for item, _ in installed), is_copy=is_copy)
+        if contents := {
+            item.file: ChunkData(verified.block_digests, item.content)
+            for item, verified in installed
+            if item.is_forwarded
+        }:
+            self._store.forwarding_cache.add_files(contents)
 
 
 def _convert_error(error: OSError | PolarisError, file: FileKey) -> PolarisError:
