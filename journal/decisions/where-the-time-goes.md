@@ -1,0 +1,133 @@
+# Where the time goes
+
+**Result.** A 6 GB image takes 14 to 17 s, where this machine could do it in about 3 s. The target's load exceeds the capacity even without its burst,
+and with the burst the throughput collapses. In all cases the processes were busy, so each needs less to do. The tails are small.
+
+These are the figures from before the work on speed: commit b04a3367, on one otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB. All 30 nodes
+(four relays and three ledgers a site, and two gateways), the cameras, the subscribers and the packet-level link emulator share it, so a "machine" below is a process.
+The ocean has 150 ms and 1% loss. Checksums, fsync and TLS are on. [Scenarios](../../docs/scenarios.md#where-the-time-goes) defines the columns.
+
+```sh
+TMPDIR=RAM_DISK python benchmarks/time_shares.py full-size
+python benchmarks/time_shares.py target --duration-s 100 [--no-burst]
+```
+
+## The main job: 6 GB in 189 files to 5,000 subscribers
+
+A RAM disk, MTU 65,000, and healthy links of nominally 100 Gb/s. Each of three runs had one image, because a second does not fit in memory, and passed every check.
+Cells are seconds after readout, as the median and the range of the runs. With four relays, 90% is all of them.
+
+| Phase | Units | Half | 90% | All | The last one |
+| --- | --- | --- | --- | --- | --- |
+| Stored at `summit` | 4 relays | 10.5 | 10.6 | 10.6 (10.5 to 12.0) | Within 0.2 s of half |
+| Stored at `base` | 4 relays | 11.1 | 11.2 | 11.2 (11.2 to 17.6) | Waited for the summit |
+| Processed at `base` | 16 workers | 13.4 | 14.0 | 14.2 (13.1 to 15.5) | 0.95 to 1.10 times the mean work |
+| Committed at `base` | | | | 14.3 (13.2 to 15.6) | |
+| Delivered | 2 gateways | 15.3 | 15.4 | 15.4 (14.2 to 17.2) | |
+| | 5,003 subscribers | 15.0 | 15.2 | **15.4 (14.2 to 17.2)** | Another one in each run |
+| Stored at `main` | 4 relays | 13.7 | 15.7 | 15.7 (14.5 to 34.1) | The mean share of bytes |
+| Processed at `main` | 16 workers | 15.2 | 15.5 | 15.7 (14.6 to 17.5) | 1.01 to 1.25 times the mean work |
+| Stored at `archive` | 4 relays | 16.9 | 17.7 | 17.7 (17.6 to 34.4) | The mean share of bytes |
+
+`base` published each time. The image was saved after 11.7 s (11.6 to 13.5). The single requests here are the deliveries: the typical one ended 0.6 to 1.0 s after the commit,
+and the slowest 1.0 to 1.6 s after it. The last relays had no more bytes than the others, and differed between runs. We did not find out why a relay of `main` is 2 s behind.
+In the slowest run, the machine's first, the relays spent five times as long in the kernel's file code. Probably its memory had never been touched.
+
+The median run until 90% of the subscribers had the batch, 15.2 s. The first four columns are cores by `perf`, and the last three are shares of a process's time.
+
+| Role | Computing | Sending and receiving | Files | Other kernel | Could run | On disk | Waiting | For |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Camera | 0.43 | 0.18 | 0.12 | 0.03 | 68% | 0 | 32% | The batch, after its upload |
+| Relays | 6.0 | 1.35 | 1.45 | 0.90 | 72 to 93% | 0 | 7 to 28% | The previous hop; at `summit`, nothing was left to do |
+| Workers | 9.8 | 0.03 | 0.08 | 0.62 | 43 to 47% | 0 | 53 to 57% | Files. A third of these processes are the pools' idle helpers. |
+| Ledgers | 1.55 | 0.04 | 0.01 | 0.10 | 21 to 32% | 0 | 68 to 79% | Reports and results |
+| Gateways | 0.80 | 0.22 | 0.01 | 0.09 | 8% | 0 | 92% | The commit |
+| Subscribers | 1.25 | 0.03 | 0 | 0.08 | 29% | 0 | 71% | The commit |
+| Link emulator | 0.28 | 1.20 | 0.05 | 0.79 | | | | |
+
+The shares are measured, and the last column is inferred from the phases. With the scenario runner, that is 28 of 32 cores. The relays of one site also had 6 to 12 threads that
+could run and had no core. No single process was at its limit: the busiest used 0.7 cores.
+
+**The limit is about 3 s.** On one machine it is set by CPU time. At 6.0 GB/s for BLAKE3, 12.3 for AES-GCM, 12.5 for a copy, 3.45 for `send`, 7.8 for `recv` and 2.0 for Rice decoding, all measured
+earlier on a similar core, the camera needs 3.7 core-seconds, the relays about 5 a site, the workers 11 at each of two sites, and the fan-out 0.4. That is 46 core-seconds, or 1.45 s of 32 cores.
+The emulator's measured 35 add 1.1 s, and the ocean 0.23 s. The links' rate, 0.48 s, overlaps. The run used 425 core-seconds: workers 160, relays 147, the emulator 35, ledgers 26,
+subscribers 21, gateways 17 and the camera 12. Most of the time of ledgers, gateways and subscribers is probably what they also use when idle.
+
+## The target: 1,250 instruments, 22 images a second, 500 subscribers
+
+The first 100 s of the scenario `target`: frames of 0.1 to 1.6 MB and a mosaic of 65 MB in 410 files, on an ext4 virtual disk, MTU 1,500, with a primary link of 1 Gb/s and a backup of 10 Mb/s.
+The primary fails twice, and at 90 s the ocean is cut and a ledger of `base` is killed. The whole scenario of 825 s has not been run.
+
+Two runs **without the burst** had 2,243 images each. They took 130 and 154 s, where the last readout is at 100 s. **Both failed P4** (K506, K507), and passed the other checks.
+
+| Alert latency, s | Images | Median | Slowest 1% | First twentieth | Last twentieth | Late |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mosaic` | 3 | 13.5, 12.8 | 24.9, 40.1 | 4.5, 7.3 | 24.9, 40.1 | 0 |
+| `fast`, with a 20 s deadline | 240 | 12.8, 56.1 | 60.1, 102.5 | 2.6, 3.1 | 31.6, 55.9 | 84, 132 |
+| `survey` | 2,000 | 12.7, 22.7 | 31.0, 56.2 | 2.5, 3.1 | 26.9, 48.0 | 0 |
+
+| The mosaic, second run | Units | Half | 90% | All | The last one |
+| --- | --- | --- | --- | --- | --- |
+| Stored at `summit` | 4 relays | 1.6 | 1.7 | 1.7 | The mean share of bytes, at every site |
+| Stored at `base` | 4 relays | 2.1 | 2.2 | 2.2 | |
+| Stored at `main` | 4 relays | 6.4 | 6.8 | 6.8 | |
+| Stored at `archive` | 4 relays | 6.8 | 7.2 | 7.2 | |
+| Delivered | 2 gateways | 11.8 | 11.9 | 11.9 | |
+| | 503 subscribers | 11.2 | 11.6 | 12.8 | The plain event stream that stays at `main` |
+
+Workers serve all instruments at once, so they have no finishing time of their own. The stage `processed` stands for them.
+
+| An image of `survey`, first run | Median | Slowest 1% | Median of the 1% with the longest latency |
+| --- | --- | --- | --- |
+| Declared | 0.43 | 1.3 | 1.2 |
+| Stored at `summit`; at `base` | 0.89; 0.95 | 1.8; 1.9 | 1.3; 1.4 |
+| Sealed | 1.13 | 2.5 | 1.7 |
+| Processed at `base`; at `main` | 1.27; 1.77 | 6.6; 16.3 | 3.3; 3.2 |
+| Reported to the camera as held; as saved | 2.7; 3.4 | 8.1; 15.2 | 5.0; 6.4 |
+| Committed at `base`; at `main` | 6.2; 6.6 | 22.1; 26.0 | 9.6; 21.9 |
+| At the last subscriber | 12.7 | 31.0 | 31.1 |
+
+The slowest images had their files at every site within 2 s. They waited for the commit and for the delivery. The ledgers' stages are a sample of one image in 16.
+
+| Role, first run | Computing | Sending and receiving | Files | Other kernel | Could run | On disk | Waiting | Busiest process, cores |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Ledgers | 6.7 | 0.09 | 0.24 | 0.37 | 65 to 90% | 2 to 4% | 6 to 33% | 0.86, at `summit` |
+| Relays | 5.2 | 0.32 | 0.37 | 1.03 | 53 to 67% | 1% | 32 to 46% | 0.60 |
+| Gateways | 4.3 | 0.22 | 0.03 | 0.18 | 49 to 62% | 0 | 38 to 51% | 0.47 |
+| Subscribers | 1.55 | 0.08 | 0.01 | 0.06 | 68% | 0 | 32% | 0.44 |
+| Workers | 1.07 | 0.01 | 0.01 | 0.05 | 4% | 0 | 96% | 0.07 |
+| Cameras | 0.54 | 0.03 | 0.04 | 0.12 | 14% | 1% | 85% | 0.11 |
+
+That is 24 cores with the emulator and the runner. The means include the drain, so the busiest ledger was probably saturated while images arrived.
+
+**The limit is about 1.4 cores, and 0.3 s for a small image.** The bytes take 0.08 cores at the rates above, 34 files a second at four sites 0.06 (0.44 ms each), 11,200 deliveries a second 0.16
+(14 µs each), and the pipeline the measured 1.1. An image crosses the ocean once, and its commit twice more. The mosaic also needs 0.52 s on the link.
+
+**With the burst, the throughput collapses** (K505). One run read out 3,794 images in 100 s. From 190 s to 420 s, when we stopped it, it published 6.3 a second, a third of its rate without the burst, and
+the cameras learned of 1.5 saved images a second. It then had 3,623 batches and 2,080 saved images, and had used 22 cores on average. It has no table, and its answers were not checked.
+
+## The three largest items
+
+1. The ledgers' and relays' work for each small image: 14 cores at 22 images a second, which grows with a backlog.
+2. The gateways' work for each batch: 4.7 cores for 500 subscribers, 30 times the limit, and half of the median latency.
+3. For 6 GB, the workers and the relays: 160 and 147 core-seconds, against limits of 22 and 20.
+
+## Open bugs that these runs found
+
+None has been traced to its cause. Each may disappear once the load is below the capacity, and would then need a heavier run.
+
+| ID | Observation |
+| --- | --- |
+| K505 | The collapse above. The reports of "saved" fall far behind the batches. |
+| K506 | Under overload, the instruments with the shortest deadline have the longest latency, despite a weight of 13. We suspect that their late images wait behind other instruments' fresh ones. |
+| K507 | Under overload, 94 and 13,039 of 1.1 million deliveries had a `late` flag that was wrong by more than 1 s. We suspect the time between the gateway's write and the subscriber's read. |
+
+## Decisions about the instruments
+
+- **The arrays share references,** one for each frame size, and repeat 11 frames. Caches of references therefore hit more often than with 1,248 real cameras. Their readouts are evenly spaced.
+- **An array's image needs 95% completeness, not 99%.** The first run failed on a frame with 3 of 144 changes missed. The pipeline misses 0.5% of the mosaic's, so a small frame does that by chance about once
+  in 25 times. The arrays' frames together miss 10 of about 1,550. We kept the frames, and instead require identical detections from every image of one frame, which also notices a single lost alert.
+- **P4 is judged for each array.** Pooled, all 24 images of the mosaic could be late within the 1% that it allows.
+- **The cameras run in child processes.** An image cost the client 31 ms, so a burst would have delayed the subscribers that time it.
+- **`image_cost.py` times a closed loop from its first readout to its last image.** Images complete in groups, and with a latency of 12 s a window of 15 s gave 3.0 a second for a run whose mean was higher.
+- **A wrong guess.** No process of the 6 GB run used a whole core, so we first read it as waiting. The sum showed that the machine was 87% busy.
