@@ -21,6 +21,7 @@ _MAX_STRIDED_RELAYS = 16
 """Beyond this, a relay has fewer of a camera's files than the stride, so striding is uneven."""
 _TABLE_SIZE = 4096
 _INTERLEAVED_BLOCK_SIZE = 8
+_EQUIVALENT_INDEX_RANGE = range(1024)
 
 
 @functools.lru_cache(_TABLE_SIZE)
@@ -147,6 +148,25 @@ class Placement:
         rule = self._create_rule(site, entry.file.object_key, tuple(self._relays[site]), (), False)
         owners = _divide_files(rule, (self._get_site_index(site, entry.placement_index),))
         return [relay for relay in self.rank_relays(site, entry.placement_index) if relay in owners]
+
+    def list_equivalent_indexes(self, placement_index: int) -> list[int]:
+        """Return indexes whose reference files have the same holders at each processing site."""
+        return self._indexes_by_holders.get(self._find_reference_holders(placement_index), [placement_index])
+
+    @functools.cached_property
+    def _indexes_by_holders(self) -> dict[frozenset[str], list[int]]:
+        indexes: dict[frozenset[str], list[int]] = {}
+        for index in _EQUIVALENT_INDEX_RANGE:
+            indexes.setdefault(self._find_reference_holders(index), []).append(index)
+        return indexes
+
+    def _find_reference_holders(self, placement_index: int) -> frozenset[str]:
+        holders: set[str] = set()
+        for site in self._processing_sites:
+            ranking = self.rank_relays(site, placement_index)
+            others = [relay for relay in ranking if self._hosts[relay] != self._hosts[ranking[0]]]
+            holders.update(ranking[:1], (others or ranking[1:])[:1])
+        return frozenset(holders)
 
     def assign_shares(
         self,

@@ -131,6 +131,13 @@ def _has_submission_id(manifest: Manifest) -> bool:
     return provenance is not None and bool(provenance.submission_id)
 
 
+def _is_whole_image(manifest: Manifest) -> bool:
+    """Whether `manifest` alone needs no merging, which is the usual case."""
+    return (
+        isinstance(manifest, ImageManifest) and not manifest.missing_files and manifest.exposure.key is None
+    )
+
+
 def _belongs_with(manifest: CameraManifest, manifests: list[Manifest], entries: dict[str, FileEntry]) -> bool:
     """Return whether `manifest` is of the submission of `manifests`, whose files are `entries`."""
     provenance = get_provenance(manifest)
@@ -229,10 +236,15 @@ class ContentsIndex:
         return self._manifests.list_sequences(key)
 
     def get_contents(self, key: ObjectKey) -> ObjectContents:
-        return self.merge_manifests(key, self._find_committed(key.object_id))
+        is_known = bool(self._manifests.list_sequences(key))
+        return self.merge_manifests(key, self._find_committed(key.object_id) if is_known else None)
 
     def merge_manifests(self, key: ObjectKey, committed_sequence: SequenceNumber | None) -> ObjectContents:
         known = self._manifests.list_manifests(key)
+        if len(known) == 1 and _is_whole_image(first_known := known[0]):
+            entries = {entry.file.name: entry for entry in first_known.entries}
+            has_batch = first_known.sequence == committed_sequence
+            return ObjectContents([first_known], entries, frozenset(), frozenset(), [], has_batch)
         if key.kind is ObjectKind.REFERENCE:
             refused = find_refused_references(self._context, self._manifests, key)
             contents = _merge_manifests([item for item in known if item.sequence not in refused], None)
@@ -316,7 +328,7 @@ class ContentsIndex:
             first = contents.manifests[0] if contents.missing_names else None
             is_incomplete = isinstance(first, ImageManifest) and sequence == first.sequence
             sets.incomplete = sets.incomplete.with_membership(sequence, is_incomplete)
-        if contents.has_batch:
+        if contents.has_batch and (needs_manifest_merge or sets.defeated or sets.complete_rivals):
             rivals = SequenceSet.from_numbers(rival.sequence for rival in contents.rivals)
             complete = rivals and self.find_rival_manifests(contents.sequences[0])
             examined = SequenceSet.from_numbers(sequences)

@@ -17,6 +17,7 @@ from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjec
 from polaris_relay.ledger.ingest.pairing import assign_files, is_ignored
 from polaris_relay.ledger.ingest.pinning import Pinner
 from polaris_relay.ledger.ingest.readiness import Readiness
+from polaris_relay.ledger.ingest.spreading import FileSpreader
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
 from polaris_relay.ledger.ingest.unkeyed_images import withhold_earlier_files
 from polaris_relay.ledger.inventories import InventoryExchange
@@ -134,6 +135,7 @@ class DeclarationResolver:
         self._open_objects = open_objects
         self._readiness = readiness
         self._is_token_issuer = is_token_issuer
+        self._spreader = FileSpreader(context.placement)
 
     def resolve_declaration(self, declaration: Declaration, now: float) -> tuple[Submission, ObjectContents]:
         """Return the submission, which has an assignment for each declared file, and what it has sealed."""
@@ -315,7 +317,10 @@ class DeclarationResolver:
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         if has_new_files:
             declaration = withhold_earlier_files(declaration, self._context, self._contents, self._readiness)
+            is_new = not submission.assignments
             self.assign_new_files(submission, declaration)
+            if is_new and submission.file_count <= 1:
+                self._spreader.spread_file(submission, now)
         if is_open and submission.is_keyed:
             # Its record is written and sent once for many files. A client repeats a lost declaration.
             if declaration.file_count and not objects[key].contents.is_sealed:
@@ -325,10 +330,10 @@ class DeclarationResolver:
             return
         leading = objects[key].find_leading_submission() if key in objects else None
         submission.declaring_ledger = (leading and leading.declaring_ledger) or self._context.node_name
-        open_object = self._open_objects.add_submission(submission, now)
-        open_object.declaration_time = now
-        self._open_objects.record_progress(open_object, now)
-        self._open_objects.send_query(open_object, now)
+        is_first_attempt = declaration.submission_id is None
+        has_file = declaration.is_single_host or submission.is_keyed
+        is_one_upload = is_first_attempt and has_file and len(submission.assignments) == 1
+        self._open_objects.open_submission(submission, now, is_one_upload=is_one_upload)
         timeline = self._context.timeline
         timeline.record_readout(
             key, submission.exposure, now - timeline.estimate_age(key, submission.exposure, now)

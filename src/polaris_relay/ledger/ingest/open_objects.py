@@ -1,7 +1,7 @@
 """The objects that are waiting for files, as one summit ledger knows them.
 
-Invariant: no message that this module relies on is sent only once. While an object is open, the ledger
-repeatedly asks its relays which uploads they hold, and sends the object's submissions to the other replicas.
+Invariant: no message that this module relies on is sent only once. While an open object gets no file, the
+ledger repeatedly asks its relays which uploads they hold, and sends its submissions to the other replicas.
 A lost message, a restart or a pause therefore only delays the manifest. The relays store the submissions too,
 and a ledger reads them back when it starts, so the loss of its disk loses no declaration.
 """
@@ -34,6 +34,8 @@ _SUBMISSION_PREFIX = "submission/"
 _MIN_QUERY_INTERVAL_S = 0.5
 _MAX_QUERY_INTERVAL_S = 5.0
 _QUERY_INTERVAL_PER_IDLE_S = 0.125
+_FIRST_QUERY_DELAY_S = 1.0
+"""For a new submission that two replicas know. Most are sealed by then, and cost no query."""
 _UPDATE_DELAY_S = 0.1
 """The declarations of a keyed image within this time share one write and one message to each node."""
 
@@ -56,6 +58,12 @@ class OpenObject:
     is_known_to_active: bool = False
     """Whether the active replica has sent an update of the object, which follows those of earlier ones."""
     has_unsaved_changes: bool = False
+    has_queried: bool = False
+    """Whether this process has sent the submissions to the relays."""
+    file_time: float = -math.inf
+    """When a relay last reported a new file."""
+    query_deadline: float = -math.inf
+    """Until then, arriving files postpone the next query."""
     refusing_relays: set[str] = field(default_factory=set)
     """Those whose last complete report says that they have no space for a file."""
     due_time: float | None = None
@@ -164,6 +172,29 @@ class OpenObjects:
 
     def add_submission(self, submission: Submission, progress_time: float) -> OpenObject:
         """Store `submission`. `progress_time` applies if its object is not open yet."""
+        open_object = self._insert_submission(submission, progress_time)
+        self._context.catalog.put_state(_get_state_key(submission), msgspec.msgpack.encode(submission))
+        self.request_query(open_object, -math.inf)
+        return open_object
+
+    def open_submission(self, submission: Submission, now: float, *, is_one_upload: bool) -> None:
+        """Store a client's `submission`, and send it to the siblings and the relays.
+
+        `is_one_upload` means that it is new and has one file, which the client is about to upload. A sibling
+        that responds then stands in for the relays' copy, until the first query.
+        """
+        context, is_new = self._context, submission.object_key not in self.objects
+        open_object = self._insert_submission(submission, now)
+        open_object.declaration_time = now
+        self.record_progress(open_object, now)
+        has_sibling = not context.view.responsive_peers.isdisjoint(context.replicas.siblings)
+        if is_one_upload and is_new and has_sibling and not open_object.contents.is_sealed:
+            self._replicate_submissions(open_object, now)
+            self._schedule_query(open_object, _FIRST_QUERY_DELAY_S, now)
+        else:
+            self.send_query(open_object, now)
+
+    def _insert_submission(self, submission: Submission, progress_time: float) -> OpenObject:
         key = submission.object_key
         if key not in self.objects:
             self.objects[key] = OpenObject(key, self._contents.get_contents(key), progress_time)
@@ -176,8 +207,6 @@ class OpenObjects:
         if submission.storage_key != key:
             self._rival_images[key] = open_object
         open_object.inherit_sealed_files()
-        self._context.catalog.put_state(_get_state_key(submission), msgspec.msgpack.encode(submission))
-        self._queries.schedule_item(open_object, -math.inf)
         self._record_change(open_object)
         return open_object
 
@@ -191,7 +220,13 @@ class OpenObjects:
         self._record_change(open_object)
 
     def request_query(self, open_object: OpenObject, now: float) -> None:
+        open_object.query_deadline = -math.inf
         self._queries.schedule_item(open_object, now + _UPDATE_DELAY_S)
+
+    def _schedule_query(self, open_object: OpenObject, delay_s: float, now: float) -> None:
+        open_object.query_deadline = now + _MAX_QUERY_INTERVAL_S
+        self._queries.cancel_item(open_object)
+        self._queries.schedule_item(open_object, now + delay_s)
 
     def _record_change(self, open_object: OpenObject) -> None:
         self.checks.schedule_item(open_object, -math.inf)
@@ -219,7 +254,7 @@ class OpenObjects:
     def close_object(self, open_object: OpenObject) -> None:
         del self.objects[open_object.key]
         self._rival_images.pop(open_object.key, None)
-        for relay in self._relays:
+        for relay in self._relays if open_object.has_queried else ():
             self._context.outbox.send(relay, ObjectClosed(open_object.storage_key))
         for submission in open_object.submissions.values():
             self._context.catalog.delete_state(_get_state_key(submission))
@@ -272,6 +307,8 @@ class OpenObjects:
             open_object.files_by_relay.setdefault(relay, set()).update(files)
             if submission := open_object.submissions.get(submission_id):
                 self._add_files(open_object, submission, files, now)
+        if not report.is_complete:
+            open_object.file_time = now
 
     def handle_update(self, sibling: str, update: SubmissionUpdate, sent_time: float, now: float) -> None:
         received = msgspec.msgpack.decode(update.record, type=Submission)
@@ -283,7 +320,7 @@ class OpenObjects:
     def _merge_submission(
         self, received: Submission, update: SubmissionUpdate, sent_time: float, now: float
     ) -> None:
-        open_object = self.objects.get(received.object_key)
+        open_object = self.objects.get(key := received.object_key)
         if open_object and (submission := open_object.submissions.get(received.submission_id)):
             if not received.assignments.keys() <= submission.assignments.keys():
                 submission.assignments = received.assignments | submission.assignments
@@ -300,6 +337,11 @@ class OpenObjects:
             if received.abandoned_names - submission.abandoned_names:
                 submission.abandoned_names |= received.abandoned_names
                 self.record_progress(open_object, now)
+        elif not (open_object or received.files or update.idle_s or self._contents.list_sequences(key)):
+            # The sender has just stored it, and the relays will report each of its files.
+            open_object = self._insert_submission(received, sent_time)
+            open_object.has_unsaved_changes = True
+            self._schedule_query(open_object, _FIRST_QUERY_DELAY_S, now)
         elif update.idle_s < self._context.config.settings.seal_timeout_s:
             self._adopt_submission(received, sent_time - update.idle_s)
 
@@ -353,7 +395,11 @@ class OpenObjects:
         has_new_peer, self._live_peers = bool(live_peers - self._live_peers), live_peers
         due_objects = self._queries.take_due_items(now)
         for open_object in self.objects.values() if has_new_peer else due_objects:
-            self.send_query(open_object, now)
+            stall_time = min(open_object.file_time + _MIN_QUERY_INTERVAL_S, open_object.query_deadline)
+            if now < stall_time and not has_new_peer:
+                self._queries.schedule_item(open_object, stall_time)
+            else:
+                self.send_query(open_object, now)
 
     def send_query(self, open_object: OpenObject, now: float) -> None:
         idle_s = now - open_object.progress_time
@@ -365,22 +411,26 @@ class OpenObjects:
             interval_s = (
                 _MAX_QUERY_INTERVAL_S if open_object.has_report else interval_s
             )  # Its client is queued.
-        self._queries.cancel_item(open_object)
-        self._queries.schedule_item(open_object, now + scale_retry_interval(interval_s, file_count))
-        records = {key: msgspec.msgpack.encode(item) for key, item in open_object.submissions.items()}
+        self._schedule_query(open_object, scale_retry_interval(interval_s, file_count), now)
+        query = UploadQuery(open_object.storage_key, (), self._replicate_submissions(open_object, now))
+        open_object.has_queried = True
         for relay in self._relays:
             if relay in self._context.view.live_peers:
-                query = UploadQuery(open_object.storage_key, (), tuple(records.items()))
                 self._context.outbox.send(relay, query)
             else:
                 open_object.files_by_relay.pop(relay, None)
-        for submission in open_object.submissions.values():
-            record = records[submission.submission_id]
+
+    def _replicate_submissions(self, open_object: OpenObject, now: float) -> tuple[tuple[bytes, bytes], ...]:
+        """Store the submissions and send them to the siblings. Returns the ID and the record of each."""
+        records = {key: msgspec.msgpack.encode(item) for key, item in open_object.submissions.items()}
+        for submission_id, submission in open_object.submissions.items():
+            update = SubmissionUpdate(records[submission_id], now - open_object.progress_time)
             if open_object.has_unsaved_changes:
-                self._context.catalog.put_state(_get_state_key(submission), record)
+                self._context.catalog.put_state(_get_state_key(submission), update.record)
             for sibling in self._context.replicas.siblings:
-                self._context.outbox.send(sibling, SubmissionUpdate(record, now - open_object.progress_time))
+                self._context.outbox.send(sibling, update)
         open_object.has_unsaved_changes = False
+        return tuple(records.items())
 
     def _query_declarations(self, now: float) -> None:
         """Ask only the relays whose report has arrived, which shows the manifests that this ledger lacks."""
