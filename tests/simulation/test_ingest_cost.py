@@ -51,6 +51,7 @@ def test_images_of_a_busy_reference_use_every_summit_relay_and_both_holders(inte
     """K530."""
     cluster = RecordingCluster(Scope.SYSTEM, relay_count=4)
     reference = cluster.camera.create_submission(ObjectKind.REFERENCE, ONE_FILE)
+    cluster.camera.submit_until_finished(reference)
     wait_until_saved(cluster, reference)
     cluster.scheduler.advance_clock(2.0)
     images = []
