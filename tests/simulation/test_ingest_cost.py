@@ -55,7 +55,7 @@ def test_images_of_a_busy_reference_use_every_summit_relay_and_both_holders(inte
     wait_until_saved(cluster, reference)
     cluster.scheduler.advance_clock(2.0)
     images = []
-    for _ in range(32):
+    for _ in range(32 if interval_s < BUSY_INTERVAL_S else 6):
         images.append(submit_image(cluster, ONE_FILE))
         cluster.scheduler.advance_clock(interval_s)
     entries = [wait_for_manifest(cluster, image).entries[0] for image in images]

@@ -342,6 +342,8 @@ class OpenObjects:
             open_object = self._insert_submission(received, sent_time)
             open_object.has_unsaved_changes = True
             self._schedule_query(open_object, _FIRST_QUERY_DELAY_S, now)
+            if self._context.replicas.is_active:  # The sender learns that the space is reserved.
+                self._replicate_submissions(open_object, now)
         elif update.idle_s < self._context.config.settings.seal_timeout_s:
             self._adopt_submission(received, sent_time - update.idle_s)
 
