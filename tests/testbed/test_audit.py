@@ -17,6 +17,7 @@ from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest, Sup
 from polaris_relay.model.records import encode_record
 from polaris_relay.testbed.audit.alerts import are_alerts_equal, create_batch_records
 from polaris_relay.testbed.audit.checks import CHECKS
+from polaris_relay.testbed.audit.commit_waits import check_attestations
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.corruption import flip_bit
 from polaris_relay.testbed.audit.paths import list_disabling_faults, list_sites_with_path
@@ -439,3 +440,13 @@ def test_rival_image_is_checked_against_its_own_cameras_files(tmp_path):
     assert inspector.list_identical_sites(key) == []
     copy.write_bytes(second.read_bytes())
     assert inspector.list_identical_sites(key) == ["summit"]
+
+
+@pytest.mark.parametrize(
+    ("sibling_faults", "time_s", "violation_count"),
+    [([], 70, 1), ([(FaultKind.EMPTY_DISK, 50)], 70, 0), ([(FaultKind.EMPTY_DISK, 50)], 45, 1), ([], 25, 0)],
+)
+def test_attestation_needs_faults_of_most_summit_ledgers(sibling_faults, time_s, violation_count):
+    values = add_loss_among_three(*sibling_faults, paths=((0, ["main", "base"]), (40, ["main"])))
+    record = AuditRecord(**values, attestation_times_s=[time_s])
+    assert len(list(check_attestations(record))) == violation_count

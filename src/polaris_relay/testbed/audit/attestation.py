@@ -47,7 +47,7 @@ class Attestor:
             )
             async with self._lock:
                 if any(hints) and not self._losses:
-                    self._record.attestation_count += 1
+                    self._record.attestation_times_s.append(self._clock.elapsed_s)
                     with contextlib.suppress(ClientError):  # Other faults may keep it from most ledgers.
                         await self._product.run_command("operator", "attest", "--yes")
 

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
-from polaris_relay.testbed.audit.commit_waits import list_usable_paths
+from polaris_relay.testbed.audit.commit_waits import check_attestations, list_usable_paths
 from polaris_relay.testbed.audit.paths import compute_uptime_s
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, SubmissionRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
@@ -266,6 +266,7 @@ CHECKS: dict[str, Callable[[AuditRecord], Iterator[str]]] = {
     "P2 identical at every site": check_archives,
     "P3 exactly one batch": check_deliveries,
     "P4 on time while a path is up": check_deadline,
+    "P4 no needless attestation": check_attestations,
     "P4 correct late flags": lambda record: checker.check_late_flags(_include_supplements(record)),
     "Alerts of each detector exactly once": check_detectors,
     "Newest reference is used": check_references,

@@ -4,6 +4,7 @@ The product's report of a recovery can shorten such a wait, and never extends it
 """
 
 import math
+from collections.abc import Iterator
 
 from polaris_relay.testbed.audit.record import AuditRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
@@ -37,6 +38,22 @@ def _list_unsynchronized_periods(record: AuditRecord, ledger: str) -> list[tuple
     return [(start_s, _find_contact_s(record.run.path_changes, stop_s)) for start_s, stop_s in periods]
 
 
+def _list_periods_by_ledger(record: AuditRecord) -> list[list[tuple[float, float]]]:
+    ledgers = {name for name in record.nodes if name.startswith("summit-ledger")}
+    ledgers.update(loss.ledger for loss in record.summit_losses)
+    return [_list_unsynchronized_periods(record, ledger) for ledger in ledgers]
+
+
+def check_attestations(record: AuditRecord) -> Iterator[str]:
+    """`status` asks for an attestation only while the synchronized summit ledgers are no majority."""
+    first_period = 0.0, _find_contact_s(record.run.path_changes, 0.0)
+    ledger_periods = [[first_period, *periods] for periods in _list_periods_by_ledger(record)]
+    for time_s in record.attestation_times_s:
+        count = sum(any(start_s <= time_s < stop_s for start_s, stop_s in item) for item in ledger_periods)
+        if 2 * count < len(ledger_periods):
+            yield f"status asked for `polaris attest` at {time_s:.0f} s, with unsynchronized_count={count}"
+
+
 def list_usable_paths(record: AuditRecord, readout_s: float) -> list[PathChange]:
     """Return the run's paths, without a single one while an image of `readout_s` may wait for both.
 
@@ -49,9 +66,7 @@ def list_usable_paths(record: AuditRecord, readout_s: float) -> list[PathChange]
     ]
     if not losses:
         return record.run.path_changes
-    ledgers = {name for name in record.nodes if name.startswith("summit-ledger")}
-    ledgers.update(loss.ledger for loss in record.summit_losses)
-    ledger_periods = [_list_unsynchronized_periods(record, ledger) for ledger in ledgers]
+    ledger_periods = _list_periods_by_ledger(record)
     times = {time_s for periods in (losses, *ledger_periods) for period in periods for time_s in period}
     sites_by_time = {change.time_s: change.sites for change in record.run.path_changes}
     changes: list[PathChange] = []
@@ -62,6 +77,6 @@ def list_usable_paths(record: AuditRecord, readout_s: float) -> list[PathChange]
             any(start_s <= time_s < stop_s for start_s, stop_s in periods)
             for periods in (losses, *ledger_periods)
         )
-        may_wait = has_loss and 2 * sum(are_unsynchronized) >= len(ledgers)
+        may_wait = has_loss and 2 * sum(are_unsynchronized) >= len(ledger_periods)
         changes.append(PathChange(time_s, [] if may_wait and len(sites) == 1 else sites))
     return changes

@@ -94,7 +94,7 @@ class AuditRecord(msgspec.Struct):
     run: RunRecord
     faults: list[InjectedFault] = []
     summit_losses: list[SummitLoss] = []
-    attestation_count: int = 0
+    attestation_times_s: list[float] = []
     bucket_fault_counts: dict[str, int] = {}
     submissions: dict[str, SubmissionRecord] = {}
     ingest_errors: list[str] = []
