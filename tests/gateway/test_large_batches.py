@@ -43,7 +43,7 @@ def deliver_batch(batch, selector, has_extras):
 @pytest.mark.slow
 def test_client_decodes_a_batch_of_more_than_512_mib():
     delivery = deliver_batch(create_encoded_batch(50_000, flag_count=256), ALL_EXTRAS, has_extras=True)
-    assert len(delivery.records) > 512 * 1024**2
+    assert len(delivery.data) > 512 * 1024**2
     assert (delivery.envelope.alert_count, delivery.envelope.detector_problems) == (50_000, [])
 
 
@@ -69,4 +69,4 @@ def test_crowded_batch_is_encoded_in_bounded_steps(monkeypatch):
         sizes.clear()
     alerts = msgspec.json.decode(run_steps(batch.encode_json(selected, False)))["alerts"]
     assert alerts == msgspec.to_builtins(list_alerts(batch.batch))
-    assert deliver_batch(batch, selector, has_extras=False).records == b"".join(encode_alerts(batch.batch))
+    assert deliver_batch(batch, selector, has_extras=False).data == b"".join(encode_alerts(batch.batch))

@@ -18,6 +18,7 @@ from polaris_relay.gateway import subscription as subscription_module
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.encoding import get_avro_format, get_event_stream_format
 from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
@@ -25,7 +26,7 @@ from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.cursor import Cursor, decode_cursor
 from polaris_relay.gateway_api.stream import BatchDelivery, Heartbeat
-from polaris_relay.gateway_api.stream_codec import LATEST_SCHEMA, StreamDecoder
+from polaris_relay.gateway_api.stream_codec import DEFAULT_SCHEMA, StreamDecoder
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import RetryableError
@@ -44,7 +45,9 @@ class Worker:
         backend = Mock(call_method=self.call_backend)
         self.failing_image_ids = set()
         """Only the first request for their cutouts succeeds."""
-        self.worker_state = WorkerState(config, "main-gateway-0", backend, Mock(read_value=bytes))
+        self.worker_state = WorkerState(
+            config, "main-gateway-0", backend, Mock(read_value=bytes), SharedCache()
+        )
         self.failure_count = 0
         self.output = bytearray()
         self.transport = Mock(spec=TlsTransport, write=self.output.extend)
@@ -81,7 +84,7 @@ class Worker:
         self.batches[sequence] = served = ServedBatch.from_batch(batch, time.monotonic())
         held, fresh = (
             SequenceSet.from_numbers(self.batches),
-            self.worker_state.state.fresh + (sequence,) * is_fresh,
+            self.worker_state.state.fresh.with_membership(sequence, is_fresh),
         )
         await self.worker_state.apply_update(
             GatewayState(held, held, fresh, evidence_expiry_time=math.inf), [served] * is_fresh
@@ -163,7 +166,7 @@ def list_expected_names(image_id, alert_count):
 async def test_fresh_batch_overtakes_packets_that_wait_for_cutouts_and_they_resume(worker, is_fresh):
     worker.failing_image_ids.add("blocked")
     await worker.add_batch("blocked", is_fresh, alert_count=130)
-    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, DEFAULT_SCHEMA))
     await wait_until(lambda: len(worker.list_events()) == 128)
     await worker.add_batch("fresh", is_fresh=True)
     await wait_until(lambda: "fresh" in worker.list_event_names())
@@ -179,7 +182,7 @@ async def test_cutouts_that_stay_unavailable_are_null_with_a_warning(worker, mon
     monkeypatch.setattr(packets, "CUTOUT_TIMEOUT_S", 0)
     worker.failing_image_ids.add("blocked")
     await worker.add_batch("blocked", is_fresh=False, alert_count=130)
-    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, DEFAULT_SCHEMA))
     await wait_until(lambda: "blocked" in worker.list_event_names())
     *alerts, delivery = worker.list_events()
     assert [packet.cutout_science for packet in alerts] == [b"science"] * 128 + [None] * 2
@@ -215,6 +218,7 @@ async def test_delay_of_a_late_connection_or_a_slow_reader_is_not_reported(
     monkeypatch.setattr(subscription_module, "OVERLOAD_DELAY_S", 100)
     is_reading = asyncio.Event()
     worker.transport.drain = is_reading.wait
+    worker.transport.get_write_buffer_size = lambda: b"data:" in worker.output and not is_reading.is_set()
     await worker.add_batch("before-connection", is_fresh=True)
     advance_clock(100)
     await worker.open_stream()
@@ -267,7 +271,7 @@ async def test_stream_with_partial_evidence_can_be_followed_and_never_ends(worke
     await worker.add_batch("image", is_fresh=False)
     state = replace(worker.worker_state.state, evidence_expiry_time=0, partial_evidence_expiry_time=math.inf)
     await worker.worker_state.apply_update(state, [])
-    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, DEFAULT_SCHEMA))
     await wait_until(lambda: "image" in worker.list_event_names())
     heartbeat, status = StreamDecoder().decode_events(worker.output)[0], worker.worker_state.create_status()
     assert (heartbeat.is_current, heartbeat.pending_count) == (True, 2)
@@ -279,7 +283,7 @@ async def test_stream_with_partial_evidence_can_be_followed_and_never_ends(worke
 async def test_batch_whose_cutouts_have_timed_out_precedes_a_fresh_one_that_waits(worker, advance_clock):
     worker.failing_image_ids.update(("first", "second"))
     await worker.add_batch("first", is_fresh=False, alert_count=130)
-    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, DEFAULT_SCHEMA))
     await wait_until(lambda: worker.failure_count >= 2)
     advance_clock(packets.CUTOUT_TIMEOUT_S)
     await worker.add_batch("second", is_fresh=True)
@@ -290,7 +294,7 @@ async def test_replay_continues_past_a_batch_that_waits_for_cutouts(worker):
     worker.failing_image_ids.add("blocked")
     for image_id in ("blocked", "stored"):
         await worker.add_batch(image_id, is_fresh=False)
-    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, DEFAULT_SCHEMA))
     await wait_until(lambda: "stored" in worker.list_event_names(), packets.CUTOUT_TIMEOUT_S / 2)
     worker.failing_image_ids.clear()
     await wait_until(lambda: "blocked" in worker.list_event_names())
@@ -331,12 +335,14 @@ async def test_slow_packet_stream_completes_batches_while_fresh_ones_arrive(work
         if len(worker.batches) <= count_events(Packet) // 3:
             await worker.add_batch(f"image-{len(worker.batches)}", is_fresh=True, alert_count=4)
             state = worker.worker_state.state
-            await worker.worker_state.apply_update(replace(state, fresh=state.fresh[-1:]), [])
+            await worker.worker_state.apply_update(
+                replace(state, fresh=SequenceSet.from_numbers([max(state.fresh)])), []
+            )
             for listener in worker.worker_state.listeners:
                 listener.handle_change()
 
     worker.transport.drain = wait_for_reader
     await wait_for_reader()
-    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, LATEST_SCHEMA))
+    await worker.open_stream(get_avro_format(Codec.ZSTANDARD, DEFAULT_SCHEMA))
     await wait_until(lambda: count_events(Packet) >= 40)
     assert count_events(BatchDelivery) >= count_events(Packet) // 4 - 2

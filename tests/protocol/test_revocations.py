@@ -167,7 +167,9 @@ async def test_host_from_a_backup_before_a_key_rotation_refuses_the_retired_key(
         {GATEWAY: restored_config, LEDGER: install_bundle(config, LEDGER, tmp_path / "new")}
     )
     nodes[GATEWAY].query_peers()
-    restored, current = (WorkerState(item, GATEWAY, Mock(), Mock()) for item in (restored_config, config))
+    restored, current = (
+        WorkerState(item, GATEWAY, Mock(), Mock(), Mock()) for item in (restored_config, config)
+    )
     assert restored.authenticate_token(token).subject == "old"
     for worker in (restored, current):
         await worker.apply_update(GatewayState(revoked_token_ids=nodes[GATEWAY].token_ids), [])
@@ -192,7 +194,7 @@ async def test_retirement_of_a_key_ends_its_open_streams(config):
     old_token = issue_token(config, "old")
     token_keys.add_key(config)
     token_keys.use_key(config)
-    worker = WorkerState(config, GATEWAY, Mock(), Mock())
+    worker = WorkerState(config, GATEWAY, Mock(), Mock(), Mock())
     old_claims, new_claims = map(worker.authenticate_token, (old_token, issue_token(config, "new")))
     token_keys.retire_keys(config)
     await worker.apply_update(GatewayState(revoked_token_ids=frozenset(read_revocations(config))), [])

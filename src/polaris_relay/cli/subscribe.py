@@ -102,11 +102,12 @@ async def _consume_batches(
                 handle_batch(batch)
                 if waits_for_reader:
                     await _wait_for_pipe_reader(deadline)
-                await subscriber.commit_cursor()
                 batch_count += 1
                 if batch_count == max_batch_count:
+                    await subscriber.commit_cursor()
                     return
                 if deadline is not None and asyncio.get_running_loop().time() >= deadline:
+                    await subscriber.commit_cursor()
                     raise TimeoutError  # `anext` does not suspend while batches are buffered.
     except TimeoutError:
         if subscriber.gateway_url is None:

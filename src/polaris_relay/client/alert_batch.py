@@ -10,6 +10,7 @@ import msgspec
 from polaris_relay.client.table_columns import create_column
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
+from polaris_relay.gateway_api.stream_codec import check_records
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, SCHEMA_VERSION
 from polaris_relay.model.alerts import Alert, ExtendedAlert, decode_alerts, split_records
 from polaris_relay.model.extra_fields import PREFIX, convert_to_json
@@ -18,12 +19,14 @@ from polaris_relay.model.times import decode_time
 if TYPE_CHECKING:
     from astropy.table import Table
 
+    from polaris_relay.model.alert_values import AlertValues
+
 
 class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     """The envelope and the verified alerts of one image. Alerts are decoded on first use."""
 
-    records: bytes
-    """The concatenated Avro records of the alerts."""
+    data: bytes
+    """The alerts as they were sent: their Avro records, or if `is_columnar` their columns."""
     cursor: str
     """Resumes the stream after this batch, at any gateway. Empty for a batch fetched by image ID."""
     pending_count: int
@@ -32,16 +35,18 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     """Unix time, on the subscriber's clock."""
     schema_version: int = SCHEMA_VERSION
     """The version of `records`. It depends on the gateway's release, and on extra fields."""
+    is_columnar: bool = False
 
     @classmethod
     def from_delivery(cls, delivery: BatchDelivery) -> Self:
         return cls(
             **msgspec.structs.asdict(delivery.envelope),
-            records=delivery.records,
+            data=delivery.data,
             cursor=delivery.cursor,
             pending_count=delivery.pending_count,
             received_time=time.time(),
             schema_version=delivery.schema_version,
+            is_columnar=delivery.is_columnar,
         )
 
     def __repr__(self) -> str:
@@ -61,8 +66,30 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         return {name: value for name, value in values.items() if value is not None}
 
     @functools.cached_property
+    def _values(self) -> "AlertValues":
+        from polaris_relay.gateway_api.column_codec import decode_columns  # It imports numpy.
+
+        return decode_columns(self.data, self.image_id, self.alert_count)
+
+    @functools.cached_property
+    def records(self) -> bytes:
+        """The concatenated Avro records of the alerts, whose hash is `alerts_digest`."""
+        return b"".join(self._encode_records()) if self.is_columnar else self.data
+
+    def _encode_records(self) -> list[bytes]:
+        from polaris_relay.model.alert_values import encode_records
+
+        records = encode_records(self._values, self.schema_version)
+        check_records(b"".join(records), self)
+        return records
+
+    @functools.cached_property
     def alerts(self) -> list[Alert]:
-        return decode_alerts(self.records, self.alert_count, self.schema_version)
+        if not self.is_columnar:
+            return decode_alerts(self.data, self.alert_count, self.schema_version)
+        from polaris_relay.model.alert_values import create_alerts
+
+        return create_alerts(self._values)
 
     @functools.cached_property
     def matches_by_alert(self) -> dict[str, list[WatchlistMatch]]:
@@ -77,7 +104,9 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
 
     def split_records(self) -> list[tuple[str, bytes]]:
         """Return the alert ID and the ALERT_SCHEMA record of each alert, with `extras` if requested."""
-        return split_records(self.records, self.alert_count, self.schema_version)
+        if self.is_columnar:
+            return list(zip(self._values["alertId"].texts, self._encode_records(), strict=True))
+        return split_records(self.data, self.alert_count, self.schema_version)
 
     def get_envelope(self) -> dict[str, object]:
         return {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}

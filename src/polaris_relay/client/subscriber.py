@@ -1,8 +1,9 @@
 """The alert stream for scientists and brokers, in asynchronous and synchronous form.
 
 Invariant: the cursor advances past a batch only after the caller has handled it, which the caller shows by
-asking for the next one or by calling `commit_cursor`. A crash in between delivers that one batch again,
-with the same alert IDs and `batch_digest`. No batch is ever skipped.
+asking for the next one or by calling `commit_cursor`. The cursor file is synced once for each group of
+batches, so a crash delivers the handled batches of one group again, with the same alert IDs and
+`batch_digest`. No batch is ever skipped.
 """
 
 import asyncio
@@ -180,12 +181,16 @@ class AsyncSubscriber(AsyncClient):
             self.cursor = parse_header_value(cursor, "cursor")
         self._read_cursor_file()
         self._uncommitted_cursor: str | None = None
+        self._unsynced_cursor: str | None = None
+        """`cursor`, while `cursor_file` has an earlier one."""
         self.gateway_url: str | None = None
         """The gateway that sent the latest batch or heartbeat. None until the first connection."""
 
     async def close(self) -> None:
-        await self._release_cursor_file()
-        await self._gateways.close()
+        try:
+            await self._release_cursor_file()
+        finally:
+            await self._gateways.close()
 
     def _read_cursor_file(self) -> None:
         if self._cursor_file is not None and not self._has_explicit_cursor:
@@ -195,10 +200,11 @@ class AsyncSubscriber(AsyncClient):
                 self._gateways.ranking.add_urls(urls)
 
     async def _release_cursor_file(self) -> None:
-        if self._cursor_write is not None:
-            await asyncio.wait([self._cursor_write])
-        if self._cursor_file is not None:
-            self._cursor_file.release_lock()
+        try:
+            await self._sync_cursor_file()
+        finally:
+            if self._cursor_file is not None:
+                self._cursor_file.release_lock()
 
     async def __aiter__(self) -> AsyncGenerator[AlertBatch, None]:
         async with contextlib.aclosing(self._read_stream(stream.STREAM_PATH)) as events:
@@ -233,17 +239,25 @@ class AsyncSubscriber(AsyncClient):
 
     async def commit_cursor(self) -> None:
         """Mark the latest batch as handled and sync `cursor_file`. Call this before `break`."""
-        if (cursor := self._uncommitted_cursor) is not None:
-            self.cursor = cursor
-            if self._cursor_file is not None:
-                self._cursor_file.acquire_lock()
-                urls = sorted(self._gateways.ranking.list_urls())
-                write = partial(self._cursor_file.write_content, cursor, urls)
-                self._cursor_write = asyncio.get_running_loop().run_in_executor(None, write)
-                # The batch has been handled, so the write proceeds even if the caller is cancelled.
-                await asyncio.shield(self._cursor_write)
-                self._has_explicit_cursor = False
+        self._mark_handled()
+        await self._sync_cursor_file()
+
+    def _mark_handled(self) -> None:
+        if self._uncommitted_cursor is not None:
+            self.cursor = self._unsynced_cursor = self._uncommitted_cursor
             self._uncommitted_cursor = None
+
+    async def _sync_cursor_file(self) -> None:
+        if (cursor := self._unsynced_cursor) is not None and self._cursor_file is not None:
+            self._cursor_file.acquire_lock()
+            if self._cursor_write is not None:
+                await asyncio.wait([self._cursor_write])  # Its caller may have been cancelled.
+            urls = sorted(self._gateways.ranking.list_urls())
+            write = partial(self._cursor_file.write_content, cursor, urls)
+            self._cursor_write = asyncio.get_running_loop().run_in_executor(None, write)
+            # The batch has been handled, so the write proceeds even if the caller is cancelled.
+            await asyncio.shield(self._cursor_write)
+            self._has_explicit_cursor, self._unsynced_cursor = False, None
 
     async def fetch_start_cursor(self) -> str:
         """Return the cursor from which an iteration would start now. Retries until a gateway answers."""
@@ -401,8 +415,7 @@ class AsyncSubscriber(AsyncClient):
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
         if self._cursor_file is not None:
             self._cursor_file.acquire_lock()
-            if self._cursor_write is not None:
-                await asyncio.wait([self._cursor_write])
+            await self._sync_cursor_file()
             self._read_cursor_file()  # Another subscriber may have advanced it.
         event_stream = self._create_stream(path)
         async with contextlib.aclosing(event_stream.read_events()) as events:
@@ -414,7 +427,9 @@ class AsyncSubscriber(AsyncClient):
                 self._uncommitted_cursor = event.cursor
                 if isinstance(event, BatchDelivery):
                     yield event
-                await self.commit_cursor()
+                self._mark_handled()
+                if not isinstance(event, BatchDelivery) or event.ends_group:
+                    await self._sync_cursor_file()
                 if not self.follow and event_stream.is_current and event.pending_count == 0:
                     await self._release_cursor_file()
                     return

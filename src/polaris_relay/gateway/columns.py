@@ -1,6 +1,6 @@
 """The alerts of a batch as one column per field, for filters."""
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
 from typing import Any
 
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.extras import ExtraColumns
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import ALERT_FIELDS, FieldType
-from polaris_relay.model.alert_values import TextValues, collect_values
+from polaris_relay.model.alert_values import AlertValues, TextValues, collect_values
 from polaris_relay.model.batch import Batch
 
 Truth = NDArray[np.int8]
@@ -60,8 +60,11 @@ class TextColumn:
 class AlertColumns:
     def __init__(self, batch: Batch) -> None:
         self._batch = batch
-        self.alert_count = batch.alert_count
-        self.values = collect_values(batch)
+        self._set_values(collect_values(batch))
+
+    def _set_values(self, all_values: AlertValues) -> None:
+        self.alert_count = len(all_values["x"])
+        self.values = all_values
         self.numbers: dict[str, NDArray[Any]] = {}
         """Each has the precision of its field. NaN is NULL."""
         self.operands: dict[str, Any] = {}
@@ -88,6 +91,26 @@ class AlertColumns:
     def unit_vectors(self) -> NDArray[np.float64]:
         """Shape (3, alert_count)."""
         return compute_unit_vectors(self.numbers["ra"], self.numbers["dec"])
+
+
+class JoinedColumns(AlertColumns):
+    """The alerts of several batches, one after another. It has no extra fields."""
+
+    def __init__(self, parts: Sequence[AlertColumns]) -> None:
+        counts = [part.alert_count for part in parts]
+        self.bounds = np.cumsum([0, *counts])
+        """The index of each batch's first alert, and the number of alerts."""
+        self.indexes_in_batch = np.concatenate(list(map(np.arange, counts)))
+        self.parts = parts
+        names = parts[0].values
+        self._set_values({name: _concatenate_values([part.values[name] for part in parts]) for name in names})
+
+
+def _concatenate_values(parts: list[Any]) -> Any:
+    if not isinstance(parts[0], TextValues):
+        return np.concatenate(parts)
+    texts = [text for part in parts for text in part.texts]
+    return parts[0]._replace(texts=texts, counts=[count for part in parts for count in part.counts])
 
 
 def compute_unit_vectors(ra: NDArray[np.float64], dec: NDArray[np.float64]) -> NDArray[np.float64]:

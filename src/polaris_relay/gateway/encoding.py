@@ -24,7 +24,11 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector, SelectedAlerts
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.gateway_api import stream_codec
+from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder
+from polaris_relay.gateway_api.cursor import Cursor
+from polaris_relay.gateway_api.instruments import InstrumentSelection, is_selected
 from polaris_relay.gateway_api.stream import (
+    MAX_SMALL_BATCH_ALERTS,
     BatchEnvelope,
     Checkpoint,
     DetectorFootprint,
@@ -33,7 +37,7 @@ from polaris_relay.gateway_api.stream import (
     StreamFailure,
     list_footprints,
 )
-from polaris_relay.gateway_api.stream_codec import StreamSchema
+from polaris_relay.gateway_api.stream_codec import BatchTemplate, StreamSchema
 from polaris_relay.model.alert_fields import (
     ALERT_FIELDS,
     LEGACY_SCHEMA_VERSION,
@@ -53,6 +57,12 @@ _MAX_UNSLICED_BYTES = 256 * 1024
 _ALERTS_PER_STEP = 16_384
 _EXTRAS_PER_ALERT_SIZE = 4
 """About this many extra fields take as many bytes as the rest of an alert."""
+_MIN_COLUMNAR_ALERTS = 16
+_COLUMNAR_GAIN_BYTES = 32
+"""For each alert. A selection is columnar if this gain exceeds the size of the batch's dictionaries."""
+_MAX_FAST_BYTES = 4096
+"""Entropy coding gains nothing for a record of at most this size, or for columns that share a block."""
+_fast_compressor = zstandard.ZstdCompressor(level=-1, write_checksum=True)
 _ALL_DETECTORS = "*"
 _ALERT_MEMORY_BYTES = 1250
 """The memory of one alert's columns, Avro record and JSON object."""
@@ -89,11 +99,17 @@ def _encode_json_alerts(values: AlertValues) -> list[bytes]:
     return list(map(msgspec.json.encode, create_alerts(values)))
 
 
-def _split_selection(selected: SelectedAlerts) -> Iterator[SelectedAlerts]:
-    """Yield parts of `selected` whose bytes can be copied in one step."""
+def _split_selection(selected: SelectedAlerts) -> list[SelectedAlerts]:
+    """Return parts of `selected` whose bytes can be copied in one step."""
     size = max(1, _ALERTS_PER_STEP // (1 + len(selected.extras or ()) // _EXTRAS_PER_ALERT_SIZE))
-    for start in range(0, len(selected.indexes), size):
-        yield selected._replace(indexes=selected.indexes[start : start + size])
+    if 0 < len(selected.indexes) <= size:
+        return [selected]
+    starts = range(0, len(selected.indexes), size)
+    return [selected._replace(indexes=selected.indexes[start : start + size]) for start in starts]
+
+
+def _list_warnings(selected: SelectedAlerts) -> list[DetectorProblem]:
+    return [DetectorProblem(_ALL_DETECTORS, DetectorStatus.OK, text) for text in selected.warnings]
 
 
 class EncodedBatch:
@@ -102,7 +118,13 @@ class EncodedBatch:
     def __init__(self, served: ServedBatch) -> None:
         self.served = served
         self.batch = decode_record(served.data, Batch)
-        self.size_bytes = _ALERT_MEMORY_BYTES * (self.batch.alert_count + len(self.batch.results) + 10)
+        self.alert_count = self.batch.alert_count
+        self.is_large = self.alert_count > MAX_SMALL_BATCH_ALERTS
+        self.identity = served.sequence, served.digest, served.processing_site, served.publication_time
+        self.empty_payloads: dict[Hashable, bytes] = {}
+        """By everything that distinguishes two payloads without alerts and warnings."""
+        self._templates: dict[tuple[StreamSchema, bool, bool], BatchTemplate] = {}
+        self.size_bytes = _ALERT_MEMORY_BYTES * (self.alert_count + len(self.batch.results) + 10)
         self.size_bytes += 2 * sum(len(part.data) for result in self.batch.results for part in result.columns)
         self._alert_encodings: defaultdict[int | None, _AlertEncodings] = defaultdict(
             partial(_AlertEncodings, self.batch)
@@ -112,6 +134,15 @@ class EncodedBatch:
     @cached_property
     def columns(self) -> AlertColumns:
         return AlertColumns(self.batch)
+
+    @cached_property
+    def column_encoder(self) -> ColumnEncoder:
+        return ColumnEncoder(self.columns.values)
+
+    def is_selected(self, cursor: Cursor, instruments: InstrumentSelection) -> bool:
+        """Return whether a stream sends this batch. If not, the batch only advances the stream's cursor."""
+        is_early = self.served.readout_time < cursor.start_time_ms / 1000
+        return not is_early and is_selected(self.served.instrument, instruments)
 
     def select_alerts(self, selector: AlertSelector) -> Steps[SelectedAlerts]:
         """Apply `selector`, and omit the extra fields beyond MAX_EXTRAS_BYTES with a warning."""
@@ -151,24 +182,24 @@ class EncodedBatch:
             for problem in result.list_problems()
         ]
 
-    @cached_property
-    def problem_block(self) -> bytes:
-        return stream_codec.encode_problems(self._problems)
+    def get_template(self, schema: StreamSchema, is_late: bool, has_footprints: bool) -> BatchTemplate:
+        if (key := (schema, is_late, has_footprints)) not in self._templates:
+            self._templates[key] = BatchTemplate(self._create_envelope(is_late, has_footprints), schema)
+        return self._templates[key]
 
-    @cached_property
-    def _envelope_template(self) -> BatchEnvelope:
+    def _create_envelope(self, is_late: bool, has_footprints: bool) -> BatchEnvelope:
         time_sources = {result.time_source for result in self.batch.results}
         return BatchEnvelope(
             image_id=self.batch.image_id,
             batch_digest=self.served.digest,
             readout_time=format_time(self.served.readout_time),
             publication_time=format_time(self.served.publication_time),
-            late=False,
+            late=is_late,
             processing_site=self.served.processing_site,
             alert_count=0,
-            total_alert_count=self.batch.alert_count,
+            total_alert_count=self.alert_count,
             alerts_digest="",
-            detector_problems=[],
+            detector_problems=self._problems,
             empty_reason=self.batch.empty_reason,
             parent_image_id=self.batch.parent_image_id,
             time_source=next((source for source in reversed(TimeSource) if source in time_sources), None),
@@ -176,46 +207,49 @@ class EncodedBatch:
             pipeline_id=self.served.pipeline_id,
             field=self.served.field,
             instrument=self.served.instrument,
+            footprints=self._footprints if has_footprints else None,
         )
 
     def list_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:
         """Return the Avro record of each selected alert."""
-        version = schema_version - has_extras(schema_version)
-        encode = partial(encode_records, schema_version=version)
         records: list[bytes] = []
         for part in _split_selection(selected):
-            items = yield from self._alert_encodings[version].select_items(part.indexes, encode)
-            if version == schema_version:
-                records += items
-            else:
-                records += map(
-                    operator.add, items, (yield from encode_avro_maps(part.extras or [], part.indexes))
-                )
+            records += yield from self._list_part(part, schema_version)
         return records
 
-    def select_records(
-        self, selected: SelectedAlerts, is_late: bool, schema_version: int
-    ) -> Steps[tuple[BatchEnvelope, list[bytes]]]:
-        """Return the envelope without the batch's own problems, and the alerts' Avro records in chunks."""
+    def _list_part(self, part: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:
+        version = schema_version - has_extras(schema_version)
+        encode = partial(encode_records, schema_version=version)
+        items = yield from self._alert_encodings[version].select_items(part.indexes, encode)
+        if version == schema_version:
+            return items
+        return list(map(operator.add, items, (yield from encode_avro_maps(part.extras or [], part.indexes))))
+
+    def select_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[tuple[str, list[bytes]]]:
+        """Return the `alerts_digest`, and the alerts' Avro records in chunks."""
         chunks, digest = [], blake3()
         for part in _split_selection(selected):
-            chunks.append(b"".join((yield from self.list_records(part, schema_version))))
+            chunks.append(b"".join((yield from self._list_part(part, schema_version))))
             digest.update(chunks[-1])
             yield
-        warnings = [DetectorProblem(_ALL_DETECTORS, DetectorStatus.OK, text) for text in selected.warnings]
-        envelope = msgspec.structs.replace(
-            self._envelope_template,
-            late=is_late,
-            alert_count=len(selected.indexes),
-            alerts_digest=digest.hexdigest(),
-            detector_problems=warnings,
-            footprints=self._footprints if selected.has_footprints else None,
-        )
-        return envelope, chunks
+        return digest.hexdigest(), chunks
+
+    def is_columnar(self, selected: SelectedAlerts) -> bool:
+        """Return whether the columns of `selected` are smaller than its records."""
+        if len(selected.indexes) < _MIN_COLUMNAR_ALERTS or selected.extras is not None:
+            return False
+        return len(selected.indexes) * _COLUMNAR_GAIN_BYTES >= len(self.column_encoder.header)
+
+    def select_columns(self, selected: SelectedAlerts) -> Steps[list[bytes]]:
+        chunks = [self.column_encoder.header]
+        for start in range(0, len(selected.indexes), BLOCK_ROW_COUNT):
+            yield
+            chunks.append(self.column_encoder.encode_block(selected.indexes[start : start + BLOCK_ROW_COUNT]))
+        return chunks
 
     def encode_json(self, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
         """Return one line: the envelope's fields and `alerts`. A stored batch keeps its `alerts_digest`."""
-        envelope, _ = yield from self.select_records(selected, is_late, self._stored_version)
+        digest, _ = yield from self.select_records(selected, self._stored_version)
         alerts = bytearray(b"[")
         for part in _split_selection(selected):
             objects = yield from self._alert_encodings[None].select_items(part.indexes, _encode_json_alerts)
@@ -228,8 +262,10 @@ class EncodedBatch:
             alerts += b"," * (len(alerts) > 1) + b",".join(objects)
             yield
         alerts += b"]"
-        fields = msgspec.structs.asdict(envelope) | {
-            "detector_problems": envelope.detector_problems + self._problems,
+        fields = msgspec.structs.asdict(self._create_envelope(is_late, selected.has_footprints)) | {
+            "alert_count": len(selected.indexes),
+            "alerts_digest": digest,
+            "detector_problems": _list_warnings(selected) + self._problems,
             "alerts": msgspec.Raw(alerts),
         }
         if selected.matches is not None:
@@ -244,6 +280,10 @@ class StreamFormat(Hashable, Protocol):
 
     headers: dict[str, str]
     preamble: bytes
+    digest: bytes
+    """Identifies the format in every worker."""
+    has_suffixes: bool
+    """Whether a Checkpoint may have a suffix in place of a cursor."""
     is_checkpoint_first: bool
     """Whether a Checkpoint precedes its batch. An SSE `id:` takes effect only when its event is complete."""
 
@@ -261,16 +301,23 @@ class AvroFormat:
         self.schema = schema
         self.headers = {"Content-Type": "application/avro"}
         self.preamble = stream_codec.encode_header(codec, schema)
+        self.digest = blake3(repr((codec, schema)).encode()).digest()
+        self.has_suffixes = schema.has_columns
 
     def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
-        envelope, chunks = yield from batch.select_records(selected, is_late, self.schema.alert_version)
-        yield
+        digest, chunks = yield from batch.select_records(selected, self.schema.alert_version)
+        if is_columnar := self.schema.has_columns and batch.is_columnar(selected):
+            chunks = yield from batch.select_columns(selected)
         report = selected.matches
         blocks = None if report is None else (yield from report.encode_chunks(stream_codec.encode_matches))
-        parts = stream_codec.encode_batch_parts(envelope, chunks, self.schema, batch.problem_block, blocks)
-        if sum(map(len, parts)) <= _MAX_UNSLICED_BYTES:
-            return encode_block(b"".join(parts), self.codec)
-        return frame_block((yield from self._compress_in_steps(parts)))
+        parts = batch.get_template(self.schema, is_late, selected.has_footprints).encode_parts(
+            len(selected.indexes), digest, chunks, _list_warnings(selected), blocks, is_columnar=is_columnar
+        )
+        if (size := sum(map(len, parts))) > _MAX_UNSLICED_BYTES:
+            return frame_block((yield from self._compress_in_steps(parts)))
+        if self.codec is Codec.ZSTANDARD and (is_columnar or size <= _MAX_FAST_BYTES):
+            return frame_block(_fast_compressor.compress(b"".join(parts)))
+        return encode_block(b"".join(parts), self.codec)
 
     def _compress_in_steps(self, chunks: list[bytes]) -> Steps[bytes]:
         compressor = (
@@ -293,12 +340,14 @@ class _EventStreamFormat:
     """Server-sent events. Heartbeats and failures are comments, so every event with data is a batch."""
 
     is_checkpoint_first = True
+    has_suffixes = False
 
     def __init__(self, is_multiline: bool) -> None:
         """With `is_multiline`, each alert has its own `data:` line. A reader joins them with newlines."""
         self._is_multiline = is_multiline
         self.headers = {"Content-Type": "text/event-stream; charset=utf-8"}
         self.preamble = b""
+        self.digest = blake3(repr((type(self), is_multiline)).encode()).digest()
 
     def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
         data = yield from batch.encode_json(selected, is_late)

@@ -13,8 +13,9 @@ from polaris_relay.gateway_api.cursor import (
     decode_cursor,
     encode_cursor,
 )
+from polaris_relay.gateway_api.stream import SUFFIX_SEPARATOR
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 
 class Backlog(msgspec.Struct, frozen=True):
@@ -26,7 +27,7 @@ class Backlog(msgspec.Struct, frozen=True):
     """Includes batches that the gateway has yet to fetch, because a client may stop at 0."""
     is_replay: bool = False
     """Whether a held one is past its deadline."""
-    fresh: tuple[SequenceNumber, ...] = ()
+    fresh: SequenceSet = EMPTY_SEQUENCES
     oldest_unfetched: SequenceNumber | None = None
 
 
@@ -44,26 +45,33 @@ class CursorTable:
         self._state = GatewayState()
         self._version = 0
         self._latest: InternedCursor | None = None
-        self.advance_cursor = lru_cache(maxsize=64)(self._advance_cursor)
+        self.advance_cursor = lru_cache(maxsize=256)(self._advance_cursor)
 
     def set_state(self, state: GatewayState) -> None:
         self._state = state
         self._version += 1
         self._latest = None
 
+    @property
+    def may_sketch(self) -> bool:
+        """Whether every gateway can decode a cursor with a sketch or a suffix."""
+        return self._state.knows_old_epochs and not self._state.has_old_peer
+
     def intern_cursor(self, cursor: Cursor) -> InternedCursor:
         """Raises RetryableError instead of issuing a cursor that no other gateway may be able to decode."""
         state = self._state
         if not state.knows_old_epochs and len(cursor.received.epochs) > MAX_LISTED_EPOCHS:
             raise RetryableError("this gateway has not been current since it got a new disk")
-        may_sketch = state.knows_old_epochs and not state.has_old_peer
-        text = encode_cursor(cursor, state.known, MAX_UNSKETCHED_EPOCHS if may_sketch else MAX_LISTED_EPOCHS)
+        max_listed_epochs = MAX_UNSKETCHED_EPOCHS if self.may_sketch else MAX_LISTED_EPOCHS
+        text = encode_cursor(cursor, state.known, max_listed_epochs)
         return self._cursors.setdefault(text, InternedCursor(cursor, text))
 
     def find_cursor(self, text: str) -> InternedCursor | None:
         return self._cursors.get(text)
 
     def parse_cursor(self, text: str) -> InternedCursor:
+        if SUFFIX_SEPARATOR in text:  # Suffixes would accumulate over reconnections.
+            return self.intern_cursor(decode_cursor(text, self._state.known))
         cursor = self._cursors.get(text) or InternedCursor(decode_cursor(text, self._state.known), text)
         return self._cursors.setdefault(text, cursor)
 
@@ -74,13 +82,13 @@ class CursorTable:
     def get_backlog(self, cursor: InternedCursor) -> Backlog:
         if cursor.backlog_version != self._version:
             pending = self._state.held - cursor.value.received
-            fresh = [sequence for sequence in self._state.fresh if sequence in pending]
+            fresh = pending & self._state.fresh
             unsent = self._state.known - cursor.value.received
             cursor.backlog = Backlog(
                 next(iter(fresh or pending), None),
                 len(unsent),
                 len(pending) > len(fresh),
-                tuple(fresh),
+                fresh,
                 next(iter(unsent - pending), None),
             )
             cursor.backlog_version = self._version

@@ -77,7 +77,7 @@ _ALERTS = {
 _VERSION_PARAMETER = _describe_parameter(
     "header",
     stream.SCHEMA_VERSION_HEADER,
-    f"The latest schema version that the client reads. The default is {stream.STREAM_VERSION}.",
+    f"The latest schema version that the client reads. The default is {stream.DEFAULT_STREAM_VERSION}.",
     type="integer",
     minimum=MIN_SCHEMA_VERSION,
 )

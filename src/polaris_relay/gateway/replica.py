@@ -128,7 +128,7 @@ class BatchReplica:
             self._next_tick_time = now + _TICK_INTERVAL_S
         fresh_batches = self._take_fresh_batches(now)
         self._needs_commit = self._store.is_commit_due(now)
-        held, fresh = self._store.sequences, tuple(sorted(self._deadlines))
+        held, fresh = self._store.sequences, SequenceSet.from_numbers(self._deadlines)
         expiry_time, partial_expiry_time = (
             # Without the rounding, each advertisement would send the state to every worker.
             value // _EXPIRY_RESOLUTION_S * _EXPIRY_RESOLUTION_S if value > now else -math.inf

@@ -122,7 +122,7 @@ def _check_choice(name: str, value: str, choices: Collection[str]) -> str:
 
 
 def _choose_schema(request: web.Request) -> StreamSchema:
-    text = request.headers.get(stream.SCHEMA_VERSION_HEADER, str(stream.STREAM_VERSION))
+    text = request.headers.get(stream.SCHEMA_VERSION_HEADER, str(stream.DEFAULT_STREAM_VERSION))
     version = parse_count(
         stream.SCHEMA_VERSION_HEADER, text, _MAX_REQUESTED_VERSION, minimum=MIN_SCHEMA_VERSION
     )

@@ -6,7 +6,7 @@ time slices and charges each slice to an account of the subscriber's token.
 Invariants:
 - Urgent work within its token's budget waits for at most one slice of any other kind of work.
 - Accounts of one kind take slices in round-robin order.
-- Deferrable work, which is bulk work and work beyond a budget, pauses while a fresh batch is delivered.
+- Deferrable work, which is bulk work and work beyond a budget, pauses while a large fresh batch is delivered.
 """
 
 import asyncio
@@ -15,7 +15,7 @@ import heapq
 import itertools
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Generator
+from collections.abc import AsyncIterator, Callable, Generator, Iterable
 from typing import Any, Generic, NamedTuple, TypeVar
 
 from polaris_relay.gateway.batch_semaphore import BatchSemaphore
@@ -59,6 +59,10 @@ class Computation(Generic[T]):
                 self._error, self.is_done = error, True
             if time.monotonic() >= deadline:
                 return
+
+    @property
+    def has_failed(self) -> bool:
+        return self._error is not None
 
     def get_result(self) -> T:
         if self._error is not None:
@@ -106,11 +110,13 @@ class Account:
     def has_jobs(self) -> bool:
         return bool(self._new_jobs or self._started_jobs)
 
-    async def run_computation(self, computation: Computation[T]) -> T:
+    def add_job(self, computation: Computation[Any], completion: asyncio.Future[None]) -> None:
         if not self.has_jobs:
             self._scheduler.enqueue_account(self)
-        completion = asyncio.get_running_loop().create_future()
         heapq.heappush(self._new_jobs, _Job(0, next(self._serial_numbers), 0, computation, completion))
+
+    async def run_computation(self, computation: Computation[T]) -> T:
+        self.add_job(computation, completion := asyncio.get_running_loop().create_future())
         with self._count_waiter():
             await completion
         return computation.get_result()
@@ -145,7 +151,7 @@ class Account:
     def run_slice(self) -> None:
         can_start = self._new_jobs and len(self._started_jobs) < _MAX_STARTED_JOBS
         job = heapq.heappop(self._new_jobs if can_start else self._started_jobs)
-        if job.completion.cancelled():
+        if job.completion.done():
             return
         start_cpu_s = time.thread_time()
         job.computation.run_until(time.monotonic() + _SLICE_S)
@@ -163,6 +169,8 @@ class WorkScheduler:
         self.bulk_slots = BatchSemaphore(_MAX_BULK_SLOTS)
         self.over_budget_count = 0
         """Slices of urgent work that were deferred because their token had used its budget."""
+        self.is_delivering = False
+        """Whether stream groups have work, which runs outside the scheduler."""
         self._accounts: dict[tuple[str, bool], Account] = {}
         self._queue: list[tuple[bool, int, Account]] = []
         """A heap of the accounts with jobs, by whether they are deferrable and then by arrival."""
@@ -182,11 +190,20 @@ class WorkScheduler:
         for is_bulk in (False, True):
             check_queue_length(claims, self.get_account(claims, is_bulk=is_bulk).waiting_count)
 
+    async def run_shared_computation(
+        self, computation: Computation[Any], accounts: Iterable[Account]
+    ) -> None:
+        """Advance `computation` in the slices of each of `accounts`, until it is done."""
+        completion = asyncio.get_running_loop().create_future()
+        for account in accounts:
+            account.add_job(computation, completion)
+        await completion
+
     def has_urgent_work(self) -> bool:
-        return bool(self._queue) and not self._queue[0][0]
+        return self.is_delivering or (bool(self._queue) and not self._queue[0][0])
 
     def pause_deferrable_work(self) -> None:
-        """Call when a fresh batch arrives."""
+        """Call when a large fresh batch arrives."""
         now = time.monotonic()
         if now > self._resume_time + _QUIET_INTERVAL_S:
             self._pause_limit_time = now + _MAX_PAUSE_S

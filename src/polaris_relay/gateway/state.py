@@ -60,8 +60,8 @@ class GatewayState(msgspec.Struct, frozen=True):
     held: SequenceSet = EMPTY_SEQUENCES
     known: SequenceSet = EMPTY_SEQUENCES
     """Batches known to be committed, including those that this gateway has yet to fetch."""
-    fresh: tuple[SequenceNumber, ...] = ()
-    """Held batches that are within their deadline, oldest first."""
+    fresh: SequenceSet = EMPTY_SEQUENCES
+    """Held batches that are within their deadline."""
     revoked_token_ids: frozenset[str] = frozenset()
     evidence_expiry_time: float = -math.inf
     """On this host's monotonic clock. The state of a paused or blocked process thus expires by itself."""

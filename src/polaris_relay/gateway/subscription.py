@@ -11,6 +11,8 @@ Invariants:
   cutouts are unavailable and a fresh batch is pending. At most two batches with available cutouts are
   unfinished, so a slow subscriber completes batches too.
 - A batch that waits for its cutouts blocks no other, and follows only fresh ones after its timeout.
+- A stream without packets that lacks only fresh batches is a member of a group (gateway.stream_groups), which
+  sends them. The stream's own task runs only after the group has released it.
 - A heartbeat never interrupts a batch.
 - A stream that waits for a batch which the gateway fails to fetch is not current, so its client moves.
 """
@@ -30,12 +32,14 @@ from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamForma
 from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
 from polaris_relay.gateway.interned_cursors import Backlog, InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
+from polaris_relay.gateway.payloads import PayloadKey
+from polaris_relay.gateway.rounds import SLICE_BYTES, Chunk, Round, slice_payload
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
-from polaris_relay.gateway.tls_transport import TlsTransport
-from polaris_relay.gateway.worker_state import PayloadKey, WorkerState
-from polaris_relay.gateway_api.instruments import is_selected
+from polaris_relay.gateway.stream_groups import StreamGroup
+from polaris_relay.gateway.tls_transport import RECORD_BYTES, TlsTransport
+from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S
 from polaris_relay.gateway_api.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
 from polaris_relay.gateway_api.stream_codec import encode_packet
@@ -43,8 +47,6 @@ from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.security.tokens import TokenClaims
 
-_SLICE_BYTES = 32_760
-"""With its 8 bytes of chunk framing, a slice fills two TLS records."""
 _STALL_TIMEOUT_S = 2.0
 """Time without progress after which a stream releases its payload."""
 _FETCH_TIMEOUT_S = 5.0
@@ -61,6 +63,18 @@ class _Delivery(NamedTuple):
     deadline_monotonic: float
     account: Account
     load_monotonic: float
+
+
+class _Write(NamedTuple):
+    """The rest of a batch, from `offset` in its payload."""
+
+    key: PayloadKey
+    account: Account
+    checkpoint: bytes
+    cursor: InternedCursor
+    offset: int = 0
+    delay_s: float = 0.0
+    """To report after the batch."""
 
 
 def get_transport(request: web.Request) -> TlsTransport:
@@ -87,7 +101,7 @@ class Subscription:
         encode_chunk = encode_http_chunk if request.version >= HttpVersion11 else bytes
         self._encode_chunk: Callable[[bytes], bytes] = encode_binary_frame if is_websocket else encode_chunk
         self._claims = claims
-        self._cursor = cursor
+        self.cursor = cursor
         self._selector = selector
         self._format = stream_format
         self._packet_format = packet_format
@@ -96,10 +110,13 @@ class Subscription:
         """When a batch last went ahead of those that wait for their cutouts."""
         self._sequence: SequenceNumber | None = None
         """The batch in delivery."""
-        self._urgent_account = worker.scheduler.get_account(claims, is_bulk=False)
+        self.urgent_account = worker.scheduler.get_account(claims, is_bulk=False)
         self._bulk_account = worker.scheduler.get_account(claims, is_bulk=True)
         self._payload = b""
         """The batch in delivery. It is empty between batches, and while the subscriber is stalled."""
+        self.group: StreamGroup | None = None
+        self._interrupted_write: _Write | None = None
+        """The batch in which a write of the group has blocked."""
         self._has_change = asyncio.Event()
         self._is_inside_batch = False
         self._write_time = self._heartbeat_time = 0.0
@@ -121,12 +138,17 @@ class Subscription:
         """Run until cancelled. Raises AuthenticationError when the token expires or is revoked."""
         self._write_chunk(self._format.preamble + self._encode_heartbeat(time.monotonic()))
         self._worker.listeners.schedule_item(self, self._get_heartbeat_time())
+        self._worker.ungrouped_listeners.add(self)
         try:
             while not self._transport.is_closing():
                 self._has_change.clear()
                 self._worker.check_claims(self._claims)
+                if self._packet_format is None and not self._get_backlog().is_replay:
+                    await self._receive_in_group()
                 await self._send_next_batch()
         finally:
+            self._worker.groups.remove_member(self)
+            self._worker.ungrouped_listeners.discard(self)
             self._worker.listeners.remove_item(self)
 
     def close(self, failure: StreamFailure) -> None:
@@ -137,8 +159,67 @@ class Subscription:
         self._transport.close()
 
     def handle_change(self) -> None:
-        self._has_change.set()
+        self.leave_group()
         self._preempt_bulk_work()
+
+    async def _receive_in_group(self) -> None:
+        """Return when the group has released this stream, and the subscriber has taken every byte."""
+        worker = self._worker
+        worker.ungrouped_listeners.remove(self)
+        worker.groups.add_member(self, self._format, self._selector, self._encode_chunk)
+        await self._has_change.wait()
+        worker.ungrouped_listeners.add(self)
+        if (write := self._interrupted_write) is not None:
+            self._interrupted_write = None
+            await self._write_payload(write)
+            if write.delay_s:
+                self.report_delay(write.delay_s)
+        if write is not None or self._transport.get_write_buffer_size():
+            await self._transport.drain()
+            self._idle_time = time.monotonic()
+
+    def leave_group(self) -> None:
+        self._worker.groups.remove_member(self)
+        self._has_change.set()
+
+    def write_chunks(self, current_round: Round, payloads: list[bytes], chunks: list[Chunk]) -> int:
+        transport = self._transport
+        if transport.get_write_buffer_size() or time.time() >= self._claims.expiry_time:
+            self.leave_group()
+            return 0
+        if is_corked := len(chunks) > 1 or len(chunks[0].data) > RECORD_BYTES:
+            transport.set_cork(True)
+        for data, batch_count, offset in chunks:  # noqa: B007
+            transport.write(data)
+            if is_blocked := transport.get_write_buffer_size():
+                break
+        if is_corked:
+            transport.set_cork(False)
+        self._write_time = self._idle_time = time.monotonic()
+        if batch_count:
+            self.cursor = self._reported_cursor = current_round.entries[batch_count - 1].cursor
+        if offset:
+            batches, checkpoints = current_round.batches, current_round.get_checkpoints(self._format)[0]
+            sequence, is_late = batches.batches[batch_count].served.sequence, batches.late_flags[batch_count]
+            key = PayloadKey(sequence, self._format, self._selector.key, is_late)
+            cursor = current_round.entries[batch_count].cursor
+            self._interrupted_write = _Write(
+                key, self.urgent_account, checkpoints[batch_count], cursor, offset
+            )
+            self._payload, self._sequence, self._is_inside_batch = payloads[batch_count], sequence, True
+        if is_blocked:
+            self.leave_group()
+        return batch_count
+
+    def report_delay(self, delay_s: float) -> None:
+        if self._interrupted_write is not None:
+            self._interrupted_write = self._interrupted_write._replace(delay_s=delay_s)
+            return
+        self._worker.counters["delayed_deliveries"] += 1
+        self._write_chunk(self._encode_heartbeat(time.monotonic(), round(delay_s, 2)))
+
+    def _get_backlog(self) -> Backlog:
+        return self._worker.cursors.get_backlog(self.cursor)
 
     def _preempt_bulk_work(self) -> None:
         if self._preemption is not None and not self._preemption.expired() and self._has_fresh_batch():
@@ -153,7 +234,7 @@ class Subscription:
         is_due = now > self._get_heartbeat_time() - UPDATE_INTERVAL_S
         if is_due or self._reported_is_current != self._check_is_current(now):
             if time.time() >= self._claims.expiry_time:
-                self._has_change.set()
+                self.leave_group()
             if self._is_inside_batch or self._transport.get_write_buffer_size():
                 return now
             self._write_chunk(self._encode_heartbeat(now))
@@ -166,7 +247,7 @@ class Subscription:
         return min(self._heartbeat_time + period_s, self._write_time + self._idle_interval_s)
 
     def _check_is_current(self, now: float) -> bool:
-        sequence = self._worker.cursors.get_backlog(self._cursor).oldest_unfetched
+        sequence = self._get_backlog().oldest_unfetched
         if sequence != self._oldest_unfetched:
             self._oldest_unfetched = sequence
             self._fetch_deadline = math.inf if sequence is None else now + _FETCH_TIMEOUT_S
@@ -177,7 +258,7 @@ class Subscription:
         return int(bool(self._reported_is_current) and not self._worker.state.is_current)
 
     def _encode_heartbeat(self, now: float, delay_s: float | None = None) -> bytes:
-        worker, cursor = self._worker, self._cursor
+        worker, cursor = self._worker, self.cursor
         text = None if cursor is self._reported_cursor else cursor.text
         self._reported_cursor, self._reported_is_current = cursor, self._check_is_current(now)
         self._heartbeat_time, self._reported_peers = now, worker.peer_states
@@ -206,7 +287,7 @@ class Subscription:
         ]
         if len(begun) > 1:
             return begun[-1]
-        for sequence in self._worker.cursors.get_backlog(self._cursor).fresh:
+        for sequence in self._get_backlog().fresh:
             if (progress := self._packet_progress.get(sequence)) is None or progress.failure_time is None:
                 return sequence
         return None
@@ -227,7 +308,7 @@ class Subscription:
         if waiting[retried].attempt_time < self._replay_time:
             return retried
         self._replay_time = time.monotonic()
-        pending = held - self._cursor.value.received
+        pending = held - self.cursor.value.received
         return next((sequence for sequence in pending if sequence not in waiting), retried)
 
     def _has_fresh_batch(self) -> bool:
@@ -246,16 +327,17 @@ class Subscription:
             self._preemption = None
 
     async def _send_next_batch(self) -> None:
-        backlog = self._worker.cursors.get_backlog(self._cursor)
+        backlog = self._get_backlog()
         sequence = self._sequence = self._find_fresh_batch() or self._choose_other_batch(backlog)
         if sequence is None:
-            await self._has_change.wait()
+            if self._packet_format is not None:
+                await self._has_change.wait()
             return
         try:
             if backlog.is_replay and sequence not in self._worker.state.fresh:
                 delivery = await self._run_bulk_work(self._prepare_replay(sequence))
             else:
-                delivery = await self._prepare_delivery(sequence, self._urgent_account)
+                delivery = await self._prepare_delivery(sequence, self.urgent_account)
         except RetryableError:  # The batch was quarantined, and the next update removes it from the backlog.
             await asyncio.sleep(UPDATE_INTERVAL_S)
             return
@@ -270,8 +352,7 @@ class Subscription:
                 return
         await self._write_batch(delivery)
         if delay_s >= OVERLOAD_DELAY_S:
-            self._worker.counters["delayed_deliveries"] += 1
-            self._write_chunk(self._encode_heartbeat(time.monotonic(), round(delay_s, 2)))
+            self.report_delay(delay_s)
         await self._transport.drain()
         self._idle_time = time.monotonic()
 
@@ -295,9 +376,8 @@ class Subscription:
         """Encode the batch `sequence`. Returns None if the cursor skips it."""
         worker = self._worker
         batch = await worker.get_batch(sequence)
-        is_early = batch.served.readout_time < self._cursor.value.start_time_ms / 1000
-        if is_early or not is_selected(batch.served.instrument, self._selector.instruments):
-            self._cursor = worker.cursors.advance_cursor(self._cursor, sequence)
+        if not batch.is_selected(self.cursor.value, self._selector.instruments):
+            self.cursor = worker.cursors.advance_cursor(self.cursor, sequence)
             return None
         return await self._load_payload(batch, account)
 
@@ -312,9 +392,7 @@ class Subscription:
         if worker.is_late(batch) and not key.is_late:  # The deadline has passed during the encoding.
             key = key._replace(is_late=True)
             self._payload = await worker.get_payload(key, self._selector, account)
-        # The rounding lets streams share the encoded Checkpoint.
-        deadline = round(time.monotonic() + worker.get_remaining_s(batch), 2)
-        return _Delivery(key, deadline, account, batch.served.load_monotonic)
+        return _Delivery(key, worker.get_deadline(batch), account, batch.served.load_monotonic)
 
     async def _write_packets(
         self, sequence: SequenceNumber, avro_format: AvroFormat, account: Account
@@ -345,45 +423,40 @@ class Subscription:
     async def _write_batch(self, delivery: _Delivery) -> None:
         self._worker.check_claims(self._claims)
         cursors = self._worker.cursors
-        cursor = cursors.advance_cursor(self._cursor, delivery.key.sequence)
+        cursor = cursors.advance_cursor(self.cursor, delivery.key.sequence)
         pending_count = cursors.get_backlog(cursor).batch_count + self._count_unknown_batches()
         checkpoint = encode_checkpoint(
             self._format, Checkpoint(cursor.text, pending_count, delivery.deadline_monotonic)
         )
-        self._is_inside_batch = True
-        if self._format.is_checkpoint_first:
-            await self._write_payload(delivery, checkpoint, b"")
-        else:
-            await self._write_payload(delivery, b"", checkpoint)
-        self._is_inside_batch, self._payload = False, b""
-        self._cursor = self._reported_cursor = cursor
-        self._packet_progress.pop(delivery.key.sequence, None)
-        self._worker.counters["delivered_batches"] += 1
-        self._worker.counters["late_deliveries"] += delivery.key.is_late
+        await self._write_payload(_Write(delivery.key, delivery.account, checkpoint, cursor))
 
-    async def _write_payload(self, delivery: _Delivery, prefix: bytes, suffix: bytes) -> None:
-        size, account, uninterrupted_s = len(self._payload), delivery.account, 0.0
-        for offset in range(0, size, _SLICE_BYTES):
+    async def _write_payload(self, write: _Write) -> None:
+        size, account, uninterrupted_s = len(self._payload), write.account, 0.0
+        self._is_inside_batch = True
+        for offset in range(write.offset, size, SLICE_BYTES):
             if self._transport.get_write_buffer_size() and not await self._drain_before_stall():
-                await self._wait_for_reader(delivery.key)
+                await self._wait_for_reader(write.key)
             elif uninterrupted_s > _MAX_WRITE_INTERVAL_S:
                 if account.is_bulk and self._find_fresh_batch() is None:
                     await self._run_bulk_work(account.run_call(lambda: None))
                 else:
-                    await self._urgent_account.run_call(lambda: None)
+                    await self.urgent_account.run_call(lambda: None)
                 uninterrupted_s = 0.0
             self._worker.check_claims(self._claims)
-            start_time, stop = time.monotonic(), offset + _SLICE_BYTES
-            self._transport.set_cork(size > _SLICE_BYTES)
-            self._write_chunk(
-                (b"" if offset else prefix) + self._payload[offset:stop] + (b"" if stop < size else suffix)
-            )
+            start_time = time.monotonic()
+            self._transport.set_cork(size > RECORD_BYTES)
+            self._write_chunk(slice_payload(self._payload, offset, write.checkpoint, self._format))
             uninterrupted_s += self._write_time - start_time
             account.budget.charge_time(self._write_time - start_time, self._write_time)
             if not account.is_bulk and not account.budget.get_delay_s(self._write_time):
                 self._worker.scheduler.extend_pause(self._write_time)
         self._transport.set_cork(False)
+        self._is_inside_batch, self._payload = False, b""
+        self.cursor = self._reported_cursor = write.cursor
+        self._packet_progress.pop(write.key.sequence, None)
+        self._worker.counters["delivered_batches"] += 1
         self._worker.counters["delivered_bytes"] += size
+        self._worker.counters["late_deliveries"] += write.key.is_late
 
     async def _wait_for_reader(self, key: PayloadKey) -> None:
         """Release the payload, wait until the subscriber reads again, and restore the payload."""
@@ -393,7 +466,7 @@ class Subscription:
         if self._find_fresh_batch() is None:
             await self._run_bulk_work(self._restore_replay_payload(key))
         self._payload = self._payload or await self._worker.get_payload(
-            key, self._selector, self._urgent_account
+            key, self._selector, self.urgent_account
         )
 
     async def _restore_replay_payload(self, key: PayloadKey) -> None:

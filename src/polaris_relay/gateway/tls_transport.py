@@ -19,7 +19,7 @@ from polaris_relay.transport.sockets import set_tcp_option
 
 HANDSHAKE_TIMEOUT_S = 30.0
 _ACCEPTS_PER_ITERATION = 512
-_RECORD_BYTES = 16_384
+RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
 _UNSENT_KERNEL_BYTES = 65_536
 """Bounds the kernel memory of a stalled reader, and the replayed bytes queued ahead of a fresh batch."""
@@ -62,7 +62,7 @@ class TlsTransport(asyncio.Transport):
 
     def peek_bytes(self) -> bytes:
         try:
-            return socket.socket.recv(self._socket, _RECORD_BYTES, socket.MSG_PEEK)  # Bypasses TLS.
+            return socket.socket.recv(self._socket, RECORD_BYTES, socket.MSG_PEEK)  # Bypasses TLS.
         except OSError:
             return b""
 
@@ -90,7 +90,7 @@ class TlsTransport(asyncio.Transport):
 
     def _read_record(self) -> None:
         try:
-            data = self._socket.read(_RECORD_BYTES)
+            data = self._socket.read(RECORD_BYTES)
         except _WOULD_BLOCK:
             return
         except OSError:

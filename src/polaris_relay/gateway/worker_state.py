@@ -7,11 +7,9 @@ from collections import Counter, defaultdict, deque
 from functools import lru_cache, partial
 from operator import attrgetter
 from pathlib import Path
-from typing import NamedTuple, Protocol
-from weakref import WeakValueDictionary
+from typing import Protocol
 
 import msgspec
-from cachetools import LRUCache
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.announcer import Announcer
@@ -21,13 +19,16 @@ from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.interned_cursors import CursorTable
-from polaris_relay.gateway.scheduler import Account, Computation, Steps, WorkScheduler
+from polaris_relay.gateway.payloads import PayloadEncoder, PayloadKey
+from polaris_relay.gateway.scheduler import Account, WorkScheduler
+from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.sky_selections.store import SelectionStore
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, explain_incompleteness
+from polaris_relay.gateway.stream_groups import StreamGroups
 from polaris_relay.gateway.timing_wheel import TimingWheel
-from polaris_relay.gateway_api.stream import Heartbeat
+from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, Heartbeat
 from polaris_relay.model.errors import AuthenticationError, NotFoundError, RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.times import format_time
@@ -41,23 +42,12 @@ from polaris_relay.security.tokens import (
 )
 
 BATCH_CACHE_BYTES = 80 * 1024**2
-PAYLOAD_CACHE_BYTES = 16 * 1024**2
 _CATCH_UP_TIMEOUT_S = 2.0
 """A query waits this long for the gateway to become current, and for the batches that it is fetching."""
 _CATCH_UP_INTERVAL_S = 0.05
 
 
 _get_cursor_inputs = attrgetter("held", "known", "fresh", "knows_old_epochs", "has_old_peer")
-
-
-class PayloadKey(NamedTuple):
-    """Everything that determines the bytes of one batch in a stream."""
-
-    sequence: SequenceNumber
-    stream_format: StreamFormat
-    selector_key: tuple[str, ...]
-    is_late: bool
-    warnings: tuple[str, ...] = ()
 
 
 class StateListener(Protocol):
@@ -70,7 +60,12 @@ class StateListener(Protocol):
 
 class WorkerState:
     def __init__(
-        self, config: ClusterConfig, node_name: str, backend: RpcChannel, cutout_ring: SharedRing
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        backend: RpcChannel,
+        cutout_ring: SharedRing,
+        shared_cache: SharedCache,
     ) -> None:
         self.cutout_ring = cutout_ring
         self.backend = backend
@@ -80,6 +75,9 @@ class WorkerState:
         data_directory = Path(config.nodes[node_name].data_directory)
         self.selections = SelectionStore(data_directory, self.scheduler)
         self.listeners = TimingWheel[StateListener]()
+        self.ungrouped_listeners: set[StateListener] = set()
+        self.groups = StreamGroups(self)
+        self.payloads = PayloadEncoder(shared_cache)
         self.peer_states: dict[str, bool] = {}
         """Whether each advertised gateway is current. A change replaces the object."""
         self._unfetched, self._was_fetch_slow = EMPTY_SEQUENCES, False
@@ -101,18 +99,16 @@ class WorkerState:
         self._batches = LoadingCache[SequenceNumber, EncodedBatch](
             BATCH_CACHE_BYTES, lambda batch: batch.size_bytes
         )
-        self._payloads = LRUCache[PayloadKey, bytes](
-            PAYLOAD_CACHE_BYTES, lambda payload: min(len(payload), PAYLOAD_CACHE_BYTES)
-        )
-        self._encodings: WeakValueDictionary[PayloadKey, Computation[bytes]] = WeakValueDictionary()
 
     async def apply_update(
         self, state: GatewayState | None, fresh_batches: list[ServedBatch]
     ) -> dict[str, int]:
         for batch in fresh_batches:
             encoded = self._batches.values[batch.sequence] = EncodedBatch(batch)
-            self.announcer.add_batch(encoded, self.get_remaining_s(encoded))
-            self.scheduler.pause_deferrable_work()
+            added_delay_s = 0.0 if encoded.is_large else GROUP_INTERVAL_S
+            self.announcer.add_batch(encoded, self.get_remaining_s(encoded), added_delay_s)
+            if encoded.is_large:
+                self.scheduler.pause_deferrable_work()
             self._delivery_delays_s.append(time.monotonic() - batch.load_monotonic)
         if state is not None:
             self._set_state(state)
@@ -138,9 +134,13 @@ class WorkerState:
             }
             self.public_keys = list(self._keys_by_id.values())
             self._verify_token.cache_clear()
-        if (state.held, state.revoked_token_ids) != (previous.held, previous.revoked_token_ids):
+        if state.revoked_token_ids != previous.revoked_token_ids:
             for listener in self.listeners:
                 listener.handle_change()
+        elif state.held != previous.held:
+            for listener in self.ungrouped_listeners:
+                listener.handle_change()
+            self.groups.handle_change()
 
     async def run_ticks(self) -> None:
         while True:
@@ -234,6 +234,10 @@ class WorkerState:
         """Return the time until the deadline of `batch`, which is negative if the batch is late."""
         return self._get_deadline_s(batch.served.instrument) - batch.served.age_s
 
+    def get_deadline(self, batch: EncodedBatch) -> float:
+        """Return the deadline of `batch` on the monotonic clock."""
+        return batch.served.readout_monotonic + self._get_deadline_s(batch.served.instrument)
+
     def is_late(self, batch: EncodedBatch) -> bool:
         return self.get_remaining_s(batch) < 0
 
@@ -264,6 +268,9 @@ class WorkerState:
                 f"cannot tell whether image {image_id[:140]!r} has a batch: {reason}"
             ) from error
 
+    def find_batch(self, sequence: SequenceNumber) -> EncodedBatch | None:
+        return self._batches.values.get(sequence)
+
     async def get_batch(self, sequence: SequenceNumber) -> EncodedBatch:
         return await self._batches.get_value(sequence, partial(self._load_batch, sequence))
 
@@ -272,17 +279,6 @@ class WorkerState:
 
     async def get_payload(self, key: PayloadKey, selector: AlertSelector, account: Account) -> bytes:
         """Return the bytes for `key`, whose `selector_key` is that of `selector`."""
-        if (payload := self._payloads.get(key)) is not None:
+        if (payload := self.payloads.find_payload(key)) is not None:
             return payload
-        batch = await self.get_batch(key.sequence)
-        if (encoding := self._encodings.get(key)) is None:
-            encoding = self._encodings[key] = Computation(self._encode_payload(key, selector, batch))
-        return await account.run_computation(encoding)
-
-    def _encode_payload(self, key: PayloadKey, selector: AlertSelector, batch: EncodedBatch) -> Steps[bytes]:
-        selected = yield from batch.select_alerts(selector)
-        selected.warnings.extend(key.warnings)
-        payload = self._payloads[key] = yield from key.stream_format.encode_batch(
-            batch, selected, key.is_late
-        )
-        return payload
+        return await self.payloads.load_payload(key, await self.get_batch(key.sequence), selector, account)

@@ -10,6 +10,9 @@ rest, and repairs any small difference between what two gateways know.
 Layout, in varints: version, start time in ms, boundary epoch, listed epoch count, listed epoch IDs, counters
 of each. Then come the sketch, unless the boundary is 0, and a CRC-32. Version 1 has the number of sketched
 epochs in place of the boundary. It sketches only their IDs, and has their counters ahead of the others.
+
+A *suffix* adds one batch to a cursor, so that a group of batches needs only one whole cursor. It is a period
+and, in the same text encoding, the batch's epoch and counter with their own CRC-32.
 """
 
 import base64
@@ -23,10 +26,11 @@ import msgspec
 from blake3 import blake3
 
 from polaris_relay.gateway_api.cursor_sketch import MAX_DIFFERENCE, Vector, compute_sums, recover_vector
+from polaris_relay.gateway_api.stream import MAX_GROUPED_BATCHES, SUFFIX_SEPARATOR
 from polaris_relay.model.avro import decode_varint, encode_varint
 from polaris_relay.model.errors import InvalidInputError, ProtocolError, RetryableError
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 
 MAX_CURSOR_LENGTH = 32_768
 MAX_UNSKETCHED_EPOCHS = 128
@@ -57,8 +61,28 @@ def _flatten_counters(counters: RangeSet) -> list[int]:
     return [len(boundaries) - 1, *(stop - start for start, stop in itertools.pairwise((0, *boundaries)))]
 
 
-def _compute_checksum(payload: bytes) -> bytes:
-    return zlib.crc32(payload).to_bytes(4)
+def _encode_text(payload: bytes) -> str:
+    return base64.urlsafe_b64encode(payload + zlib.crc32(payload).to_bytes(4)).decode().rstrip("=")
+
+
+def _decode_text(text: str) -> bytes:
+    data = base64.urlsafe_b64decode(text + "==")
+    if data[-4:] != zlib.crc32(data[:-4]).to_bytes(4):
+        raise ValueError("checksum mismatch")
+    return data[:-4]
+
+
+def format_suffix(sequence: SequenceNumber) -> str:
+    return SUFFIX_SEPARATOR + _encode_text(encode_varint(sequence.epoch) + encode_varint(sequence.counter))
+
+
+def _parse_suffix(text: str) -> SequenceNumber:
+    payload = _decode_text(text)
+    epoch, offset = decode_varint(payload, 0)
+    counter, offset = decode_varint(payload, offset)
+    if offset != len(payload) or epoch >= 2**63 or counter >= _MAX_BOUNDARY:
+        raise ValueError(f"invalid suffix: {epoch=} {counter=}")
+    return SequenceNumber(epoch, counter)
 
 
 def _list_old_ranges(known: SequenceSet, boundary: int, listed_epochs: Container[int]) -> Vector:
@@ -101,8 +125,7 @@ def encode_cursor(cursor: Cursor, known: SequenceSet, max_listed_epochs: int = M
     values = [version, cursor.start_time_ms, boundary, len(counters), *sorted(counters)]
     for epoch in sorted(counters):
         values += _flatten_counters(counters[epoch])
-    payload = b"".join(map(encode_varint, values)) + sketch
-    return base64.urlsafe_b64encode(payload + _compute_checksum(payload)).decode().rstrip("=")
+    return _encode_text(b"".join(map(encode_varint, values)) + sketch)
 
 
 class _CursorFields:
@@ -111,10 +134,11 @@ class _CursorFields:
     def __init__(self, text: str) -> None:
         if len(text) > MAX_CURSOR_LENGTH:
             raise ValueError(f"length={len(text)} exceeds {MAX_CURSOR_LENGTH}")
-        data = base64.urlsafe_b64decode(text + "==")
-        self._payload, self._offset = data[:-4], 0
-        if data[-4:] != _compute_checksum(self._payload):
-            raise ValueError("checksum mismatch")
+        text, *suffixes = text.split(SUFFIX_SEPARATOR)
+        if len(suffixes) > MAX_GROUPED_BATCHES:
+            raise ValueError(f"suffix_count={len(suffixes)} exceeds {MAX_GROUPED_BATCHES}")
+        self.appended = SequenceSet.from_numbers(map(_parse_suffix, suffixes))
+        self._payload, self._offset = _decode_text(text), 0
         self.version, self.start_time_ms, self.boundary, listed_count = self._read_values(4)
         if self.version not in _PRIMES:
             raise ValueError(f"version={self.version}, expected 1 or 2")
@@ -183,4 +207,4 @@ def decode_cursor(text: str, known: SequenceSet) -> Cursor:
             f"is still catching up: known_epoch_count={len(known.epochs)}"
         )
     received = {epoch: counters for epoch, counters in (sketched | fields.listed).items() if counters}
-    return Cursor(SequenceSet(received), fields.start_time_ms)
+    return Cursor(SequenceSet(received) | fields.appended, fields.start_time_ms)

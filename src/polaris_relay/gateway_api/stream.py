@@ -44,8 +44,17 @@ CURSOR_HEADER = "Last-Event-ID"
 """Resumes either form of the stream, and overrides `start`. A cursor is opaque ASCII."""
 SCHEMA_VERSION_HEADER = "Polaris-Schema-Version"
 """The latest schema version that the client reads. It is a header because gateways ignore unknown headers."""
-STREAM_VERSION = 5
-"""The latest value of that header. Versions 2 to 4 lack the fields that `gateway_api.stream_codec` lists."""
+STREAM_VERSION = 6
+"""The latest value of that header. It adds the columnar form of a batch, and suffixes in place of cursors."""
+DEFAULT_STREAM_VERSION = 5
+"""Without that header. Versions 2 to 4 lack the fields that `gateway_api.stream_codec` lists."""
+SUFFIX_SEPARATOR = "."
+"""A Checkpoint's cursor that begins with it is a suffix, which the client appends to the previous cursor."""
+GROUP_INTERVAL_S = 0.24
+"""A stream gets small batches in at most one group in each interval of this length."""
+MAX_GROUPED_BATCHES = 64
+MAX_SMALL_BATCH_ALERTS = 1000
+"""Counts the alerts before any filter."""
 BINARY_QUERY = {"format": "avro", "codec": "zstandard"}
 """Selects the form that gateway_api.stream_codec.StreamDecoder reads."""
 FOOTPRINTS_PARAMETER = "footprints"
@@ -196,16 +205,19 @@ class StreamFailure(msgspec.Struct, frozen=True):
 
 
 class BatchDelivery(msgspec.Struct, frozen=True):
-    """A batch and its Checkpoint, after the check of `alerts_digest`."""
+    """A batch and its Checkpoint, after the check of `alerts_digest`, or of the checksum of its columns."""
 
     envelope: BatchEnvelope
-    records: bytes
-    """Input of `model.alerts.decode_alerts`, with `envelope.alert_count`."""
+    data: bytes
+    """Input of `model.alerts.decode_alerts`, or if `is_columnar` of `column_codec.decode_columns`."""
     cursor: str
     pending_count: int
     deadline_monotonic: float | None = None
     schema_version: int = SCHEMA_VERSION
-    """The version of `records`."""
+    """The version of the alerts."""
+    is_columnar: bool = False
+    ends_group: bool = True
+    """False if the gateway has sent another batch in the same write."""
 
 
 class StreamTicket(msgspec.Struct, frozen=True):

@@ -2,7 +2,6 @@
 
 import functools
 import io
-import operator
 import struct
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple, Self
@@ -15,7 +14,8 @@ from fastavro.schema import SchemaParseException
 
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.gateway_api.stream import (
-    STREAM_VERSION,
+    DEFAULT_STREAM_VERSION,
+    SUFFIX_SEPARATOR,
     BatchDelivery,
     BatchEnvelope,
     Checkpoint,
@@ -97,30 +97,23 @@ _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
     },
 }
 """By stream version and record name, the nullable fields that the version appends."""
-_CONSTANT_FIELDS = (
-    "empty_reason",
-    "parent_image_id",
-    "time_source",
-    "reference_id",
-    "pipeline_id",
-    "field",
-    "instrument",
-    "footprints",
-)
-"""The envelope's fields after `detector_problems`, except `matches`. No filter changes them."""
-_get_constant_fields = operator.attrgetter(*_CONSTANT_FIELDS)
 
 
 class StreamSchema(NamedTuple):
-    version: int = STREAM_VERSION
+    version: int = DEFAULT_STREAM_VERSION
     has_extras: bool = False
 
     @property
     def alert_version(self) -> int:
         return (SCHEMA_VERSION if self.version >= 5 else MIN_SCHEMA_VERSION) + self.has_extras
 
+    @property
+    def has_columns(self) -> bool:
+        """Whether a batch may be columnar, and a Checkpoint may have a suffix."""
+        return self.version >= 6
 
-LATEST_SCHEMA = StreamSchema()
+
+DEFAULT_SCHEMA = StreamSchema()
 
 
 def _define_record(stream_version: int, name: str, **field_types: object) -> dict[str, Any]:
@@ -139,7 +132,7 @@ def _define_array(item_type: object) -> dict[str, Any]:
 
 
 def define_stream_schema(schema: StreamSchema) -> list[dict[str, Any]]:
-    """Return a union of the records of _EVENT_TYPES and of Batch."""
+    """Return a union of the records of _EVENT_TYPES, of Batch, and from version 6 of ColumnBatch."""
     define_record = functools.partial(_define_record, schema.version)
     envelope = define_record(
         "BatchEnvelope",
@@ -173,6 +166,7 @@ def define_stream_schema(schema: StreamSchema) -> list[dict[str, Any]]:
         define_record(
             "Batch", envelope=envelope, alerts=_define_array(define_alert_schema(schema.alert_version))
         ),
+        *[define_record("ColumnBatch", envelope=envelope["name"], columns="bytes")] * schema.has_columns,
     ]
 
 
@@ -183,9 +177,17 @@ _EVENT_TYPES: list[type[Checkpoint | Heartbeat | StreamFailure | Packet]] = [
     Packet,
 ]
 _BATCH_BRANCH = len(_EVENT_TYPES)
+_COLUMNS_BRANCH = _BATCH_BRANCH + 1
+
+
+class BatchRecord(NamedTuple):
+    envelope: BatchEnvelope
+    data: bytes
+    is_columnar: bool
+
 
 StreamEvent = BatchDelivery | Heartbeat | StreamFailure | Packet
-StreamRecord = tuple[BatchEnvelope, bytes] | Checkpoint | Heartbeat | StreamFailure | Packet
+StreamRecord = BatchRecord | Checkpoint | Heartbeat | StreamFailure | Packet
 
 
 def _write_value(parsed_schema: Any, value: object) -> bytes:
@@ -196,7 +198,7 @@ def _write_value(parsed_schema: Any, value: object) -> bytes:
     return output.getvalue()
 
 
-def encode_header(codec: Codec, schema: StreamSchema = LATEST_SCHEMA) -> bytes:
+def encode_header(codec: Codec, schema: StreamSchema = DEFAULT_SCHEMA) -> bytes:
     metadata = {
         "avro.schema": msgspec.json.encode(define_stream_schema(schema)),
         "avro.codec": codec.encode(),
@@ -236,7 +238,7 @@ def _parse_envelope_parts(schema: StreamSchema) -> _EnvelopeParts:
 
 
 def encode_event(
-    event: Checkpoint | Heartbeat | StreamFailure, codec: Codec, schema: StreamSchema = LATEST_SCHEMA
+    event: Checkpoint | Heartbeat | StreamFailure, codec: Codec, schema: StreamSchema = DEFAULT_SCHEMA
 ) -> bytes:
     branch = _EVENT_TYPES.index(type(event))
     return encode_block(encode_long(branch) + _write_value(_parse_event_schema(branch, schema), event), codec)
@@ -258,34 +260,51 @@ def encode_matches(matches: Sequence[WatchlistMatch]) -> bytes:
 
 def encode_problems(problems: Sequence[DetectorProblem]) -> bytes:
     """Return one block of an Avro array, or b"" for no problems."""
-    schema = _parse_envelope_parts(LATEST_SCHEMA).problems
+    schema = _parse_envelope_parts(DEFAULT_SCHEMA).problems
     return _write_value(schema, {"detector_problems": problems})[:-1] if problems else b""
 
 
-def encode_batch_parts(
-    envelope: BatchEnvelope,
-    records: Sequence[bytes],
-    schema: StreamSchema,
-    problem_block: bytes = b"",
-    match_blocks: Sequence[bytes] | None = None,
-) -> list[bytes]:
-    """Return the consecutive parts of a Batch record.
+class BatchTemplate:
+    """The parts of a batch's record that no selector changes."""
 
-    `problem_block` follows the envelope's own problems, and `match_blocks` replace `envelope.matches`.
-    """
-    head = _write_value(_parse_envelope_parts(schema).head, envelope)
-    own_problems = encode_problems(envelope.detector_problems)
-    middle, tail = _encode_constant_fields(schema, _get_constant_fields(envelope))
-    matches = [_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END]
-    count = encode_long(envelope.alert_count) if any(records) else b""
-    parts = encode_long(_BATCH_BRANCH), head, own_problems, problem_block, _ARRAY_END, middle, *matches, tail
-    return [*parts, count, *records, _ARRAY_END]
+    def __init__(self, envelope: BatchEnvelope, schema: StreamSchema) -> None:
+        """Ignores `alert_count`, `alerts_digest` and `matches` of `envelope`."""
+        parts = _parse_envelope_parts(schema)
+        head = msgspec.structs.replace(envelope, alert_count=0, total_alert_count=0, alerts_digest="")
+        self._head = _write_value(parts.head, head)[:-3]  # Each of those last three fields is one byte.
+        self._total_count = encode_long(envelope.total_alert_count)
+        problems = encode_problems(envelope.detector_problems)
+        self._middle = problems + _ARRAY_END + _write_value(parts.middle, envelope)
+        self._tail = _write_value(parts.tail, envelope)
+
+    def encode_parts(
+        self,
+        alert_count: int,
+        alerts_digest: str,
+        data: Sequence[bytes],
+        warnings: Sequence[DetectorProblem] = (),
+        match_blocks: Sequence[bytes] | None = None,
+        *,
+        is_columnar: bool = False,
+    ) -> list[bytes]:
+        """Return the consecutive parts of the record. `data` has the alerts' records or their columns."""
+        count = encode_long(alert_count)
+        branch = encode_long(_COLUMNS_BRANCH if is_columnar else _BATCH_BRANCH)
+        parts = [branch, self._head, count, self._total_count, encode_string(alerts_digest)]
+        parts += encode_problems(warnings) if warnings else b"", self._middle
+        parts += [_NULL] if match_blocks is None else [encode_long(1), *match_blocks, _ARRAY_END]
+        if is_columnar:
+            return [*parts, self._tail, encode_long(sum(map(len, data))), *data]
+        return [*parts, self._tail, count if alert_count else b"", *data, _ARRAY_END]
 
 
-@functools.lru_cache(maxsize=64)
-def _encode_constant_fields(schema: StreamSchema, values: tuple[object, ...]) -> tuple[bytes, bytes]:
-    parts, fields = _parse_envelope_parts(schema), dict(zip(_CONSTANT_FIELDS, values, strict=True))
-    return _write_value(parts.middle, fields), _write_value(parts.tail, fields)
+def check_records(records: bytes, envelope: BatchEnvelope) -> None:
+    """Raises CorruptDataError unless `records` have the `alerts_digest` of `envelope`."""
+    if (digest := blake3(records).hexdigest()) != envelope.alerts_digest:
+        raise CorruptDataError(
+            f"alerts digest mismatch: image_id={envelope.image_id} alert_count={envelope.alert_count} "
+            f"expected={envelope.alerts_digest} actual={digest}"
+        )
 
 
 class BlockDecoder:
@@ -320,7 +339,7 @@ class BlockDecoder:
         branch, offset = decode_long(data, 0)
         source = io.BytesIO(data)
         source.seek(offset)
-        if branch != _BATCH_BRANCH:
+        if branch < _BATCH_BRANCH:
             fields = fastavro.schemaless_reader(source, self._schemas[branch], None)
             is_extended = _EVENT_TYPES[branch] is Packet and has_extras(self.alert_version)
             event: StreamRecord = msgspec.convert(
@@ -328,15 +347,14 @@ class BlockDecoder:
             )
             return event
         envelope = self._decode_envelope(data, source)
-        alert_count, offset = decode_long(data, source.tell())
-        records = data[offset:-1]
-        digest = blake3(records).hexdigest()
-        if (digest, alert_count) != (envelope.alerts_digest, envelope.alert_count):
-            raise CorruptDataError(
-                f"alerts digest mismatch: image_id={envelope.image_id} alert_count={alert_count} "
-                f"expected={envelope.alerts_digest} actual={digest}"
-            )
-        return envelope, records
+        count, offset = decode_long(data, source.tell())
+        expected_count = len(data) - offset if branch == _COLUMNS_BRANCH else envelope.alert_count
+        if count != expected_count or branch > _COLUMNS_BRANCH:
+            raise ValueError(f"image_id={envelope.image_id} {branch=} {count=} {expected_count=}")
+        if branch == _COLUMNS_BRANCH:
+            return BatchRecord(envelope, data[offset:], True)
+        check_records(records := data[offset:-1], envelope)
+        return BatchRecord(envelope, records, False)
 
     def _decode_envelope(self, data: bytes, source: io.BytesIO) -> BatchEnvelope:
         def read_fields(schema: Any) -> Any:
@@ -369,7 +387,8 @@ class StreamDecoder:
         """A process with many streams can pass a caching wrapper of the default as `decode`."""
         self._decode_block = decode
         self._splitter = BlockSplitter()
-        self._batch: tuple[BatchEnvelope, bytes] | None = None
+        self._batch: BatchRecord | None = None
+        self._cursor = ""
 
     @property
     def is_inside_event(self) -> bool:
@@ -382,20 +401,20 @@ class StreamDecoder:
             decoder = _get_block_decoder(self._splitter.header)
             record = self._decode_block(decoder, block)
             if isinstance(record, Checkpoint) and self._batch is not None:
-                events.append(
-                    BatchDelivery(
-                        *self._batch,
-                        record.cursor,
-                        record.pending_count,
-                        record.deadline_monotonic,
-                        decoder.alert_version,
-                    )
-                )
+                events.append(self._create_delivery(self._batch, record, decoder.alert_version))
                 self._batch = None
             elif isinstance(record, Checkpoint) or self._batch is not None:
                 raise ProtocolError("expected exactly one Checkpoint directly after each Batch")
-            elif isinstance(record, tuple):
+            elif isinstance(record, BatchRecord):
                 self._batch = record
             else:
+                if isinstance(record, Heartbeat) and record.cursor:
+                    self._cursor = record.cursor
                 events.append(record)
         return events
+
+    def _create_delivery(self, batch: BatchRecord, checkpoint: Checkpoint, version: int) -> BatchDelivery:
+        is_suffix = checkpoint.cursor.startswith(SUFFIX_SEPARATOR)
+        self._cursor = self._cursor + checkpoint.cursor if is_suffix else checkpoint.cursor
+        progress = self._cursor, checkpoint.pending_count, checkpoint.deadline_monotonic
+        return BatchDelivery(batch.envelope, batch.data, *progress, version, batch.is_columnar, not is_suffix)

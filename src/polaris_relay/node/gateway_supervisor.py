@@ -16,7 +16,7 @@ from polaris_relay.runtime.rpc import RpcChannel
 
 _RESTART_DELAY_S = 0.2
 _START_TIMEOUT_S = 60.0
-_MAX_QUEUED_BATCHES = 4
+_MAX_QUEUED_BYTES = 4 * 1024**2
 """A worker that misses a fresh batch in an update reads it from the store instead."""
 
 logger = logging.getLogger(__name__)
@@ -49,7 +49,10 @@ class WorkerSupervisor:
 
     def publish_state(self, state: GatewayState, fresh_batches: list[ServedBatch]) -> None:
         self._state = state
-        self._fresh_batches = (self._fresh_batches + fresh_batches)[-_MAX_QUEUED_BATCHES:]
+        self._fresh_batches += fresh_batches
+        excess_bytes = sum(len(batch.data) for batch in self._fresh_batches[:-1]) - _MAX_QUEUED_BYTES
+        while excess_bytes > 0:
+            excess_bytes -= len(self._fresh_batches.pop(0).data)
         self._is_update_due.set()
 
     async def supervise_worker(self) -> None:

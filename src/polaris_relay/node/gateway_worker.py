@@ -17,6 +17,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
+from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.shared_ring import SharedRing
 from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.gateway.worker_state import WorkerState
@@ -43,12 +44,13 @@ async def serve_subscribers(
     config: ClusterConfig,
     node_name: str,
     context: ssl.SSLContext,
+    shared_cache: SharedCache,
     connection: socket.socket,
     listener_fd: int,
     ring_fd: int,
 ) -> None:
     backend = await RpcChannel.open(connection)
-    worker = WorkerState(config, node_name, backend, SharedRing(ring_fd))
+    worker = WorkerState(config, node_name, backend, SharedRing(ring_fd), shared_cache)
     totals = TotalsCollector()
     totals.replace_default_collectors()
 
@@ -102,13 +104,14 @@ def load_worker(config: ClusterConfig, node_name: str, log_level: str) -> RunWor
     record_process_metrics(config, node_name)
     context = create_server_context(config, node_name, require_client_certificate=False)
     context.num_tickets = 1
+    shared_cache = SharedCache()
     # In a worker, this import would stop all streams for 0.5 s at the first watch list.
     importlib.import_module("cdshealpix")
 
     def run_worker(connection: socket.socket, *descriptors: int) -> None:
         try:
             run_under_watchdog(
-                lambda: serve_subscribers(config, node_name, context, connection, *descriptors),
+                lambda: serve_subscribers(config, node_name, context, shared_cache, connection, *descriptors),
                 config.settings.watchdog_timeout_s,
             )
         except BaseException as error:

@@ -1,13 +1,15 @@
 """Combines a request's filter, region and watch list. An alert must pass all that are present."""
 
+import itertools
 from collections.abc import Callable
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 import numpy as np
+from blake3 import blake3
 from numpy.typing import NDArray
 
-from polaris_relay.gateway.columns import AlertColumns
+from polaris_relay.gateway.columns import AlertColumns, JoinedColumns
 from polaris_relay.gateway.extra_operands import ExtraOperand
 from polaris_relay.gateway.extras import ExtraColumn
 from polaris_relay.gateway.filters import AlertFilter
@@ -54,6 +56,23 @@ class SelectedAlerts(NamedTuple):
     has_footprints: bool = False
     """Whether the request asks for the footprints of the batch's detectors."""
 
+    def split_batches(self, columns: JoinedColumns) -> list["SelectedAlerts"]:
+        """Return the selection from each batch of `columns`, to which this selection must refer."""
+        indexes, bounds = columns.indexes_in_batch[self.indexes], self.indexes.searchsorted(columns.bounds)
+        reports: list[MatchReport | None] = [None] * len(columns.parts)
+        if self.matches is not None:
+            pairs, watchlist, _ = self.matches
+            spans = itertools.pairwise(pairs.alert_indexes.searchsorted(columns.bounds).tolist())
+            pairs = pairs._replace(alert_indexes=columns.indexes_in_batch[pairs.alert_indexes])
+            reports = [
+                MatchReport(pairs.select_pairs(slice(*span)), watchlist, part)
+                for span, part in zip(spans, columns.parts, strict=True)
+            ]
+        return [
+            SelectedAlerts(indexes[start:stop], report, None, [], self.has_footprints)
+            for (start, stop), report in zip(itertools.pairwise(bounds.tolist()), reports, strict=True)
+        ]
+
 
 class AlertSelector:
     def __init__(
@@ -82,6 +101,8 @@ class AlertSelector:
             *extra_names,
         )
         """Selectors with equal keys give equal results."""
+        self.digest = blake3(repr(self.key).encode()).digest()
+        self.reads_extras = bool(extra_names or self._extra_operands)
 
     def verify_selections(self) -> Steps[None]:
         """Call before each batch or search. Raises CorruptDataError."""
@@ -90,6 +111,8 @@ class AlertSelector:
 
     def select_alerts(self, columns: AlertColumns) -> Steps[SelectedAlerts]:
         indexes, matches = yield from self._match_alerts(columns)
+        if not self.reads_extras:
+            return SelectedAlerts(indexes, matches, None, [], self._has_footprints)
         extras = (yield from columns.extras.select_columns(self._extra_names)) if self._extra_names else None
         problems = (operand.describe_problem(columns) for operand in self._extra_operands)
         return SelectedAlerts(

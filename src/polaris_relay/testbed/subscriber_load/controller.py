@@ -16,8 +16,9 @@ from blake3 import blake3
 
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
+from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder
 from polaris_relay.gateway_api.stream import BATCH_PATH, PACKET_STREAM_PATH, STREAM_PATH
-from polaris_relay.model.alert_values import concatenate_detections, encode_alerts
+from polaris_relay.model.alert_values import collect_values, concatenate_detections, encode_alerts
 from polaris_relay.model.batch import DETECTION_FIELDS, Batch
 from polaris_relay.model.records import decode_record
 from polaris_relay.runtime.host import get_core_count
@@ -150,10 +151,14 @@ def _check_deliveries(data: bytes, deliveries: Iterable[tuple[LoadFilter, Receiv
     detections = concatenate_detections(batch)
     columns = {name: detections[name].astype(np.float64) for name, _ in DETECTION_FIELDS}
     records = np.array(encode_alerts(batch), object)
-    problems = []
+    encoder, problems = ColumnEncoder(collect_values(batch)), []
     for load_filter, received in deliveries:
-        alerts_digest = blake3(b"".join(records[load_filter.select_detections(columns)])).hexdigest()
-        if (received.batch_digest, received.alerts_digest) != (batch_digest, alerts_digest):
+        indexes = np.flatnonzero(load_filter.select_detections(columns))
+        expected = [batch_digest, blake3(b"".join(records[indexes])).hexdigest(), None]
+        if received.columns_digest is not None:
+            blocks = map(encoder.encode_block, np.split(indexes, range(0, len(indexes), BLOCK_ROW_COUNT)))
+            expected[-1] = blake3(b"".join((encoder.header, *blocks))).hexdigest()
+        if [received.batch_digest, received.alerts_digest, received.columns_digest] != expected:
             problems.append(f"wrong alerts: image_id={received.image_id} filter={load_filter.text!r}")
     return problems
 

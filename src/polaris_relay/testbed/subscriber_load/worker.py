@@ -1,11 +1,12 @@
 """One process of a subscriber load. Each subscriber is the client library's stream on its own TLS connection.
 
-The first copy of a block is decompressed and checked against its digest. Each further copy is compared with
-the first, byte for byte.
+The first copy of a block is decompressed and checked against its digest, or if it is columnar hashed for
+the controller's check. Each further copy is compared with the first, byte for byte.
 """
 
 import asyncio
 import contextlib
+import functools
 import gc
 import logging
 import os
@@ -16,6 +17,7 @@ from typing import Any
 
 import msgspec
 import uvloop
+from blake3 import blake3
 from cachetools import FIFOCache
 
 from polaris_relay.client.event_stream import EventStream
@@ -45,6 +47,8 @@ class ReceivedBatch(msgspec.Struct, frozen=True, gc=False):
     late: bool
     processing_site: str
     readout_time: str
+    columns_digest: str | None = None
+    """Of a columnar batch, whose `alerts_digest` the subscriber has not checked."""
 
 
 class SubscriberLog(msgspec.Struct):
@@ -129,10 +133,17 @@ class LoadWorker:
             await gateways.close()
 
     def _record_delivery(self, log: SubscriberLog, delivery: BatchDelivery) -> None:
-        values = (getattr(delivery.envelope, name) for name in ReceivedBatch.__struct_fields__)
-        batch = ReceivedBatch(*map(_intern_value, values))
+        values = (getattr(delivery.envelope, name) for name in ReceivedBatch.__struct_fields__[:-1])
+        columns_digest = _hash_columns(delivery.data) if delivery.is_columnar else None
+        batch = ReceivedBatch(*map(_intern_value, (*values, columns_digest)))
         log.batches.append(self._batches.setdefault(batch, batch))
         log.receive_times.append(time.monotonic())
+
+
+@functools.lru_cache(maxsize=1024)
+def _hash_columns(data: bytes) -> str:
+    """Copies of a block share `data`, so a hit compares no bytes."""
+    return blake3(data).hexdigest()
 
 
 def _intern_value(value: Any) -> Any:

@@ -1,0 +1,118 @@
+"""Produces payloads. A *payload* is the bytes of one batch in a stream, without its Checkpoint.
+
+Invariant: a payload depends only on its batch, late flag, format, selector and warnings. Streams and workers
+therefore share it, and a stream that has released one can encode it again.
+"""
+
+from collections.abc import Sequence
+from functools import cached_property
+from typing import NamedTuple
+from weakref import WeakValueDictionary
+
+import msgspec
+from blake3 import blake3
+from cachetools import LRUCache
+
+from polaris_relay.gateway.columns import JoinedColumns
+from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
+from polaris_relay.gateway.scheduler import Account, Computation, Steps
+from polaris_relay.gateway.shared_cache import SharedCache
+from polaris_relay.gateway.sky_selections.selector import AlertSelector, SelectedAlerts
+from polaris_relay.model.sequence import SequenceNumber
+
+PAYLOAD_CACHE_BYTES = 16 * 1024**2
+_decode_payloads = msgspec.msgpack.Decoder(list[bytes]).decode
+
+
+class PayloadKey(NamedTuple):
+    sequence: SequenceNumber
+    stream_format: StreamFormat
+    selector_key: tuple[str, ...]
+    is_late: bool
+    warnings: tuple[str, ...] = ()
+
+
+class BatchList:
+    """Batches that are encoded together, so that a selector is evaluated once for all of them."""
+
+    def __init__(
+        self, batches: Sequence[EncodedBatch], late_flags: Sequence[bool], warnings: tuple[str, ...] = ()
+    ) -> None:
+        self.batches = batches
+        self.late_flags = late_flags
+        self.warnings = warnings
+        identities = [batch.identity for batch in batches]
+        self.digest = blake3(msgspec.msgpack.encode((identities, late_flags, warnings))).digest()
+
+    @cached_property
+    def _columns(self) -> JoinedColumns:
+        return JoinedColumns([batch.columns for batch in self.batches])
+
+    def select_alerts(self, selector: AlertSelector) -> Steps[list[SelectedAlerts]]:
+        if len(self.batches) > 1 and not selector.reads_extras:
+            yield from selector.verify_selections()
+            selected = yield from selector.select_alerts(self._columns)
+            return selected.split_batches(self._columns)
+        selections = []
+        for batch in self.batches:
+            selections.append((yield from batch.select_alerts(selector)))
+        return selections
+
+
+class PayloadEncoder:
+    def __init__(self, shared_cache: SharedCache) -> None:
+        self._shared_cache = shared_cache
+        self._payloads = LRUCache[PayloadKey, bytes](
+            PAYLOAD_CACHE_BYTES, lambda payload: min(len(payload), PAYLOAD_CACHE_BYTES)
+        )
+        """For the streams outside any group, so that they share one copy."""
+        self._computations: WeakValueDictionary[bytes, Computation[list[bytes]]] = WeakValueDictionary()
+
+    def find_payload(self, key: PayloadKey) -> bytes | None:
+        return self._payloads.get(key)
+
+    async def load_payload(
+        self, key: PayloadKey, batch: EncodedBatch, selector: AlertSelector, account: Account
+    ) -> bytes:
+        """`key` names `batch` and `selector`."""
+        inputs = BatchList([batch], [key.is_late], key.warnings), key.stream_format, selector
+        computation = self.share_computation(Computation(self.encode_payloads(*inputs)), *inputs)
+        (payload,) = await account.run_computation(computation)
+        self._payloads[key] = payload
+        return payload
+
+    def share_computation(
+        self,
+        computation: Computation[list[bytes]],
+        batches: BatchList,
+        stream_format: StreamFormat,
+        selector: AlertSelector,
+    ) -> Computation[list[bytes]]:
+        """Return the running computation of the same payloads, or else register and return `computation`."""
+        return self._computations.setdefault(_create_key(batches, stream_format, selector), computation)
+
+    def encode_payloads(
+        self, batches: BatchList, stream_format: StreamFormat, selector: AlertSelector
+    ) -> Steps[list[bytes]]:
+        """No worker waits for another: each encodes what it does not find in the shared cache."""
+        key = _create_key(batches, stream_format, selector)
+        if (data := self._shared_cache.get_value(key)) is not None:
+            return _decode_payloads(data)
+        payloads = []
+        selections = yield from batches.select_alerts(selector)
+        for batch, is_late, selected in zip(batches.batches, batches.late_flags, selections, strict=True):
+            selected.warnings.extend(batches.warnings)
+            if len(selected.indexes) or selected.warnings:
+                payloads.append((yield from stream_format.encode_batch(batch, selected, is_late)))
+                continue
+            variant = stream_format, is_late, selected.has_footprints, selected.matches is None
+            if variant not in batch.empty_payloads:
+                payload = yield from stream_format.encode_batch(batch, selected, is_late)
+                batch.empty_payloads[variant] = payload
+            payloads.append(batch.empty_payloads[variant])
+        self._shared_cache.store_value(key, msgspec.msgpack.encode(payloads))
+        return payloads
+
+
+def _create_key(batches: BatchList, stream_format: StreamFormat, selector: AlertSelector) -> bytes:
+    return batches.digest + stream_format.digest + selector.digest

@@ -1,0 +1,84 @@
+"""The columnar form of a batch's alerts. See journal/decisions/columnar-encoding.md.
+
+Layout: the size of the dictionaries as an Avro long, the dictionaries, and a block for every BLOCK_ROW_COUNT
+alerts. The dictionaries are a MessagePack map from each text field to the list of its values. An alert is a
+row of little-endian numbers: its index within its detector for `alertId`, an index into the dictionary for
+each other text field, and NaN for a null number. A block has byte 0 of each row, then byte 1, and so on.
+"""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, FieldType
+from polaris_relay.model.alert_values import AlertValues, TextValues
+from polaris_relay.model.alerts import format_alert_id
+from polaris_relay.model.avro import decode_long, encode_long
+from polaris_relay.model.errors import CorruptDataError
+
+BLOCK_ROW_COUNT = 16_384
+_ALERT_ID = "alertId"
+_TEXT_NAMES = [
+    field.name for field in ALERT_FIELDS if field.type is FieldType.STRING and field.name != _ALERT_ID
+]
+
+_Dictionaries = dict[str, list[str | None]]
+
+
+def _define_row(dictionaries: _Dictionaries) -> np.dtype[np.void]:
+    code_types = {name: "u1" if len(dictionaries[name]) <= 256 else "<u4" for name in _TEXT_NAMES}
+    code_types[_ALERT_ID] = "<u4"
+    return np.dtype([(field.name, code_types.get(field.name, DTYPES[field.type])) for field in ALERT_FIELDS])
+
+
+class ColumnEncoder:
+    """The rows of all alerts of a batch, from which a selection is one gather and one transposition."""
+
+    def __init__(self, values: AlertValues) -> None:
+        dictionaries = {name: list(dict.fromkeys(values[name].texts)) for name in _TEXT_NAMES}
+        data = msgspec.msgpack.encode(dictionaries)
+        self.header = encode_long(len(data)) + data
+        counts = np.array(values[_ALERT_ID].counts, np.int64)
+        rows = np.empty(counts.sum(), _define_row(dictionaries))
+        rows[_ALERT_ID] = np.arange(len(rows)) - np.repeat(np.cumsum(counts) - counts, counts)
+        for name, texts in dictionaries.items():
+            codes = {text: code for code, text in enumerate(texts)}
+            rows[name] = np.repeat([codes[text] for text in values[name].texts], values[name].counts)
+        for field in ALERT_FIELDS:
+            if field.type is not FieldType.STRING:
+                rows[field.name] = values[field.name]
+        self._rows = rows.view(np.uint8).reshape(len(rows), rows.itemsize)
+
+    def encode_block(self, indexes: NDArray[np.intp]) -> bytes:
+        """Return the block of the alerts at `indexes`, of which there are at most BLOCK_ROW_COUNT."""
+        return self._rows.take(indexes, axis=0).T.tobytes()
+
+
+def decode_columns(data: bytes, image_id: str, alert_count: int) -> AlertValues:
+    """Raises CorruptDataError unless `data` holds `alert_count` alerts."""
+    try:
+        size, offset = decode_long(data, 0)
+        dictionaries = msgspec.msgpack.decode(data[offset : offset + size], type=_Dictionaries)
+        rows = np.empty(alert_count, _define_row(dictionaries))
+        row_bytes = rows.view(np.uint8).reshape(alert_count, rows.itemsize)
+        planes = np.frombuffer(data, np.uint8, offset=offset + size).reshape(row_bytes.shape)
+        for start in range(0, alert_count, BLOCK_ROW_COUNT):
+            block = slice(start, start + BLOCK_ROW_COUNT)
+            row_bytes[block] = planes[block].reshape(rows.itemsize, -1).T
+        values: dict[str, Any] = {field.name: rows[field.name] for field in ALERT_FIELDS}
+        values |= {name: _decode_texts(rows[name], dictionaries[name]) for name in _TEXT_NAMES}
+    except (msgspec.DecodeError, LookupError, ValueError) as error:
+        raise CorruptDataError(
+            f"undecodable alert columns: image_id={image_id} alert_count={alert_count}: {error!r}"
+        ) from error
+    parts = zip(values["detector"].list_values(), rows[_ALERT_ID].tolist(), strict=True)
+    alert_ids = [format_alert_id(image_id, detector, index) for detector, index in parts]
+    return values | {_ALERT_ID: TextValues(alert_ids, [1] * alert_count)}
+
+
+def _decode_texts(codes: NDArray[Any], texts: list[str | None]) -> TextValues:
+    starts = np.flatnonzero(np.diff(codes.astype(np.int64), prepend=-1))
+    counts = np.diff(starts, append=len(codes))
+    return TextValues([texts[code] for code in codes[starts].tolist()], counts.tolist())

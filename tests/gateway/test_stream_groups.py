@@ -1,0 +1,265 @@
+"""Groups of streams in a real worker, on a virtual clock, with mock transports."""
+
+import asyncio
+import contextlib
+import functools
+import math
+import random
+import time
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.config.cluster import Settings
+from polaris_relay.deployment.certificates import create_credentials
+from polaris_relay.gateway import stream_groups
+from polaris_relay.gateway.encoding import get_avro_format
+from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.shared_cache import SharedCache
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
+from polaris_relay.gateway.state import GatewayState, ServedBatch
+from polaris_relay.gateway.subscription import Subscription
+from polaris_relay.gateway.tls_transport import TlsTransport
+from polaris_relay.gateway.worker_state import WorkerState
+from polaris_relay.gateway_api.cursor import Cursor, decode_cursor
+from polaris_relay.gateway_api.stream import BatchDelivery
+from polaris_relay.gateway_api.stream_codec import StreamDecoder, StreamSchema
+from polaris_relay.model.alert_values import list_alerts
+from polaris_relay.model.avro import Codec
+from polaris_relay.model.errors import AuthenticationError
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.security.tokens import TokenClaims
+from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
+from tests.client.simulated_gateways import use_virtual_time
+
+CLAIMS = TokenClaims("token", "token", 2**40, 10_000, 50, False)
+
+
+@pytest.fixture(scope="module")
+def config(tmp_path_factory):
+    settings = Settings(credentials_directory=str(tmp_path_factory.mktemp("credentials")))
+    config = replace(plan_cluster(ClusterOptions()).config, settings=settings)
+    create_credentials(config)
+    return config
+
+
+class Reader(TlsTransport):
+    """Decodes what a stream writes. While it is not reading, the next write is the last."""
+
+    def __init__(self):
+        self.deliveries, self.times, self.write_count = [], [], 0
+        self.is_reading, self._is_blocked, self._decoder = asyncio.Event(), False, StreamDecoder()
+        self.is_reading.set()
+
+    def write(self, data):
+        assert not self.get_write_buffer_size()
+        deliveries = [item for item in self._decoder.decode_events(data) if isinstance(item, BatchDelivery)]
+        self.deliveries += deliveries
+        self.times += [time.monotonic()] * len(deliveries)
+        self.write_count += bool(deliveries)
+        self._is_blocked = not self.is_reading.is_set()
+
+    def get_write_buffer_size(self):
+        return int(self._is_blocked and not self.is_reading.is_set())
+
+    async def drain(self):
+        if self.get_write_buffer_size():
+            await self.is_reading.wait()
+
+    def is_closing(self):
+        return False
+
+    def set_cork(self, is_corked):
+        pass
+
+    @property
+    def image_ids(self):
+        return [delivery.envelope.image_id for delivery in self.deliveries]
+
+
+class Gateway:
+    def __init__(self, config, worker_count=1):
+        self.served, self.batches, shared_cache = {}, {}, SharedCache()
+        backend = Mock(call_method=self.read_batch)
+        self.workers = [
+            WorkerState(config, "main-gateway-0", backend, Mock(), shared_cache) for _ in range(worker_count)
+        ]
+        self.tasks = [asyncio.create_task(worker.scheduler.run_jobs()) for worker in self.workers]
+        self.state = GatewayState(evidence_expiry_time=math.inf, knows_old_epochs=True)
+
+    async def read_batch(self, method, sequence):
+        await asyncio.sleep(0.001)
+        return self.served[sequence]
+
+    async def set_state(self, batches=(), **fields):
+        self.state = replace(self.state, **fields)
+        for worker in self.workers:
+            await worker.apply_update(self.state, list(batches))
+
+    async def add_batch(self, alert_count, instrument=None, *, is_pushed=True, is_fresh=True):
+        sequence = SequenceNumber(1, len(self.served))
+        batch = self.batches[str(sequence.counter)] = create_random_batch(
+            str(sequence.counter), alert_count, sequence.counter, 2
+        )
+        committed = create_committed_batch(batch, sequence, time.time(), instrument)
+        served = self.served[sequence] = ServedBatch.from_batch(committed, time.monotonic())
+        held, fresh = (
+            SequenceSet.from_numbers(self.served),
+            self.state.fresh.with_membership(sequence, is_fresh),
+        )
+        await self.set_state([served] * (is_pushed and is_fresh), held=held, known=held, fresh=fresh)
+
+    async def open_stream(self, text="", instruments=None, version=6, cursor="", claims=CLAIMS, index=0):
+        await self.set_state()
+        reader, worker = Reader(), self.workers[index]
+        stream = Subscription(
+            worker,
+            SimpleNamespace(transport=reader, version=(1, 0)),
+            claims,
+            worker.cursors.parse_cursor(cursor) if cursor else worker.cursors.intern_cursor(Cursor()),
+            AlertSelector(compile_filter(text), instruments=instruments),
+            get_avro_format(Codec.ZSTANDARD, StreamSchema(version)),
+            None,
+        )
+        reader.task = asyncio.create_task(stream.send_batches())
+        await asyncio.sleep(0.001)
+        return reader
+
+    def list_delays_s(self, reader):
+        sequences = (SequenceNumber(1, int(image_id)) for image_id in reader.image_ids)
+        loads = (self.served[sequence].load_monotonic for sequence in sequences)
+        return [end - start for start, end in zip(loads, reader.times, strict=True)]
+
+
+@use_virtual_time
+async def test_small_batches_share_a_write_and_only_a_busy_stream_waits(config):
+    gateway = Gateway(config)
+    busy, idle = await gateway.open_stream(), await gateway.open_stream(instruments=frozenset(["rare"]))
+    for index in range(110):
+        await gateway.add_batch(1001 if index == 57 else index % 7, "rare" if index % 22 == 9 else "common")
+        await asyncio.sleep(1 / 22)
+    await asyncio.sleep(1)
+    assert busy.image_ids == list(gateway.batches)
+    assert busy.write_count <= math.ceil(5 / 0.24) + 4  # The two ends, and two for the large batch.
+    assert sum(delivery.ends_group for delivery in busy.deliveries) == busy.write_count
+    assert max(gateway.list_delays_s(busy)) <= 0.25
+    assert idle.image_ids == ["9", "31", "53", "75", "97"]
+    assert max(gateway.list_delays_s(busy)[57], *gateway.list_delays_s(idle)) < 0.001
+    assert busy.deliveries[-1].pending_count == 0
+
+
+@pytest.mark.parametrize(("version", "has_old_peer"), [(6, False), (6, True), (5, False), (4, False)])
+@use_virtual_time
+async def test_cursor_of_each_batch_of_a_group_resumes_directly_after_it(config, version, has_old_peer):
+    gateway = Gateway(config)
+    await gateway.set_state(has_old_peer=has_old_peer)
+    for _ in range(5):
+        await gateway.add_batch(3)
+    reader = await gateway.open_stream(version=version)
+    assert reader.write_count == 1
+    suffix_counts = [1, 2, 3, 4, 0] if version == 6 and not has_old_peer else [0] * 5
+    assert [delivery.cursor.count(".") for delivery in reader.deliveries] == suffix_counts
+    for index, delivery in enumerate(reader.deliveries):
+        resumed = await gateway.open_stream(cursor=delivery.cursor)
+        await asyncio.sleep(1)
+        assert resumed.image_ids == reader.image_ids[index + 1 :]
+        assert all(item.cursor.count(".") < 4 - index for item in resumed.deliveries)
+        assert delivery.pending_count == 4 - index
+
+
+@use_virtual_time
+async def test_equal_subscriptions_are_evaluated_once_for_all_workers_and_batches_of_a_round(
+    config, monkeypatch
+):
+    calls, select_alerts = [], AlertSelector.select_alerts
+    monkeypatch.setattr(
+        AlertSelector, "select_alerts", lambda *items: calls.append(1) or select_alerts(*items)
+    )
+    gateway = Gateway(config, worker_count=3)
+    readers = [await gateway.open_stream(f"snr > {10 + index % 2}", index=index % 3) for index in range(12)]
+    for _ in range(5):
+        await gateway.add_batch(20)
+    await asyncio.sleep(1)
+    assert all(reader.image_ids == list(gateway.batches) for reader in readers)
+    assert len(calls) == 2
+
+
+@pytest.mark.parametrize("cause", ["revoked", "expired"])
+@use_virtual_time
+async def test_group_sends_nothing_to_a_token_that_has_ended(config, cause, monkeypatch):
+    gateway, claims = Gateway(config), TokenClaims("other", "other", time.time() + 1000, 20, 50, False)
+    ended, valid = await gateway.open_stream(claims=claims), await gateway.open_stream()
+    for _ in range(2):
+        await gateway.add_batch(1)
+        await asyncio.sleep(0.001)
+    if cause == "revoked":
+        await gateway.set_state(revoked_token_ids=frozenset(["other"]))
+    else:
+        monkeypatch.setattr(time, "time", lambda: claims.expiry_time)
+    await asyncio.sleep(1)
+    assert (ended.image_ids, valid.image_ids) == (["0"], ["0", "1"])
+    assert isinstance(ended.task.exception(), AuthenticationError)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@use_virtual_time
+async def test_each_batch_arrives_once_despite_stalls_reconnections_and_replays(config, seed, monkeypatch):
+    """With an odd `seed`, every encoding goes to the scheduler after its first step."""
+    monkeypatch.setattr(stream_groups, "_INLINE_ENCODING_S", 0 if seed % 2 else 0.001)
+    rng, gateway = random.Random(seed), Gateway(config, worker_count=2)
+    minimums, instruments = [0, 0, 0, 30, 30, 59.5], [None, None, frozenset(["a"])]
+    options = [(rng.choice(minimums), rng.choice(instruments), rng.choice([5, 6])) for _ in range(16)]
+
+    async def open_stream(index, cursor=""):
+        minimum, *arguments = options[index]
+        return await gateway.open_stream(f"snr > {minimum}", *arguments, cursor, index=rng.randrange(2))
+
+    readers = [await open_stream(index) for index in range(len(options))]
+    earlier = [[] for _ in readers]
+    for _ in range(60):
+        count = rng.choice([0, 1, 5, 20, 40, 40, 700, 1500])
+        await gateway.add_batch(
+            count, rng.choice("ab"), is_pushed=rng.random() < 0.9, is_fresh=rng.random() < 0.95
+        )
+        await asyncio.sleep(rng.choice([0, 0.01, 0.05, 0.3, 2.5 * (rng.random() < 0.2)]))
+        event = rng.choice(readers).is_reading
+        event.clear() if event.is_set() else event.set()
+        if (reader := readers[index := rng.randrange(len(readers))]).deliveries:
+            reader.task.cancel()
+            earlier[index] += reader.deliveries[: rng.randint(1, len(reader.deliveries))]
+            with contextlib.suppress(asyncio.CancelledError):
+                await reader.task
+            readers[index] = await open_stream(index, earlier[index][-1].cursor)
+    for reader in readers:
+        reader.is_reading.set()
+    await asyncio.sleep(10)
+    get_alerts = functools.cache(lambda image_id: list_alerts(gateway.batches[image_id]))
+    for (minimum, names, _), reader, deliveries in zip(options, readers, earlier, strict=True):
+        deliveries += reader.deliveries
+        selected = [key for key, item in gateway.served.items() if not names or item.instrument in names]
+        received = [SequenceNumber(1, int(delivery.envelope.image_id)) for delivery in deliveries]
+        assert sorted(received) == selected
+        for count, delivery in enumerate(deliveries, 1):
+            covered = decode_cursor(delivery.cursor, gateway.state.known).received
+            assert [key for key in selected if key in covered] == sorted(received[:count])
+            batch = AlertBatch.from_delivery(delivery)
+            assert batch.alerts == [alert for alert in get_alerts(batch.image_id) if alert.snr > minimum]
+        reader.task.cancel()
+    await asyncio.sleep(1)
+    assert not any(worker.groups._cohorts or worker.ungrouped_listeners for worker in gateway.workers)
+
+
+def test_shared_cache_returns_the_stored_value_or_nothing():
+    cache, rng = SharedCache(4096), random.Random(0)
+    values = {b"%04d" % index: rng.randbytes(rng.randint(1, 2200)) for index in range(200)}
+    for key, value in values.items():
+        cache.store_value(key, value)
+        assert cache.get_value(key) == (value if len(value) <= 2044 else None)
+        assert all(cache.get_value(other) in (None, values[other]) for other in values)
+    cache.store_value(b"last", b"torn value")
+    cache._memory[cache._memory.find(b"torn value")] ^= 1
+    assert cache.get_value(b"last") is None
