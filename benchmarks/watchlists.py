@@ -18,7 +18,7 @@ import aiohttp
 import msgspec
 import numpy as np
 import uvloop
-from fanout import measure_process_group
+from fanout import list_processes, measure_processes
 from scipy.spatial import KDTree
 
 from polaris_relay.gateway_api.stream import (
@@ -126,7 +126,7 @@ def check_deliveries(batch: object, lists: list[np.ndarray], deliveries: list[Ba
 async def measure_case(
     case: str, options: argparse.Namespace, harness: GatewayHarness, session: aiohttp.ClientSession
 ) -> dict[str, object]:
-    group_id = next(iter(harness.gateways.values())).pid
+    pids = list_processes([gateway.pid for gateway in harness.gateways.values()])
     readers = [Reader(session, issue_token(harness.config, str(index))) for index in range(options.lists)]
     field_count = POSITION_COUNT // (1 if case == "field" else 100)
     lists = [create_positions(seed, POSITION_COUNT, field_count) for seed in range(options.lists)]
@@ -140,9 +140,9 @@ async def measure_case(
                 digest = await readers[index].upload_document(encode_document(lists[index]))
                 await readers[index].open_stream(watchlist=digest)
 
-    start_cpu_s, _ = measure_process_group(group_id)
+    start_cpu_s, _ = measure_processes(pids)
     await asyncio.gather(*map(connect_reader, range(options.lists)))
-    result = {"case": case, "connect_cpu_s": round(measure_process_group(group_id)[0] - start_cpu_s, 1)}
+    result = {"case": case, "connect_cpu_s": round(measure_processes(pids)[0] - start_cpu_s, 1)}
     tasks = [reader.task for reader in readers]
     if case == "costly":
         document = encode_document(
@@ -156,10 +156,10 @@ async def measure_case(
         batch = create_random_batch(f"image{index}", options.alerts, index)
         committed = create_committed_batch(batch, SequenceNumber(1, index), time.time())
         await asyncio.sleep(1)
-        (start_cpu_s, _), commit_time = measure_process_group(group_id), time.monotonic()
+        (start_cpu_s, _), commit_time = measure_processes(pids), time.monotonic()
         harness.commit_batch(committed)
         await asyncio.sleep(2)
-        cpu_times.append(round(measure_process_group(group_id)[0] - start_cpu_s, 2))
+        cpu_times.append(round(measure_processes(pids)[0] - start_cpu_s, 2))
         async with asyncio.timeout(TIMEOUT_S):
             times, deliveries = zip(*[await reader.take_delivery() for reader in readers], strict=True)
         latencies.append(round(max(times) - commit_time, 2))
