@@ -6,15 +6,16 @@ See journal/decisions/fan-out.md.
 """
 
 import asyncio
-import contextlib
 import logging
 import select
 import socket
-import ssl
 from collections.abc import Callable
 from typing import Any
 
+from OpenSSL import SSL
+
 from polaris_relay.gateway.handshakes import HandshakeQueue
+from polaris_relay.gateway.tls_context import clear_errors, describe_peer, is_session_reused
 from polaris_relay.transport.sockets import set_tcp_option
 
 HANDSHAKE_TIMEOUT_S = 30.0
@@ -23,7 +24,8 @@ RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
 _UNSENT_KERNEL_BYTES = 65_536
 """Bounds the kernel memory of a stalled reader, and the replayed bytes queued ahead of a fresh batch."""
-_WOULD_BLOCK = (ssl.SSLWantReadError, ssl.SSLWantWriteError)
+_MAX_WRITE_BYTES = 256 * 1024
+_WOULD_BLOCK = (SSL.WantReadError, SSL.WantWriteError)
 
 logger = logging.getLogger(__name__)
 
@@ -38,13 +40,19 @@ class TlsTransport(asyncio.Transport):
     """The server side of one connection. The protocol is paused whenever any byte is unsent."""
 
     def __init__(
-        self, connection: ssl.SSLSocket, protocol: asyncio.Protocol, handshakes: HandshakeQueue
+        self,
+        connection: socket.socket,
+        context: SSL.Context,
+        protocol: asyncio.Protocol,
+        handshakes: HandshakeQueue,
     ) -> None:
-        self._extra_info: dict[str, Any] = {"socket": connection, "sslcontext": connection.context}
+        self._extra_info: dict[str, Any] = {"socket": connection, "sslcontext": context}
         super().__init__(self._extra_info)
         self._loop = asyncio.get_running_loop()
         self._socket = connection
         self._descriptor = connection.fileno()
+        self._tls = SSL.Connection(context, connection)
+        self._tls.set_accept_state()
         self._protocol = protocol
         self._handshakes = handshakes
         self._unsent = bytearray()
@@ -62,7 +70,7 @@ class TlsTransport(asyncio.Transport):
 
     def peek_bytes(self) -> bytes:
         try:
-            return socket.socket.recv(self._socket, RECORD_BYTES, socket.MSG_PEEK)  # Bypasses TLS.
+            return self._socket.recv(RECORD_BYTES, socket.MSG_PEEK)
         except OSError:
             return b""
 
@@ -72,17 +80,17 @@ class TlsTransport(asyncio.Transport):
             return
         self._has_started = True
         try:
-            self._socket.do_handshake()
-            self._extra_info["peercert"] = self._socket.getpeercert()
-        except ssl.SSLWantReadError:
+            self._tls.do_handshake()
+            self._extra_info["peercert"] = describe_peer(self._tls)
+        except SSL.WantReadError:
             self._loop.add_reader(self._descriptor, self._queue_handshake)
-        except ssl.SSLWantWriteError:
+        except SSL.WantWriteError:
             self._loop.add_writer(self._descriptor, self._queue_handshake)
-        except OSError:
+        except SSL.Error:
             self.abort()
         else:
             self._handshakes.counters[
-                "resumed_handshakes" if self._socket.session_reused else "full_handshakes"
+                "resumed_handshakes" if is_session_reused(self._tls) else "full_handshakes"
             ] += 1
             self._handshake_timer.cancel()
             self.resume_reading()
@@ -90,25 +98,30 @@ class TlsTransport(asyncio.Transport):
 
     def _read_record(self) -> None:
         try:
-            data = self._socket.read(RECORD_BYTES)
+            data = self._tls.recv(RECORD_BYTES)
         except _WOULD_BLOCK:
             return
-        except OSError:
+        except SSL.Error:
             data = b""
         if data:
             self._protocol.data_received(data)
         else:
             self.abort()
 
-    def _send_available(self, data: memoryview) -> int:
-        """Return how many bytes of `data` the kernel accepted. Aborts the connection on an error."""
+    def _send_available(self, data: bytes | bytearray | memoryview) -> int:
+        """Return the offset from which `data` must be sent again. Aborts the connection on an error.
+
+        OpenSSL remembers how much of a blocked write it has sent, and skips that part of the next write.
+        """
         offset = 0
         try:
+            if len(data) <= _MAX_WRITE_BYTES:
+                return self._tls.send(data) if data else 0
             while offset < len(data):
-                offset += self._socket.write(data[offset:])
+                offset += self._tls.send(data[offset : offset + _MAX_WRITE_BYTES])
         except _WOULD_BLOCK:
             pass
-        except OSError:
+        except SSL.Error:
             self.abort()
         return offset
 
@@ -117,7 +130,7 @@ class TlsTransport(asyncio.Transport):
             return
         if self._unsent:
             self._unsent += data
-        elif (offset := self._send_available(memoryview(data))) < len(data) and not self._is_closing:
+        elif (offset := self._send_available(data)) < len(data) and not self._is_closing:
             self.set_cork(False)
             self._unsent += data[offset:]
             self._loop.add_writer(self._descriptor, self._send_unsent)
@@ -131,9 +144,7 @@ class TlsTransport(asyncio.Transport):
             set_tcp_option(self._socket, "TCP_CORK", is_corked)
 
     def _send_unsent(self) -> None:
-        with memoryview(self._unsent) as unsent:
-            offset = self._send_available(unsent)
-        del self._unsent[:offset]
+        del self._unsent[: self._send_available(self._unsent)]
         if self._unsent:
             return
         self._loop.remove_writer(self._descriptor)
@@ -177,6 +188,7 @@ class TlsTransport(asyncio.Transport):
         self._loop.remove_reader(self._descriptor)
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
+        clear_errors()
         self._is_drained.set()
         if "peercert" in self._extra_info:
             self._loop.call_soon(self._protocol.connection_lost, None)
@@ -184,15 +196,21 @@ class TlsTransport(asyncio.Transport):
 
 async def accept_connections(
     listener: socket.socket,
-    context: ssl.SSLContext,
+    context: SSL.Context,
     create_protocol: Callable[[], asyncio.Protocol],
     handshakes: HandshakeQueue,
 ) -> None:
     """Serve each connection to `listener` with a TlsTransport, until cancelled."""
 
     def serve_connection(connection: socket.socket) -> None:
-        with contextlib.suppress(OSError):  # The client has reset the connection.
-            TlsTransport(_wrap_socket(connection, context), create_protocol(), handshakes)
+        try:
+            connection.setblocking(False)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            set_tcp_option(connection, "TCP_NOTSENT_LOWAT", _UNSENT_KERNEL_BYTES)
+        except OSError:  # The client has reset the connection.
+            connection.close()
+        else:
+            TlsTransport(connection, context, create_protocol(), handshakes)
 
     listener.setblocking(False)
     while True:
@@ -206,11 +224,3 @@ async def accept_connections(
         except OSError as error:  # The process has no descriptor or memory left.
             logger.warning("cannot accept a connection: %s", error)
             await asyncio.sleep(0.1)
-
-
-def _wrap_socket(connection: socket.socket, context: ssl.SSLContext) -> ssl.SSLSocket:
-    with connection:  # wrap_socket takes over the descriptor unless it fails.
-        connection.setblocking(False)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-        set_tcp_option(connection, "TCP_NOTSENT_LOWAT", _UNSENT_KERNEL_BYTES)
-        return context.wrap_socket(connection, server_side=True, do_handshake_on_connect=False)

@@ -1,16 +1,16 @@
 """A stream worker process of a gateway. It exits when its socket to the main process closes.
 
 Run as a program, this module is the fork server that starts the workers. It creates their TLS context, so
-they share its session ticket keys, which Python has no function to set.
+they share its session ticket keys, which the library has no function to set.
 """
 
 import asyncio
 import importlib
 import socket
-import ssl
 from functools import partial
 
 from aiohttp import web
+from OpenSSL import SSL
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
@@ -19,6 +19,7 @@ from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.shared_ring import SharedRing
+from polaris_relay.gateway.tls_context import create_subscriber_context
 from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH
@@ -33,7 +34,6 @@ from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.runtime.fork_server import RunWorker, serve_fork_requests
 from polaris_relay.runtime.rpc import RpcChannel
-from polaris_relay.security.credentials import create_server_context
 from polaris_relay.security.generations import GenerationTable
 
 _IDLE_TIMEOUT_S = 60
@@ -43,7 +43,7 @@ _IDLE_TIMEOUT_S = 60
 async def serve_subscribers(
     config: ClusterConfig,
     node_name: str,
-    context: ssl.SSLContext,
+    context: SSL.Context,
     shared_cache: SharedCache,
     connection: socket.socket,
     listener_fd: int,
@@ -102,8 +102,7 @@ async def serve_subscribers(
 def load_worker(config: ClusterConfig, node_name: str, log_level: str) -> RunWorker:
     configure_logging(node_name, log_level)
     record_process_metrics(config, node_name)
-    context = create_server_context(config, node_name, require_client_certificate=False)
-    context.num_tickets = 1
+    context = create_subscriber_context(config, node_name)
     shared_cache = SharedCache()
     # In a worker, this import would stop all streams for 0.5 s at the first watch list.
     importlib.import_module("cdshealpix")
