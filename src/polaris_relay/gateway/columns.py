@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -57,6 +57,15 @@ class TextColumn:
         return table[self.codes]
 
 
+class DeclinationIndex(NamedTuple):
+    """The alerts that have a position, by ascending declination. A cone needs only a band of them."""
+
+    indexes: NDArray[np.intp]
+    unit_vectors: NDArray[np.float64]
+    outside_truth: Truth
+    """For every alert, the value of a cone that does not contain it."""
+
+
 class AlertColumns:
     def __init__(self, batch: Batch) -> None:
         self._batch = batch
@@ -88,9 +97,17 @@ class AlertColumns:
         return alert_ids
 
     @cached_property
-    def unit_vectors(self) -> NDArray[np.float64]:
-        """Shape (3, alert_count)."""
-        return compute_unit_vectors(self.numbers["ra"], self.numbers["dec"])
+    def shared_values(self) -> dict[object, Any]:
+        """The values of subexpressions that several filters have."""
+        return {}
+
+    @cached_property
+    def declination_index(self) -> DeclinationIndex:
+        vectors = compute_unit_vectors(self.numbers["ra"], self.numbers["dec"])
+        is_null = np.isnan(vectors[0])
+        indexes = np.flatnonzero(~is_null)
+        indexes = indexes[np.argsort(vectors[2, indexes])]
+        return DeclinationIndex(indexes, vectors.take(indexes, axis=1), np.where(is_null, UNKNOWN, FALSE))
 
 
 class JoinedColumns(AlertColumns):

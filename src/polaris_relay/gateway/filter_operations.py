@@ -23,6 +23,8 @@ from polaris_relay.gateway.scheduler import Steps
 
 Comparison = Callable[[Any, Any], Any]
 _NUMBERS_BY_TRUTH = np.array([0.0, np.nan, 1.0])
+_BAND_MARGIN = 1e-12
+"""Exceeds the rounding error of a unit vector's component."""
 _GLOB_TRANSLATION = str.maketrans({"%": "*", "_": "?", "*": "[*]", "?": "[?]", "[": "[[]"})
 
 
@@ -43,7 +45,7 @@ def round_constants(constants: Any, operand: Any) -> Any:
     """Round `constants` to the precision of `operand`, except those that would overflow or become 0."""
     if operand.dtype != np.float32:
         return constants
-    rounded = constants.astype(np.float32)
+    rounded = np.float32(constants)
     if not constants.ndim and 0 < abs(float(rounded)) < math.inf:
         return rounded  # Unlike the result below, it lets a comparison run in 32 bits.
     return np.where(np.isinf(rounded) | (rounded == 0), constants, rounded)
@@ -89,6 +91,10 @@ def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:
 
 
 def match_range(value: Any, low: Any, high: Any) -> Truth:
+    if value.ndim and not (low.ndim or high.ndim) and low <= high and not _has_null(value):
+        is_inside = (value >= round_constants(low, value)) & (value <= round_constants(high, value))
+        truth: Truth = TRUE * is_inside.view(np.int8)
+        return truth
     return np.minimum(
         compare_values(np.greater_equal, value, low), compare_values(np.less_equal, value, high)
     )
@@ -148,8 +154,14 @@ def return_constant(value: Any, *ignored_operands: Any) -> Any:
 
 def match_cone(center: NDArray[np.float64], squared_chord: np.float64, columns: AlertColumns) -> Truth:
     """Compare chord lengths, which have no seam at RA 0, no pole and no rounding loss at small radii."""
-    offsets = columns.unit_vectors - center
-    return compare_values(np.less_equal, np.einsum("ij,ij->j", offsets, offsets), squared_chord)
+    band = columns.declination_index
+    margin = math.sqrt(squared_chord) + _BAND_MARGIN
+    start, stop = band.unit_vectors[2].searchsorted((center[2, 0] - margin, center[2, 0] + margin)).tolist()
+    offsets = band.unit_vectors[:, start:stop] - center
+    offsets *= offsets
+    truth = band.outside_truth.copy()
+    truth[band.indexes[start:stop][offsets[0] + offsets[1] + offsets[2] <= squared_chord]] = TRUE
+    return truth
 
 
 def match_flag(name: str, columns: AlertColumns) -> Steps[Truth]:

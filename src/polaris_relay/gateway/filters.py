@@ -4,6 +4,7 @@ Invariants:
 - A subscriber's text is never executed: each operator maps to one fixed function.
 - Types are checked here, so a filter that compiles evaluates on any batch.
 - Each token yields at most two instructions, and each instruction runs once.
+- A subexpression that several filters have is evaluated once for a batch, up to _MAX_SHARED_VALUES of them.
 """
 
 import enum
@@ -12,6 +13,7 @@ import operator
 from collections.abc import Callable
 from types import GeneratorType
 from typing import Any, NamedTuple, NoReturn
+from weakref import WeakValueDictionary
 
 import numpy as np
 from numpy.typing import NDArray
@@ -96,6 +98,31 @@ _EXTRA_USAGES = {_NUMBER: Usage.NUMBER, _CONDITION: Usage.CONDITION, _Type.TEXT_
 _CONE_RANGES = {"right ascension": (-360, 360), "declination": (-90, 90), "radius": (0, 180)}
 
 
+_MAX_SHARED_VALUES = 32
+"""Each takes at most 8 bytes for an alert."""
+
+
+class _Subexpression:
+    """One object for all equal subexpressions of the compiled filters."""
+
+    use_count = 0
+
+
+_SUBEXPRESSIONS: WeakValueDictionary[tuple[Any, ...], _Subexpression] = WeakValueDictionary()
+
+
+def _intern_subexpression(instruction: _Instruction, operands: list[_Subexpression]) -> _Subexpression:
+    arguments = (
+        (item.dtype.char, item.tobytes()) if isinstance(item, np.ndarray | np.generic) else item
+        for item in instruction.arguments
+    )
+    subexpression = _SUBEXPRESSIONS.setdefault(
+        (instruction.function, *arguments, *operands), _Subexpression()
+    )
+    subexpression.use_count += 1
+    return subexpression
+
+
 class AlertFilter:
     """A compiled filter. An empty `text` passes every alert."""
 
@@ -106,18 +133,44 @@ class AlertFilter:
         self.extra_operands: list[ExtraOperand] = [
             step.arguments[0] for step in self.instructions if step.function is ExtraOperand.get_values
         ]
+        self._subexpressions: list[_Subexpression] = []
+        """For each instruction, the subexpression whose value it returns."""
+        self._ends: list[list[int]] = [[] for _ in self.instructions]
+        """For each instruction, the last instructions of the subexpressions that it begins, longest first."""
+        stack: list[tuple[int, _Subexpression]] = []
+        for index, instruction in enumerate(self.instructions):
+            operands = _pop_items(stack, instruction.operand_count)
+            self._subexpressions.append(_intern_subexpression(instruction, [item for _, item in operands]))
+            stack.append((operands[0][0] if operands else index, self._subexpressions[-1]))
+            self._ends[stack[-1][0]].insert(0, index)
 
     def evaluate_in_steps(self, columns: AlertColumns) -> Steps[NDArray[np.intp]]:
         """Return the indexes of the alerts that pass."""
         stack: list[Any] = []
-        for function, operand_count, arguments, reads_columns in self.instructions:
-            operands = [columns] if reads_columns else _pop_items(stack, operand_count)
-            with np.errstate(all="ignore"):
-                result = function(*arguments, *operands)
-            stack.append((yield from result) if isinstance(result, GeneratorType) else result)
-            yield
+        shared_values, subexpressions, index = columns.shared_values, self._subexpressions, 0
+        while index < len(subexpressions):
+            for end in self._ends[index]:
+                if (result := shared_values.get(subexpressions[end])) is not None:
+                    break
+            else:
+                end, (function, operand_count, arguments, reads_columns) = index, self.instructions[index]
+                operands = [columns] if reads_columns else _pop_items(stack, operand_count)
+                if function in (operations.return_constant, operations.get_field):
+                    result = function(*arguments, *operands)
+                else:
+                    with np.errstate(all="ignore"):
+                        result = function(*arguments, *operands)
+                    result = (yield from result) if isinstance(result, GeneratorType) else result
+                    if subexpressions[end].use_count > 1 and len(shared_values) < _MAX_SHARED_VALUES:
+                        shared_values[subexpressions[end]] = result
+                    yield
+            stack.append(result)
+            index = end + 1
         is_selected = stack.pop() == TRUE
-        return np.flatnonzero(is_selected if is_selected.ndim else np.full(columns.alert_count, is_selected))
+        mask: NDArray[np.bool_] = (
+            is_selected if is_selected.ndim else np.full(columns.alert_count, is_selected)
+        )
+        return mask.nonzero()[0]
 
 
 @functools.lru_cache(maxsize=4096)
@@ -127,7 +180,9 @@ def compile_filter(text: str) -> AlertFilter:
 
 
 def _pop_items(stack: list[Any], count: int) -> list[Any]:
-    return [stack.pop() for _ in range(count)][::-1]
+    items = stack[len(stack) - count :]
+    del stack[len(stack) - count :]
+    return items
 
 
 def _reject_operand(operand: _Operand, expected: str) -> NoReturn:
