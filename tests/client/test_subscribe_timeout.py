@@ -3,6 +3,7 @@
 import asyncio
 import os
 import sys
+import time
 from functools import partial
 from unittest.mock import AsyncMock, MagicMock
 
@@ -24,8 +25,9 @@ def create_subscriber():
 
 async def test_timeout_ends_a_buffered_replay_with_the_cursor_of_each_written_batch():
     subscriber, batches = create_subscriber(), []
-    subscriber.commit_cursor.side_effect = partial(asyncio.sleep, 0.05)
-    await subscribe._consume_batches(subscriber, batches.append, None, 0.04, False)
+    await subscribe._consume_batches(
+        subscriber, lambda batch: batches.append(time.sleep(0.05)), None, 0.04, False
+    )
     assert subscriber.commit_cursor.await_count == len(batches) == 1
 
 
