@@ -3,7 +3,7 @@
 import pytest
 
 from polaris_relay.protocol.network import LinkEstimate, Priority
-from polaris_relay.transport.frames import LinkReport, LinkRoute
+from polaris_relay.transport.frames import Frame, LinkReport, LinkRoute, Padding
 from tests.transport.harness import BACKUP, PRIMARY, create_message
 from tests.transport.test_router import deliver_frames
 from tests.transport.virtual_node import RTT_S, VirtualNode
@@ -88,6 +88,46 @@ def test_stall_that_the_other_end_reports_is_avoided_and_not_reported_back(relay
     assert send_message(relay) == [BACKUP]
     assert relay.link_state.create_report("base").routes[PRIMARY].estimate.is_stalled
     assert not relay.link_state.create_report("main").routes[PRIMARY].estimate.is_stalled
+
+
+def exchange_feedback(node, peer, link=PRIMARY):
+    """Return the stall timeout that `node` then applies to its channel to `peer`."""
+    ends = [(node, node.get_channel(peer.name, link)), (peer, peer.get_channel(node.name, link))]
+    for (sender, outgoing), (receiver, incoming) in (ends, ends[::-1]):
+        sender.table.update_heartbeat_needs(0.0)
+        outgoing.write_feedback(Priority.BULK, [], 0.0)
+        receiver.scheduler.handle_feedback(incoming, sender.frames[outgoing][-1].header, 0.0)
+    return ends[0][1].monitor.stall_timeout_s
+
+
+def test_other_relay_sends_fast_heartbeats_only_while_the_partner_is_unresponsive():
+    node, partner, other = (VirtualNode(name) for name in ("base-relay-0", "main-relay-0", "main-relay-1"))
+    assert [exchange_feedback(node, peer) for peer in (partner, other)] == pytest.approx([0.35, 0.625])
+    node.get_channel(partner.name, PRIMARY).monitor.silence_s = 0.4
+    assert exchange_feedback(node, other) == pytest.approx(0.35)
+
+
+@pytest.mark.parametrize(("other_silence_s", "is_stalled"), [(0.36, True), (0.25, False)])
+def test_link_stalls_with_its_partner_channel_unless_another_channel_delivers(other_silence_s, is_stalled):
+    node = VirtualNode("base-relay-0")
+    for name, silence_s in (("main-relay-0", 0.36), ("main-relay-1", other_silence_s)):
+        exchange_feedback(node, VirtualNode(name))
+        node.get_channel(name, PRIMARY).monitor.silence_s = silence_s
+    node.table.mark_silent_links()
+    assert node.table.estimate_links()[PRIMARY].is_stalled == is_stalled
+    node.get_channel("main-relay-1", PRIMARY).handle_bytes(1, 0.0)
+    assert not node.table.estimate_links()[PRIMARY].is_stalled
+
+
+def test_idle_channel_sends_every_heartbeat_and_repeats_a_change_as_feedback():
+    node = VirtualNode("base-relay-0")
+    channel, feedback_times = node.get_channel("base-ledger"), []
+    for now in (index / 4 for index in range(28)):
+        assert now >= channel.next_heartbeat_time
+        channel.write_heartbeat(Priority.BULK if now < 4 else Priority.FRESH, [], now)
+        if node.frames[channel].pop() != Frame(Padding()):
+            feedback_times.append(now)
+    assert feedback_times == [0, 0.25, 0.5, 0.75, 2, 4, 4.25, 4.5, 4.75, 6]
 
 
 @pytest.mark.parametrize(("is_announced", "expected_silence_s"), [(True, 0.4), (False, 0.64)])

@@ -60,7 +60,7 @@ class VirtualNode:
         config = replace(
             CONFIG, settings=replace(CONFIG.settings, link_probe_mb=link_probe_mb, rate_control=rate_control)
         )
-        self.now = 0.0
+        self.name, self.now = name, 0.0
         self.handler = MemoryChunkHandler()
         self.table = ChannelTable(config, name, uses_bbr=True)
         self.link_state = LinkStateTable(config, name)

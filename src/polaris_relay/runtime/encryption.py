@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.kdf.hkdf import HKDFExpand
 
 from polaris_relay.model.errors import ProtocolError
+from polaris_relay.model.identifiers import BLOCK_BYTES
 from polaris_relay.runtime.framing import (
     PREFIX,
     Buffer,
@@ -76,6 +77,9 @@ class EncryptingEncoder(FrameEncoder):
 
     def encode_frame(self, frame: RawFrame) -> list[Buffer]:
         prefix = pack_prefix(frame)
+        if not frame.payload:
+            cipher, nonce = self._keys.start_record(len(frame.header))
+            return [prefix + cipher.encrypt(nonce, frame.header, prefix)]
         payload_offset = PREFIX.size + len(frame.header) + TAG_BYTES
         output = allocate_frame_memory(
             PREFIX.size + _get_ciphertext_size(len(frame.header), len(frame.payload))
@@ -98,23 +102,26 @@ class DecryptingDecoder(FrameDecoder):
         super().__init__()
         self._keys = _KeySchedule(stream_secret, direction)
 
-    def _validate_version(self, version: int) -> None:
+    def _refuse_version(self, version: int) -> None:
         if version == _TLS_RECORD_TYPE:  # In TLS 1.3, a client learns of a refusal only after its handshake.
             raise ConnectionError("the peer sent a TLS record, such as an alert that refuses the certificate")
-        super()._validate_version(version)
+        super()._refuse_version(version)
 
     def _get_body_size(self, header_bytes: int, payload_bytes: int) -> int:
         return _get_ciphertext_size(header_bytes, payload_bytes)
 
-    def _split_body(self, body: memoryview, header_bytes: int) -> tuple[Buffer, Buffer]:
+    def _split_body(self, prefix: memoryview, body: memoryview, header_bytes: int) -> tuple[Buffer, Buffer]:
         header_record, payload_record = body[: header_bytes + TAG_BYTES], body[header_bytes + TAG_BYTES :]
-        header = self._decrypt_record(header_record, self._prefix)
+        header = self._decrypt_record(header_record, prefix)
         return header, self._decrypt_record(payload_record, None) if payload_record else b""
 
-    def _decrypt_record(self, record: memoryview, associated_data: memoryview | None) -> memoryview:
-        plaintext = allocate_frame_memory(len(record) - TAG_BYTES)
-        cipher, nonce = self._keys.start_record(len(plaintext))
+    def _decrypt_record(self, record: memoryview, associated_data: memoryview | None) -> Buffer:
+        size = len(record) - TAG_BYTES
+        cipher, nonce = self._keys.start_record(size)
         try:
+            if size < BLOCK_BYTES:
+                return cipher.decrypt(nonce, record, associated_data)
+            plaintext = allocate_frame_memory(size)
             cipher.decrypt_into(nonce, record, associated_data, plaintext)
         except InvalidTag:
             raise ProtocolError(f"a frame failed authentication: record_bytes={len(record)}") from None

@@ -63,22 +63,51 @@ class FrameDecoder:
             return None
         if self._body is None:
             version, self._header_bytes, payload_bytes, self._transfer_id = PREFIX.unpack(self._prefix)
-            self._validate_version(version)
-            _validate_sizes(self._header_bytes, payload_bytes)
+            self._validate_prefix(version, self._header_bytes, payload_bytes)
             self._unfilled, self.payload_bytes = None, payload_bytes
             return None
-        frame = RawFrame(*self._split_body(self._body, self._header_bytes), self._transfer_id)
+        frame = RawFrame(*self._split_body(self._prefix, self._body, self._header_bytes), self._transfer_id)
         self._body, self._unfilled, self.payload_bytes = None, self._prefix, None
         return frame
 
-    def _validate_version(self, version: int) -> None:
+    def decode_frames(self, data: memoryview) -> list[RawFrame]:
+        """Consume `data`, and return the frames that it completes. None of them refers to `data`."""
+        frames = []
+        while data:
+            if self._unfilled is self._prefix and len(data) >= PREFIX.size:
+                version, header_bytes, payload_bytes, transfer_id = PREFIX.unpack_from(data)
+                end = PREFIX.size + self._get_body_size(header_bytes, payload_bytes)
+                if end <= len(data):
+                    self._validate_prefix(version, header_bytes, payload_bytes)
+                    header, payload = self._split_body(
+                        data[: PREFIX.size], data[PREFIX.size : end], header_bytes
+                    )
+                    frames.append(RawFrame(bytes(header), bytes(payload), transfer_id))
+                    data = data[end:]
+                    continue
+            buffer = self.get_buffer()
+            size = min(len(buffer), len(data))
+            buffer[:size], data = data[:size], data[size:]
+            if frame := self.consume_bytes(size):
+                frames.append(frame)
+        return frames
+
+    def _validate_prefix(self, version: int, header_bytes: int, payload_bytes: int) -> None:
         if version != WIRE_VERSION:
-            raise ProtocolError(f"unsupported wire version: expected={WIRE_VERSION} actual={version}")
+            self._refuse_version(version)
+        if not 0 < header_bytes <= MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
+            raise ProtocolError(
+                f"frame size out of range: header_bytes={header_bytes} (1 to {MAX_HEADER_BYTES}) "
+                f"payload_bytes={payload_bytes} (at most {MAX_PAYLOAD_BYTES})"
+            )
+
+    def _refuse_version(self, version: int) -> None:
+        raise ProtocolError(f"unsupported wire version: expected={WIRE_VERSION} actual={version}")
 
     def _get_body_size(self, header_bytes: int, payload_bytes: int) -> int:
         return header_bytes + payload_bytes
 
-    def _split_body(self, body: memoryview, header_bytes: int) -> tuple[Buffer, Buffer]:
+    def _split_body(self, prefix: memoryview, body: memoryview, header_bytes: int) -> tuple[Buffer, Buffer]:
         return body[:header_bytes], body[header_bytes:]
 
 
@@ -88,11 +117,3 @@ def allocate_frame_memory(size: int) -> memoryview:
 
 def pack_prefix(frame: RawFrame) -> bytes:
     return PREFIX.pack(WIRE_VERSION, len(frame.header), len(frame.payload), frame.transfer_id)
-
-
-def _validate_sizes(header_bytes: int, payload_bytes: int) -> None:
-    if not 0 < header_bytes <= MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
-        raise ProtocolError(
-            f"frame size out of range: header_bytes={header_bytes} (1 to {MAX_HEADER_BYTES}) "
-            f"payload_bytes={payload_bytes} (at most {MAX_PAYLOAD_BYTES})"
-        )

@@ -13,6 +13,7 @@ from collections import Counter, deque
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.protocol.network import Priority
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.transport.capacity import (
     FAST_CHANNEL_STREAM_COUNT,
     LINK_STREAM_COUNT,
@@ -58,6 +59,11 @@ _MAX_HEDGE_WAIT_FACTOR = 4
 """A hedge has stopped too if its channel has since delivered this many times the unacknowledged bytes."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
+_ACTIVITY_TIMEOUT_S = 1.0
+"""Feedback repeats a change, and the rate estimates see the end of a transfer, for this long."""
+IDLE_FEEDBACK_INTERVAL_S = 2.0
+"""Gives ten samples to the filters of the round trip and of the clock offset."""
+_HEARTBEAT = Frame(Padding())
 
 
 class Channel:
@@ -77,6 +83,7 @@ class Channel:
         self.ended_session_count = 0
         self.lowest_written_priority = Priority.BULK
         """FRESH while the scheduler pauses bulk, so that chunks that are already loaded wait too."""
+        self.needs_fast_heartbeats = True
         self._settings = settings
         self._last_transfer_id = 0
         self._control_write_count = 0
@@ -89,7 +96,10 @@ class Channel:
         self.data_streams: dict[Stream, int] = {}
         """Unacknowledged bytes by stream."""
         self.peer_feedback: Feedback | None = None
-        self.next_feedback_time = 0.0
+        self.next_heartbeat_time = self._next_feedback_time = 0.0
+        self.idle_time = 0.0
+        """Until then the channel is active: each heartbeat is feedback, and ticks examine its streams."""
+        self._sent_state: tuple[object, ...] = ()
         self.transfers: dict[int, Transfer] = {}
         """Loading, ready and written transfers by ID, oldest first."""
         self.pending_bytes = [0] * len(Priority)
@@ -143,9 +153,13 @@ class Channel:
         self.session_id = session_id
         if not (self.is_measured_slow and now < self._probe_start_time + _SLOW_LINK_PROBE_INTERVAL_S):
             self._probe_start_time = math.inf
+        self.mark_active(now)
         self.monitor.start_session(now)
         self.estimator.start_session()
         self.watchdog.restart_timeouts(now)
+
+    def mark_active(self, now: float) -> None:
+        self.idle_time = now + _ACTIVITY_TIMEOUT_S
 
     def end_session(self) -> list[Transfer]:
         """Close every stream, and return the transfers that were not acknowledged."""
@@ -242,7 +256,20 @@ class Channel:
             self._sent_report = report
             self.control_streams[0].write_frame(Frame(report))
 
+    def write_heartbeat(self, lowest_accepted: Priority, urgent_links: list[str], now: float) -> None:
+        """On an idle channel, most heartbeats are empty frames, which cost far less to handle."""
+        if now < self.idle_time or now >= self._next_feedback_time:
+            self.write_feedback(lowest_accepted, urgent_links, now)
+        else:
+            self.write_control(_HEARTBEAT)
+        self.next_heartbeat_time = get_next_period_time(now, self.monitor.heartbeat_interval_s)
+
     def write_feedback(self, lowest_accepted: Priority, urgent_links: list[str], now: float) -> None:
+        self.monitor.set_heartbeat_rate(
+            is_fast=self.needs_fast_heartbeats
+            or self.peer_feedback is None
+            or self.peer_feedback.needs_fast_heartbeats
+        )
         feedback = Feedback(
             send_time=now,
             echo_time=self.monitor.get_echo_time(now),
@@ -255,11 +282,17 @@ class Channel:
             capacity_bytes_per_s=self.estimator.capacity,
             stall_timeout_s=self.monitor.announced_stall_timeout_s,
             accepts_bundles=True,
+            needs_fast_heartbeats=self.needs_fast_heartbeats,
         )
+        state = (lowest_accepted, feedback.urgent_links, feedback.stream_count, feedback.stall_timeout_s)
+        if state != self._sent_state:
+            self._sent_state = state
+            self.mark_active(now)
         if self.write_control(Frame(feedback)):
             self._acknowledged_ids.append([])
             self._refused_ids = []
-            self.next_feedback_time = now + self.monitor.heartbeat_interval_s
+            self._next_feedback_time = get_next_period_time(now, IDLE_FEEDBACK_INTERVAL_S)
+            self.next_heartbeat_time = get_next_period_time(now, self.monitor.heartbeat_interval_s)
 
     def handle_bytes(self, byte_count: int, now: float) -> None:
         self._received_bytes += byte_count
@@ -270,7 +303,12 @@ class Channel:
 
     def handle_feedback(self, feedback: Feedback, now: float) -> None:
         if self.monitor.handle_heartbeat(feedback.send_time, feedback.echo_time, now):
-            self.peer_feedback = feedback
+            previous, self.peer_feedback = self.peer_feedback, feedback
+            if previous is None or (previous.stream_count, previous.needs_fast_heartbeats) != (
+                feedback.stream_count,
+                feedback.needs_fast_heartbeats,
+            ):
+                self.mark_active(now)
             self.monitor.peer_stall_timeout_s = feedback.stall_timeout_s
             self.estimator.add_sample(feedback.send_time, feedback.received_bytes, self.rtt_s)
         if not self.spec.is_dialer:

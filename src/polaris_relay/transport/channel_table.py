@@ -62,6 +62,25 @@ class ChannelTable:
                 channels.insert(0, channels.pop(index))
         return channels
 
+    def mark_silent_links(self) -> None:
+        """Stall all channels of a link as soon as those with the fastest heartbeats would stall."""
+        for channels in self.by_link.values():
+            monitors = [channel.monitor for channel in channels if channel.monitor.is_up]
+            timeout_s = min((monitor.stall_timeout_s for monitor in monitors), default=0.0)
+            if all(monitor.silence_s >= timeout_s for monitor in monitors):
+                for monitor in monitors:
+                    monitor.is_link_silent = True
+
+    def update_heartbeat_needs(self, now: float) -> None:
+        """Partners have fast heartbeats. So have all channels of a link that has no responsive partner."""
+        for channels in self.by_link.values():
+            partners = [channel.monitor for channel in channels if channel.spec.is_partner]
+            has_partner = any(monitor.is_up and not monitor.is_stalled for monitor in partners)
+            for channel in channels:
+                if channel.needs_fast_heartbeats != (is_needed := channel.spec.is_partner or not has_partner):
+                    channel.needs_fast_heartbeats = is_needed
+                    channel.mark_active(now)
+
     def estimate_links(self) -> dict[str, LinkEstimate]:
         """Return this node's share of each link on which it has a live channel."""
         estimates = {}

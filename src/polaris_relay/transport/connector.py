@@ -102,13 +102,15 @@ class Connector:
             await self._handshakes.close()
             self._listener.close()
 
-    def check_pools(self, channel: Channel) -> None:
-        """Wake the dialer of `channel` if the session has ended or lacks streams."""
-        if channel.spec.is_dialer and (
+    def check_pools(self, channel: Channel) -> bool:
+        """Wake the dialer of `channel`, and return True, if the session has ended or lacks streams."""
+        is_incomplete = channel.spec.is_dialer and (
             channel.session_id is None
             or any(channel.count_missing_streams(is_control=is_control) > 0 for is_control in (True, False))
-        ):
+        )
+        if is_incomplete:
             self._pool_events[channel].set()
+        return is_incomplete
 
     def handle_replacement_notice(self, peer: str, notice: ReplacementNotice) -> None:
         """Record that this node has been replaced. Gateways face the public, so only gateways trust one."""

@@ -17,6 +17,7 @@ import select
 import socket
 import ssl
 import struct
+import threading
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -25,15 +26,16 @@ from typing import NamedTuple
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.runtime.blocking_sockets import detach_tls, interrupt_calls, set_kernel_timeout
 from polaris_relay.runtime.encryption import create_codecs
+from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport import immediate_calls, read_selector
 from polaris_relay.transport.congestion import CongestionControl
-from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame
+from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame, parse_frame
 from polaris_relay.transport.sockets import enlarge_receive_buffer, set_tcp_option
 
 MIN_THREADED_BYTES = 512 * 1024
 """For a smaller frame, passing it to a thread and back costs more than encrypting and copying it."""
 _STAGING_BYTES = 16 * 1024
-"""Between frames, one call reads up to this much, and so several small frames. They are then copied."""
+"""Between frames, one call reads up to this much, and so several small frames."""
 _PROGRESS_INTERVAL_S = 0.05
 """A thread reports the bytes of an incomplete frame at this interval, and leaves a stream that is idle."""
 _MAX_UNDELIVERED_COUNT = 4
@@ -44,6 +46,14 @@ _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 _executor = ThreadPoolExecutor(4096, "stream")
 """It starts a thread only if none is idle, so its size follows the number of busy streams."""
+
+
+class _Staging(threading.local):
+    def __init__(self) -> None:
+        self.buffer = memoryview(bytearray(_STAGING_BYTES))
+
+
+_staging = _Staging()
 
 
 class StreamCallbacks(NamedTuple):
@@ -97,7 +107,7 @@ class EncryptedStream:
             self._start_sending()
         else:
             [data] = encode_frame(frame, self._encoder)
-            self._send_immediately(memoryview(data))
+            self._send_immediately(data)
 
     def close(self) -> None:
         """Reset the connection, so that its unsent data does not occupy the link later."""
@@ -111,14 +121,13 @@ class EncryptedStream:
         with self._connection, contextlib.suppress(OSError):
             self._connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
 
-    def _send_immediately(self, data: memoryview) -> None:
+    def _send_immediately(self, data: Buffer) -> None:
+        """After an error, the thread repeats the call and reports it."""
         if self._is_closed:
             return
-        with contextlib.suppress(OSError):  # The thread repeats the call and reports the error.
-            data = data[immediate_calls.send_immediately(self._connection, data) :]
-        if data:
-            self._unsent.append(data)
-        if data or (self._unsent_limit_bytes and not immediate_calls.is_writable(self._connection)):
+        if (sent_bytes := immediate_calls.send_immediately(self._connection, data)) < len(data):
+            self._unsent.append(memoryview(data)[sent_bytes:])
+        if self._unsent or (self._unsent_limit_bytes and not immediate_calls.is_writable(self._connection)):
             self._start_sending()
 
     def _start_sending(self) -> None:
@@ -195,27 +204,14 @@ class EncryptedStream:
         byte_count = self._call_receive(receive, self._decoder.get_buffer())
         return byte_count, consume_bytes(self._decoder, byte_count) if byte_count else None
 
-    def _receive_small_frames(self, frames: list[Frame]) -> int:
-        """Append the frames that one call completes, and return the number of bytes read."""
-        staging = memoryview(bytearray(_STAGING_BYTES))
-        byte_count = self._call_receive(immediate_calls.receive_immediately, staging)
-        offset = 0
-        while offset < byte_count:
-            buffer = self._decoder.get_buffer()
-            size = min(len(buffer), byte_count - offset)
-            buffer[:size] = staging[offset : offset + size]
-            offset += size
-            if frame := consume_bytes(self._decoder, size):
-                frames.append(frame)
-        return byte_count
-
     def _read_frames(self) -> tuple[int, list[Frame]]:
         """Read until a call returns less than it could have."""
         total_bytes, is_drained = 0, False
         frames: list[Frame] = []
         while total_bytes < _READ_BUDGET_BYTES and not is_drained:
             if len(self._decoder.get_buffer()) < _STAGING_BYTES:
-                byte_count = self._receive_small_frames(frames)
+                byte_count = self._call_receive(immediate_calls.receive_immediately, _staging.buffer)
+                frames += map(parse_frame, self._decoder.decode_frames(_staging.buffer[:byte_count]))
                 is_drained = byte_count < _STAGING_BYTES
             else:
                 byte_count, frame = self._receive_bytes(immediate_calls.receive_immediately)

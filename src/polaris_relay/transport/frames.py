@@ -37,7 +37,7 @@ class Hello(_Header, frozen=True, tag=0):
 
 
 class Feedback(_Header, frozen=True, tag=1):
-    """Heartbeat and acknowledgement. Every field but the two ID lists is a snapshot of the sender's state."""
+    """Acknowledgement, and the heartbeat of an active channel. All but the ID lists is the sender's state."""
 
     send_time: _Time
     echo_time: _Time | None
@@ -60,6 +60,8 @@ class Feedback(_Header, frozen=True, tag=1):
     """Only release 0.6.0 reads it."""
     accepts_bundles: bool = False
     """False from release 0.6.0."""
+    needs_fast_heartbeats: bool = True
+    """On a link: the sender has no other channel that would show it the link's failure as soon."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):
@@ -118,7 +120,7 @@ class ChunkHeader(_Header, frozen=True, tag=4):
 
 
 class Padding(_Header, frozen=True, tag=5):
-    """A probe, or an empty frame behind urgent data. The receiver discards the payload."""
+    """A probe, an idle channel's heartbeat, or a frame behind urgent data. Its payload is discarded."""
 
 
 class StreamEnd(_Header, frozen=True, tag=6):
@@ -195,4 +197,8 @@ def encode_frame(frame: Frame, encoder: FrameEncoder = _PLAIN_ENCODER) -> list[B
 def consume_bytes(decoder: FrameDecoder, byte_count: int) -> Frame | None:
     """Return the frame that `byte_count` new bytes complete. Raises ProtocolError if it is invalid."""
     frame = decoder.consume_bytes(byte_count)
-    return frame and Frame(decode_untrusted(_decoder, frame.header), frame.payload, frame.transfer_id)
+    return frame and parse_frame(frame)
+
+
+def parse_frame(frame: RawFrame) -> Frame:
+    return Frame(decode_untrusted(_decoder, frame.header), frame.payload, frame.transfer_id)

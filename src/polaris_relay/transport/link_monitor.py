@@ -15,7 +15,7 @@ _LINK_HEARTBEATS_PER_TIMEOUT = 20
 _LINK_STALL_HEARTBEAT_COUNT = 3.5
 """An image that a link's cut interrupts waits for the stall, so links have more heartbeats than sites."""
 _MIN_LINK_HEARTBEAT_INTERVAL_S = 0.1
-"""Two ticks of the mesh, which could not keep a shorter interval."""
+"""A busy event loop could not keep a shorter interval."""
 _FILTER_WINDOW_S = 20.0
 _MAX_EXCESS_DELAY_S = 0.5
 _MIN_REDIAL_DELAY_S = 0.05
@@ -27,9 +27,8 @@ class LinkMonitor:
         self._base_interval_s = self.heartbeat_interval_s = timeout_s / _HEARTBEATS_PER_TIMEOUT
         self.announced_stall_timeout_s: float | None = None
         """The silence after which the peer may take this channel for stalled, if not the default."""
-        if is_link and timeout_s / _LINK_HEARTBEATS_PER_TIMEOUT >= _MIN_LINK_HEARTBEAT_INTERVAL_S:
-            self.heartbeat_interval_s = timeout_s / _LINK_HEARTBEATS_PER_TIMEOUT
-            self.announced_stall_timeout_s = _LINK_STALL_HEARTBEAT_COUNT * self.heartbeat_interval_s
+        self._timeout_s, self._is_link = timeout_s, is_link
+        self.set_heartbeat_rate(is_fast=True)
         self.is_up = False
         self.rtt_s: float | None = None
         """Minimum of the recent samples. It survives the end of a session."""
@@ -37,24 +36,35 @@ class LinkMonitor:
         """Moving average of the samples' excess over `rtt_s`: time in queues, or waiting for a processor."""
         self.redial_delay_s = _MIN_REDIAL_DELAY_S
         """Flap damping: doubles with each consecutive session that worked for less than the timeout."""
-        self._timeout_s = timeout_s
         self._rtt_filter: WindowedFilter[float] = WindowedFilter(min, _FILTER_WINDOW_S)
         self.start_session(0.0)
 
     @property
+    def stall_timeout_s(self) -> float:
+        return self.peer_stall_timeout_s or _STALL_HEARTBEAT_COUNT * self._base_interval_s
+
+    @property
     def is_stalled(self) -> bool:
         """Whether the channel is up, but has probably failed. The next byte ends the stall."""
-        timeout_s = self.peer_stall_timeout_s or _STALL_HEARTBEAT_COUNT * self._base_interval_s
-        return self.is_up and self._silence_s >= timeout_s
+        return self.is_up and (self.is_link_silent or self.silence_s >= self.stall_timeout_s)
 
     @property
     def session_age_s(self) -> float:
         """The time from the start of the session to its last heartbeat. Zero while the channel is down."""
         return self._heartbeat_arrival_time - self._start_time if self.is_up else 0.0
 
+    def set_heartbeat_rate(self, *, is_fast: bool) -> None:
+        """Only a channel on a link has a fast rate."""
+        interval_s = self._timeout_s / _LINK_HEARTBEATS_PER_TIMEOUT
+        is_fast &= self._is_link and interval_s >= _MIN_LINK_HEARTBEAT_INTERVAL_S
+        self.heartbeat_interval_s = interval_s if is_fast else self._base_interval_s
+        self.announced_stall_timeout_s = _LINK_STALL_HEARTBEAT_COUNT * interval_s if is_fast else None
+
     def start_session(self, now: float) -> None:
         self._start_time = self._receive_time = self._check_time = now
-        self._silence_s = 0.0
+        self.silence_s = 0.0
+        self.is_link_silent = False
+        """Whether all channels of the link have been silent for the shortest of their stall timeouts."""
         self.peer_stall_timeout_s: float | None = None
         self._peer_send_time = -math.inf
         self._heartbeat_arrival_time = now
@@ -70,7 +80,7 @@ class LinkMonitor:
 
     def handle_bytes(self, now: float) -> None:
         """Bytes on any stream show that the peer is alive, even if loss delays all its heartbeats."""
-        self._silence_s = 0.0
+        self.silence_s, self.is_link_silent = 0.0, False
         self._receive_time = self._check_time = now
 
     def handle_heartbeat(self, send_time: float, echo_time: float | None, now: float) -> bool:
@@ -88,9 +98,9 @@ class LinkMonitor:
 
     def check_timeout(self, now: float) -> bool:
         """Return whether the peer has been silent for the timeout. Call it on every tick."""
-        self._silence_s += min(now - self._check_time, self._base_interval_s)
+        self.silence_s += min(now - self._check_time, self._base_interval_s)
         self._check_time = now
-        return self._silence_s >= self._timeout_s
+        return self.silence_s >= self._timeout_s
 
     def get_echo_time(self, now: float) -> float | None:
         return self._peer_send_time + now - self._heartbeat_arrival_time if self.is_up else None

@@ -9,6 +9,8 @@ Invariants:
   reports only its own observation to other sites, so a stall cannot sustain itself.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
@@ -16,6 +18,19 @@ from polaris_relay.protocol.network import LinkEstimate
 from polaris_relay.transport.frames import LinkReport, LinkRoute
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.routing import sort_links
+
+_RELATIVE_TOLERANCE = 0.05
+_RTT_TOLERANCE_S = 0.003
+"""A smaller change of an estimate is not worth a report to every node."""
+
+
+def _is_similar(first: LinkEstimate, second: LinkEstimate) -> bool:
+    rates = first.rate_bytes_per_s or 0.0, second.rate_bytes_per_s or 0.0
+    return (
+        first.is_stalled == second.is_stalled
+        and math.isclose(*rates, rel_tol=_RELATIVE_TOLERANCE)
+        and math.isclose(first.rtt_s, second.rtt_s, rel_tol=_RELATIVE_TOLERANCE, abs_tol=_RTT_TOLERANCE_S)
+    )
 
 
 def merge_estimates(estimates: list[LinkEstimate]) -> LinkEstimate:
@@ -33,6 +48,15 @@ class LinkStateTable:
         self._config = config
         self._site = config.nodes[node_name].site
         self._reports: dict[ChannelSpec, LinkReport] = {}
+
+    def update_own_links(self, estimates: dict[str, LinkEstimate]) -> bool:
+        """Return whether `own_links` has changed. It keeps each estimate that is similar to the new one."""
+        previous = self.own_links
+        self.own_links = {
+            link: previous[link] if link in previous and _is_similar(previous[link], estimate) else estimate
+            for link, estimate in estimates.items()
+        }
+        return self.own_links != previous
 
     def put_report(self, channel: ChannelSpec, report: LinkReport) -> None:
         self._reports[channel] = report

@@ -19,13 +19,14 @@ from polaris_relay.model.errors import ProtocolError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.runtime.memory_budget import MemoryBudget
-from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
 from polaris_relay.security.credentials import get_peer_generation
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.transport.bundles import decode_bundles
-from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.channel import IDLE_FEEDBACK_INTERVAL_S, Channel
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.chunk_receiver import ChunkReceiver
@@ -52,10 +53,12 @@ from polaris_relay.transport.sockets import is_bbr_available
 logger = logging.getLogger(__name__)
 
 _TICK_INTERVAL_S = 0.05
+"""While a channel is active, stalled or being dialed. Otherwise a tick comes when a heartbeat is due."""
+_IDLE_TICK_INTERVAL_S = 0.25
 _ESTIMATE_INTERVAL_S = 0.5
 _MAX_ACKNOWLEDGEMENT_DELAY_S = 0.01
 _MIN_TIMER_S = 0.001
-"""uvloop rounds a shorter delay to zero."""
+"""uvloop rounds a shorter delay to zero, and runs a timer up to this much early."""
 
 
 class Mesh:
@@ -76,7 +79,8 @@ class Mesh:
         self._on_message, self._on_view = on_message, on_view
         self._handler = chunk_handler
         self._tasks = TaskSet()
-        self._ticker = TaskSet(is_essential=True)
+        self._tick_timer: asyncio.TimerHandle | None = None
+        self._tick_time = math.inf
         self._next_estimate_time = 0.0
         self._table = ChannelTable(config, node_name, uses_bbr=is_bbr_available())
         self._link_state = LinkStateTable(config, node_name)
@@ -112,11 +116,12 @@ class Mesh:
         self._loop = asyncio.get_running_loop()
         self._connector.start()
         self._is_running = True
-        self._ticker.start_task(self._run_ticks())
+        self._request_tick(time.monotonic())
 
     async def close(self) -> None:
         self._is_running = False
-        await self._ticker.close()
+        if self._tick_timer is not None:
+            self._tick_timer.cancel()
         await self._connector.close()
         for channel in self._table.channels:
             channel.end_session()
@@ -155,6 +160,10 @@ class Mesh:
             **self._router.counters,
         }
 
+    @property
+    def _lowest_accepted(self) -> Priority:
+        return self._receiver.lowest_accepted if self._receiver else Priority.BULK
+
     def _is_relay(self, node_name: str) -> bool:
         return self._config.nodes[node_name].role is NodeRole.RELAY
 
@@ -171,6 +180,7 @@ class Mesh:
             on_error=lambda error: self._handle_stream_error(channel, stream, error),
         )
         stream = EncryptedStream(connection, hello.stream_secret, callbacks, is_dialer=channel.spec.is_dialer)
+        self._activate_channel(channel, time.monotonic())
         if hello.is_control:
             channel.control_streams.append(stream)
             self._write_feedback([channel])
@@ -181,7 +191,8 @@ class Mesh:
     def _handle_stream_error(self, channel: Channel, stream: EncryptedStream, error: Exception) -> None:
         if isinstance(error, OSError) and channel.control_streams not in ([], [stream]):
             self._scheduler.close_stream(channel, stream)
-            self._request_scheduling(self._table.by_peer)
+            self._activate_channel(channel, time.monotonic())
+            self._refresh_view()  # The stream may have lost a report.
         else:
             self._fail_channel(channel, error)
 
@@ -191,6 +202,7 @@ class Mesh:
             logger.warning("channel down: peer=%s link=%s: %s", channel.spec.peer, channel.spec.link, error)
         self._link_state.remove_report(channel.spec)
         self._scheduler.end_session(channel)
+        self._activate_channel(channel, time.monotonic())
         self._refresh_view()
 
     def _handle_frames(
@@ -206,11 +218,14 @@ class Mesh:
             if frame.transfer_id:
                 channel.record_receipt(frame.transfer_id, is_accepted=is_accepted)
                 self._request_acknowledgement(channel)
+                self._activate_channel(channel, now)
 
     def _handle_frame(self, channel: Channel, stream: EncryptedStream, frame: Frame, now: float) -> bool:
         """Return False to refuse the frame. Raises ProtocolError if the peer may not send it."""
         header, peer = frame.header, channel.spec.peer
-        if isinstance(header, BundleList):
+        if isinstance(header, Padding):
+            pass
+        elif isinstance(header, BundleList):
             for bundle in decode_bundles(header):
                 self._handle_messages(channel, bundle, b"", now)
         elif isinstance(header, Feedback):
@@ -227,9 +242,10 @@ class Mesh:
             self._refresh_view()
         elif isinstance(header, StreamEnd) and not channel.spec.is_dialer:
             channel.retirement.retire_stream(stream)
+            self._activate_channel(channel, now)
         elif isinstance(header, ReplacementNotice):
             self._connector.handle_replacement_notice(peer, header)
-        elif not isinstance(header, Padding):
+        else:
             raise ProtocolError(f"unexpected frame: type={type(header).__name__} peer={peer}")
         return True
 
@@ -239,11 +255,17 @@ class Mesh:
         if previous is None:
             logger.info("channel up: peer=%s link=%s", channel.spec.peer, channel.spec.link)
             self._write_feedback([channel])
-            self._connector.check_pools(channel)
             self._refresh_view()
         elif previous.urgent_links != feedback.urgent_links:
             self._request_scheduling(self._table.by_peer)
-        self.notify_chunks(channel.spec.peer)
+        if previous and previous.lowest_accepted != feedback.lowest_accepted:
+            self._activate_channel(channel, now)
+        if (previous is None or now >= channel.idle_time) and self._connector.check_pools(channel):
+            self._activate_channel(channel, now)
+        if now < channel.idle_time or self._scheduler.has_chunks(channel.spec.peer):
+            self.notify_chunks(channel.spec.peer)
+        else:
+            channel.estimator.mark_idle()
 
     def _handle_messages(
         self, channel: Channel, item: Bundle | Fragment, payload: Buffer, now: float
@@ -272,14 +294,11 @@ class Mesh:
     def _run_pending_work(self) -> None:
         """Deliver, forward and schedule once for all that an iteration of the event loop has collected."""
         deliveries, self._deliveries = self._deliveries, []
-        try:
-            for envelopes, generation in deliveries:
-                # The source may have been replaced since the messages arrived.
-                if envelopes and self.generations.accept_generation(envelopes[0].source, generation):
-                    for envelope in envelopes:
-                        self._on_message(envelope)
-        finally:
-            self._is_work_pending = False
+        for envelopes, generation in deliveries:
+            # The source may have been replaced since the messages arrived.
+            if envelopes and self.generations.accept_generation(envelopes[0].source, generation):
+                self._deliver_messages(envelopes)
+        self._is_work_pending = False
         spare_time = self._router.write_bundles(now := time.monotonic())
         if spare_time < math.inf and not self._has_spare_timer:
             self._has_spare_timer = True
@@ -288,6 +307,13 @@ class Mesh:
             self._peers_to_schedule[peer] = None
         if self._peers_to_schedule:
             self._run_scheduler()
+
+    def _deliver_messages(self, envelopes: list[Envelope]) -> None:
+        for envelope in envelopes:
+            try:
+                self._on_message(envelope)
+            except Exception as error:  # Like that of any callback, it must not affect the others.
+                self._loop.call_exception_handler({"message": "a message handler failed", "exception": error})
 
     def _resume_spare_copies(self) -> None:
         self._has_spare_timer = False
@@ -300,10 +326,9 @@ class Mesh:
             self._loop.call_later(delay_s, self._write_feedback, [channel])
 
     def _write_feedback(self, channels: list[Channel]) -> None:
-        lowest_accepted = self._receiver.lowest_accepted if self._receiver else Priority.BULK
         for channel in channels:
             self._channels_to_acknowledge.discard(channel)
-            channel.write_feedback(lowest_accepted, self._urgent_links, time.monotonic())
+            channel.write_feedback(self._lowest_accepted, self._urgent_links, time.monotonic())
 
     def _request_scheduling(self, peers: Iterable[str]) -> None:
         for peer in peers:
@@ -314,6 +339,9 @@ class Mesh:
         peers, self._peers_to_schedule = self._peers_to_schedule, {}
         for peer in peers:
             resume_time = self._scheduler.schedule_peer(peer, now := time.monotonic())
+            for channel in self._table.by_peer.get(peer, ()):
+                if channel.transfers:
+                    self._activate_channel(channel, now)
             if resume_time is not None and peer not in self._paced_peers:
                 self._paced_peers.add(peer)
                 self._loop.call_later(max(resume_time - now, _MIN_TIMER_S), self._resume_peer, peer)
@@ -349,6 +377,7 @@ class Mesh:
 
     def _publish_view(self) -> None:
         self._is_view_pending = False
+        self._table.update_heartbeat_needs(time.monotonic())
         self._scheduler.reroute_stalled_fragments()
         self._request_scheduling(self._table.by_peer)
         if self._is_relay(self._node_name):
@@ -359,36 +388,79 @@ class Mesh:
             self.view = self._router.view
             self._on_view(self.view)
 
-    async def _run_ticks(self) -> None:
-        while True:
-            await asyncio.sleep(_TICK_INTERVAL_S)
+    def _activate_channel(self, channel: Channel, now: float) -> None:
+        channel.mark_active(now)
+        if self._tick_time > now + _TICK_INTERVAL_S:
+            self._request_tick(get_next_period_time(now, _TICK_INTERVAL_S))
+
+    def _request_tick(self, tick_time: float) -> None:
+        if self._is_running and tick_time < self._tick_time:
+            if self._tick_timer is not None:
+                self._tick_timer.cancel()
+            self._tick_time = tick_time
+            delay_s = max(tick_time - time.monotonic(), 0.0) + _MIN_TIMER_S
+            self._tick_timer = self._loop.call_later(delay_s, self._run_tick)
+
+    def _run_tick(self) -> None:
+        try:
             self._handle_tick()
+        except Exception as error:
+            self._tick_time = -math.inf  # No further tick is requested.
+            context = {"message": "a tick failed", "exception": error, FATAL_CONTEXT_KEY: True}
+            self._loop.call_exception_handler(context)
 
     def _handle_tick(self) -> None:
         self.generations.validate_own_generation(self._node_name)
         now = time.monotonic()
+        self._tick_time = math.inf
+        next_time, is_active = get_next_period_time(now, _IDLE_TICK_INTERVAL_S), False
+        stalled_channels = set()
         for channel in self._table.channels:
             if channel.session_id is not None:
-                self._check_channel(channel, now)
-            self._connector.check_pools(channel)
+                next_time = min(next_time, self._check_liveness(channel, now))
+            if channel.monitor.is_stalled:
+                stalled_channels.add(channel)
+            if now < channel.idle_time or (channel.spec.is_dialer and not channel.monitor.is_up):
+                is_active = True
+                self._check_streams(channel, now)
         if self._is_bulk_paused != (is_paused := self._scheduler.policy.is_relay_paused(now)):
             self._is_bulk_paused = is_paused
             self._request_scheduling(self._table.by_peer)
-        self._table.sample_link_rates(now)
-        stalled_channels = {channel for channel in self._table.channels if channel.monitor.is_stalled}
-        if now >= self._next_estimate_time or stalled_channels != self._stalled_channels:
+        if is_active or stalled_channels:
+            next_time = min(next_time, get_next_period_time(now, _TICK_INTERVAL_S))
+            self._table.sample_link_rates(now)
+        self._check_view(stalled_channels, now, is_active=is_active)
+        self._request_tick(next_time)
+
+    def _check_view(self, stalled_channels: set[Channel], now: float, *, is_active: bool) -> None:
+        if stalled_channels:
+            self._table.mark_silent_links()
+            stalled_channels = {channel for channel in self._table.channels if channel.monitor.is_stalled}
+        if stalled_channels != self._stalled_channels:
             self._router.counters["channel_stalls"] += len(stalled_channels - self._stalled_channels)
             self._stalled_channels = stalled_channels
-            self._next_estimate_time = now + _ESTIMATE_INTERVAL_S
             self._refresh_view()
+        elif now >= self._next_estimate_time and self._is_relay(self._node_name):
+            interval_s = _ESTIMATE_INTERVAL_S if is_active else IDLE_FEEDBACK_INTERVAL_S
+            self._next_estimate_time = get_next_period_time(now, interval_s)
+            if self._link_state.update_own_links(self._table.estimate_links()):
+                self._refresh_view()
 
-    def _check_channel(self, channel: Channel, now: float) -> None:
-        if channel.monitor.check_timeout(now):
+    def _check_liveness(self, channel: Channel, now: float) -> float:
+        """Return the time of the channel's next heartbeat, or that of its stall if no byte arrives."""
+        monitor = channel.monitor
+        if monitor.check_timeout(now):
             timeout_s = self._config.settings.link_timeout_s
             self._fail_channel(channel, TimeoutError(f"the peer is silent: link_timeout_s={timeout_s}"))
-            return
-        if now >= channel.next_feedback_time:
-            self._write_feedback([channel])
+            return math.inf
+        if now >= channel.next_heartbeat_time:
+            channel.write_heartbeat(self._lowest_accepted, self._urgent_links, now)
+        remaining_s = monitor.stall_timeout_s - monitor.silence_s
+        return min(channel.next_heartbeat_time, now + remaining_s if remaining_s > 0 else math.inf)
+
+    def _check_streams(self, channel: Channel, now: float) -> None:
+        if self._connector.check_pools(channel):
+            channel.mark_active(now)
         if channel.transfers:
             self.notify_chunks(channel.spec.peer)
         if stopped_count := self._scheduler.check_streams(channel, now):

@@ -89,7 +89,7 @@ class MessageRouter:
     def clear_routes(self) -> None:
         """Call after any change of a channel's state or of the link state."""
         if self._is_relay:
-            self._link_state.own_links = self._table.estimate_links()
+            self._link_state.update_own_links(self._table.estimate_links())
         self._next_hops.clear()
         self._view = None
 

@@ -80,6 +80,9 @@ class Scheduler:
             channel.pad_tails(now)
         return min((time for channel in channels if (time := channel.next_fragment_time) > now), default=None)
 
+    def has_chunks(self, peer: str) -> bool:
+        return self._handler is not None and self._handler.get_pending_priority(peer) is not None
+
     def _start_paced_fragments(self, channel: Channel, now: float) -> bool:
         """Start the ALERT fragments that are due on a slow link. Returns False if others must wait.
 
