@@ -47,13 +47,13 @@ def create_manifest(samples: list[SampleFile], counter: int = 0) -> ImageManifes
     )
 
 
-async def store_image(store: FileStore) -> tuple[list[SampleFile], ImageManifest]:
-    """Store and confirm an image of three files."""
-    samples = [SampleFile(f"{index}.fits") for index in range(3)]
+async def store_image(store: FileStore, file_count: int = 3) -> tuple[list[SampleFile], ImageManifest]:
+    """Store and confirm an image."""
+    samples = [SampleFile(f"{index}.fits") for index in range(file_count)]
     for sample in samples:
         await store.write_chunk(*sample.create_chunk())
     manifest = create_manifest(samples)
-    assert (await store.confirm_share(manifest, False, {})).held == [0, 1, 2]
+    assert (await store.confirm_share(manifest, False, {})).held == list(range(file_count))
     assert manifest.sequence in store.claims.stored
     return samples, manifest
 

@@ -253,10 +253,12 @@ async def test_verification_keeps_the_file_of_another_manifest(open_store):
     assert path.read_bytes() == samples[0].content
 
 
-async def test_corrupt_manifest_is_withdrawn_and_stored_again(open_store, tmp_path):
+@pytest.mark.parametrize(("file_count", "pattern"), [(3, "*.table"), (40, "*/*.manifest")])
+async def test_corrupt_manifest_is_withdrawn_and_stored_again(open_store, tmp_path, file_count, pattern):
     store = await open_store()
-    _, manifest = await store_image(store)
-    flip_bit(StoreLayout(tmp_path).get_manifest_path(manifest.sequence), 30)
+    _, manifest = await store_image(store, file_count)
+    (path,) = (tmp_path / "manifests").glob(pattern)
+    flip_bit(path, 30)
     assert await store.get_manifest(manifest.sequence) is None
     assert not store.manifests and not store.claims.stored
     await store.confirm_share(manifest, False, {})

@@ -20,7 +20,13 @@ SAMPLES = [
     SampleFile("ingested", 1000),
     SampleFile("grouped"),
 ]
-MANIFEST = create_manifest(SAMPLES)
+MANIFESTS = [
+    create_manifest(SAMPLES, 0),
+    create_manifest(SAMPLES[:1], 1),
+    create_manifest(SAMPLES[:2], 1000),
+    create_manifest([SampleFile(str(index), 8) for index in range(40)], 2),
+]
+"""Two share a table, one is in another table, and the last is too large for a slot."""
 BATCH = [
     SampleFile(name, 1000, object_key=ObjectKey(ObjectKind.IMAGE, image_id))
     for image_id, name in (("first", "a"), ("first", "b"), ("second", "a"))
@@ -98,7 +104,10 @@ def run_workload(recorder):
     files = [WholeFile(sample.key, sample.content) for sample in BATCH]
     assert WholeFileWriter(store).write_files(files) == [None] * len(BATCH)
     recorder.acknowledged |= {sample.key: sample.key.all_blocks for sample in BATCH}
-    recorder.acknowledged[MANIFEST.sequence] = confirm_shares([(MANIFEST, {})], store, False)[0]
+    for manifests in (MANIFESTS[:1], MANIFESTS[1:]):
+        shares = confirm_shares([(manifest, {}) for manifest in manifests], store, False)
+        assert not any(share.faults for share in shares)
+        recorder.acknowledged |= {manifest.sequence: manifest for manifest in manifests}
     recorder.take_snapshot()
     store.close()
 
@@ -119,9 +128,9 @@ async def test_acknowledged_data_survives_a_crash_at_any_point(open_store, tmp_p
 
     for directory, acknowledged in recorder.snapshots:
         store = await open_store(directory)
-        if MANIFEST.sequence in acknowledged:
-            assert MANIFEST.sequence in store.manifests
-            assert await store.get_manifest(MANIFEST.sequence) == MANIFEST
+        for manifest in (manifest for manifest in MANIFESTS if manifest.sequence in acknowledged):
+            assert manifest.sequence in store.manifests
+            assert await store.get_manifest(manifest.sequence) == manifest
         for sample in SAMPLES + BATCH:
             (custody,) = await store.get_custody([sample.key])
             assert not acknowledged.get(sample.key, EMPTY_RANGES) - custody.blocks, directory.name

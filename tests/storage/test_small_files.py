@@ -2,11 +2,13 @@ import asyncio
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from polaris_relay.model.errors import CorruptDataError, RetryableError
-from polaris_relay.protocol.custody_messages import Refusal
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.protocol.custody_messages import Refusal, Urgency
 from polaris_relay.runtime import durable
-from tests.storage.samples import SampleFile, read_content
+from tests.storage.samples import SampleFile, create_manifest, read_content
 from tests.storage.test_file_store_write_failures import fail_system_calls
 
 SAMPLES = [SampleFile(f"{index}.bin", size=index * 100) for index in range(100)]
@@ -45,6 +47,45 @@ async def test_no_file_of_a_batch_is_held_after_a_failed_sync(open_store, system
         assert {custody.refusal for custody in await write_samples(store)} == {Refusal.STORAGE_FAILURE}
     assert {await read_content(store, sample) for sample in SAMPLES} == {None}
     assert all(custody.is_complete for custody in await write_samples(store))
+
+
+def create_images(count):
+    keys = [ObjectKey(ObjectKind.IMAGE, f"image-{index}") for index in range(count)]
+    samples = [SampleFile(size=100, object_key=key) for key in keys]
+    return samples, [
+        replace(create_manifest([sample], index), object_key=sample.key.object_key)
+        for index, sample in enumerate(samples)
+    ]
+
+
+async def test_different_images_share_calls_and_the_sync_of_their_manifests(
+    open_store, started_calls, monkeypatch, tmp_path
+):
+    store, (samples, manifests) = await open_store(), create_images(50)
+    writes = (store.write_chunk(*sample.create_chunk(urgency=Urgency.FRESH)) for sample in samples)
+    assert all(custody.is_complete for custody in await started_calls.gather_queued(*writes))
+    monkeypatch.setattr(durable, "sync_file", Mock(wraps=durable.sync_file))
+    shares = await started_calls.gather_queued(*(store.confirm_share(item, False, {}) for item in manifests))
+    assert [share.held for share in shares] == [[0]] * len(manifests)
+    names = [name for name, _ in started_calls]
+    assert (names.count("write_chunks"), names.count("confirm_shares")) == (3, 2)
+    assert durable.sync_file.call_count == 2
+    await store.close()
+    for path in tmp_path.glob("catalog.*"):
+        path.unlink()
+    store = await open_store()
+    assert [await store.get_manifest(sequence) for sequence in store.manifests] == manifests
+
+
+@pytest.mark.parametrize("system_call", ["pwrite", "fdatasync", "fsync"])
+async def test_no_manifest_of_a_batch_is_claimed_after_a_failed_system_call(open_store, system_call):
+    store, (samples, manifests) = await open_store(), create_images(5)
+    await write_samples(store, samples)
+    with fail_system_calls(system_call):
+        shares = await asyncio.gather(*(store.confirm_share(item, False, {}) for item in manifests))
+    assert all(share.faults for share in shares) and not (store.manifests or store.claims.stored)
+    await asyncio.gather(*(store.confirm_share(item, False, {}) for item in manifests))
+    assert len(store.claims.stored) == len(manifests)
 
 
 async def upload_contents(store, uploads):

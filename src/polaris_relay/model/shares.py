@@ -96,19 +96,24 @@ class ShareClaims(msgspec.Struct, frozen=True, omit_defaults=True):
         self, sequence: SequenceNumber, held: RangeSet, candidates: Mapping[ShareRule, RangeSet]
     ) -> "ShareClaims":
         """Claim the entries `held` of a manifest. `candidates` has this relay's share under some rules."""
-        single = SequenceSet.from_numbers([sequence])
-        claims = self.without_shares(single)
+        return self.with_shares(SequenceSet.from_numbers([sequence]), held, candidates)
+
+    def with_shares(
+        self, sequences: SequenceSet, held: RangeSet, candidates: Mapping[ShareRule, RangeSet]
+    ) -> "ShareClaims":
+        """Like `with_share`, for manifests that have the same `held` and `candidates`."""
+        claims = self.without_shares(sequences)
         # A file that only passes through, or was in flight at the eviction, must not start a refill.
         shares = [share for rule, share in candidates.items() if share and not rule.is_replicated]
         if not shares or any(not share - held for share in shares):
-            claims = replace(claims, evicted=claims.evicted - single)
+            claims = replace(claims, evicted=claims.evicted - sequences)
         rules = [rule for rule, share in candidates.items() if share == held and (held or not rule.owners)]
         if rules:
-            added = {rule: claims.by_rule.get(rule, EMPTY_SEQUENCES) | single for rule in rules}
+            added = {rule: claims.by_rule.get(rule, EMPTY_SEQUENCES) | sequences for rule in rules}
             return replace(claims, by_rule=claims.by_rule | added)
         if held:
-            return replace(claims, itemized=claims.itemized | {sequence: held})
-        return replace(claims, empty=claims.empty | single)
+            return replace(claims, itemized=claims.itemized | dict.fromkeys(sequences, held))
+        return replace(claims, empty=claims.empty | sequences)
 
     def without_shares(self, sequences: SequenceSet) -> "ShareClaims":
         if not sequences:

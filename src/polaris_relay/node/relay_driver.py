@@ -38,12 +38,14 @@ from polaris_relay.protocol.custody_messages import (
     ChunkData,
     FileCustody,
     Forwarding,
+    RelayReport,
     RelayTelemetry,
     Urgency,
 )
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
 from polaris_relay.protocol.object_store_messages import BucketReply, BucketRequest
 from polaris_relay.protocol.revocations import RevocationSet
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.runtime.scheduler_statistics import read_cpu_wait_s
 from polaris_relay.runtime.tasks import exit_on_error
 from polaris_relay.storage.file_store import FileStore
@@ -57,6 +59,7 @@ logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.1
 TELEMETRY_INTERVAL_S = 0.5
+"""Also the interval of the ticks while the core has no pending work."""
 _ARCHIVING_LOOKUP_DELAY_S = 30.0
 """A queued look-up for archiving lets those pass that arrive up to this much later."""
 _FILE_MESSAGE_INTERVAL_S = 0.02
@@ -108,23 +111,22 @@ class RelayDriver:
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
         self.revocations = RevocationSet(config, node_name, self.mesh.send)
         self._has_output = asyncio.Event()
+        self._has_pending_work = asyncio.Event()
         self._defers_file_messages = False
         self._unfinished_lookups: dict[Hashable, set[FileKey]] = defaultdict(set)
 
     def start(self) -> None:
-        for loop in (self._dispatch_outputs, self._send_ticks, self._send_telemetry):
+        for loop in (self._dispatch_outputs, self._send_ticks):
             self._tasks.create_task(loop())
 
     def is_ready(self) -> bool:
         return bool(self.mesh.view.live_peers) and (self._pool is None or self._pool.is_ready)
 
     async def collect_status(self) -> NodeStatus:
-        counters = Counter(self._store.counters)
-        counters.update(self.mesh.get_counters())
         free_bytes, capacity_bytes = self._store.free_bytes, self._store.capacity_bytes
         status = NodeStatus(self._node_name, NodeRole.RELAY, True, free_bytes, capacity_bytes)
-        status.counters = dict(counters)
-        status.pipeline_errors = self._pool.get_errors() if self._pool else {}
+        telemetry = self._create_telemetry()
+        status.counters, status.pipeline_errors = telemetry.counters, telemetry.pipeline_errors
         return status
 
     @exit_on_error
@@ -214,22 +216,33 @@ class RelayDriver:
         self._has_output.set()
 
     async def _send_ticks(self) -> None:
-        due_time, cpu_wait_s = time.monotonic(), read_cpu_wait_s()
+        due_time = previous_time = telemetry_time = time.monotonic()
+        cpu_wait_s = read_cpu_wait_s()
         while True:
             now, previous_wait_s, cpu_wait_s = time.monotonic(), cpu_wait_s, read_cpu_wait_s()
-            self._core.handle_tick(now, lag_s=max(now - due_time, cpu_wait_s - previous_wait_s))
-            due_time = time.monotonic() + TICK_INTERVAL_S
+            tick_count = max(round((due_time - previous_time) / TICK_INTERVAL_S), 1)
+            self._core.handle_tick(now, max(now - due_time, (cpu_wait_s - previous_wait_s) / tick_count))
+            if due_time >= telemetry_time:
+                self._core.send_to_ledgers(self._create_telemetry())
+                telemetry_time = get_next_period_time(max(now, due_time), TELEMETRY_INTERVAL_S)
             self._has_output.set()
-            await asyncio.sleep(TICK_INTERVAL_S)
+            previous_time = max(now, due_time)
+            due_time = min(get_next_period_time(previous_time, TICK_INTERVAL_S), telemetry_time)
+            if not self._core.has_pending_work:
+                self._has_pending_work.clear()
+                timer = asyncio.get_running_loop().call_later(
+                    telemetry_time - time.monotonic(), self._has_pending_work.set
+                )
+                await self._has_pending_work.wait()
+                timer.cancel()
+                due_time = min(get_next_period_time(time.monotonic(), TICK_INTERVAL_S), telemetry_time)
+            await asyncio.sleep(due_time - time.monotonic())
 
-    async def _send_telemetry(self) -> None:
-        while True:
-            status = await self.collect_status()
-            telemetry = RelayTelemetry(
-                self.mesh.get_link_statuses(), status.counters, status.pipeline_errors, self._disk_history
-            )
-            self.send_to_ledgers(telemetry)
-            await asyncio.sleep(TELEMETRY_INTERVAL_S)
+    def _create_telemetry(self) -> RelayTelemetry:
+        counters = Counter(self._store.counters)
+        counters.update(self.mesh.get_counters())
+        errors = self._pool.get_errors() if self._pool else {}
+        return RelayTelemetry(self.mesh.get_link_statuses(), dict(counters), errors, self._disk_history)
 
     async def _dispatch_outputs(self) -> None:
         """Runs once per event loop iteration at most, which coalesces the signals of a group commit."""
@@ -241,9 +254,12 @@ class RelayDriver:
                 self._tasks.create_task(self._run_instruction(instruction))
             for outgoing in self._outbox.take_messages():
                 self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
-                self._defer_file_messages()
+                if not isinstance(outgoing.message, RelayReport | RelayTelemetry):
+                    self._defer_file_messages()
             for peer in self._core.list_pending_peers():
                 self.mesh.notify_chunks(peer)
+            if not self._has_pending_work.is_set() and self._core.has_pending_work:
+                self._has_pending_work.set()
 
     def _defer_file_messages(self) -> None:
         if not self._defers_file_messages:

@@ -126,6 +126,8 @@ class FairQueue(Generic[_Key]):
         self._entry_numbers: dict[_Key, int] = {}
         self._counter = itertools.count()
         self._starvation_time, self._late_credit = math.inf, 0.0
+        self._is_drained = True
+        """No class has an item, not even a removed one."""
 
     def __len__(self) -> int:
         return len(self._entry_numbers)
@@ -137,6 +139,7 @@ class FairQueue(Generic[_Key]):
         """Queue `item`, or move it. `rank`, and then the time of this call, order equal readouts."""
         queue, instrument = self._classes[order.urgency], order.instrument
         number = self._entry_numbers[item] = next(self._counter)
+        self._is_drained = False
         if instrument not in queue.items:
             start_time = max(queue.virtual_time, queue.finish_times.get(instrument, 0.0))
             heapq.heappush(queue.turns, (start_time, number, instrument))
@@ -147,9 +150,12 @@ class FairQueue(Generic[_Key]):
 
     def get_first(self, highest_urgency: Urgency = Urgency.FRESH) -> _Key | None:
         """Return the next item among those that are at most as urgent as `highest_urgency`."""
+        if self._is_drained:
+            return None
         for urgency, queue in self._classes.items():
             if queue.turns and urgency >= highest_urgency and (item := self._find_first(queue)) is not None:
                 return item
+        self._is_drained = highest_urgency is Urgency.FRESH
         return None
 
     def get_starved(self) -> _Key | None:
@@ -162,8 +168,8 @@ class FairQueue(Generic[_Key]):
         queue.virtual_time = max(queue.virtual_time, queue.finish_times.get(instrument, 0.0))
         weight = self._config.get_instrument(instrument).weight
         queue.finish_times[instrument] = queue.virtual_time + cost / weight
-        classes = (self._classes[urgency] for urgency in (Urgency.UNPROCESSED, Urgency.FRESH))
-        if any(self._find_first(item) is None for item in classes):
+        late_class, fresh_class = self._classes[Urgency.UNPROCESSED], self._classes[Urgency.FRESH]
+        if self._find_first(late_class) is None or self._find_first(fresh_class) is None:
             self._starvation_time, self._late_credit = math.inf, 0.0
         elif not order.is_fresh:
             self._late_credit -= cost if self._late_credit > 0 else 0.0

@@ -24,6 +24,7 @@ from polaris_relay.model.shares import Share, ShareClaims, ShareRule, StorageFau
 from polaris_relay.protocol.block_digests import Buffer
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Urgency
 from polaris_relay.protocol.scheduling import ReadoutTracker
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.runtime.durable import create_directory, open_descriptor
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files import shares
@@ -45,6 +46,8 @@ _SMALL_FILE_THREADS = 2
 """More threads would spend their time passing the interpreter lock at each system call."""
 _MAX_BATCHED_ENTRIES = 16
 """The confirmations of manifests up to this size share a call and a commit."""
+_VERIFICATION_COST_BYTES = 1024**2
+"""Verifications of up to this size share a call, and each counts this much toward its limit."""
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
@@ -347,8 +350,11 @@ class FileStore:
         `candidates` has this relay's share under each rule that the claim may name. An I/O error is returned
         as a fault: a file with one is not held, and nothing is claimed if the manifest has one.
         """
+        read_bytes = sum(entry.file.size for entry in manifest.entries) if verify else 0
         is_batched = (
-            not verify and len(manifest.entries) <= _MAX_BATCHED_ENTRIES and not self._may_read_files()
+            len(manifest.entries) <= _MAX_BATCHED_ENTRIES
+            and read_bytes <= _VERIFICATION_COST_BYTES
+            and not self._may_read_files()
         )
         item: tuple[Manifest, Mapping[ShareRule, RangeSet]] = manifest, candidates
         (share,) = await self._pools.submit_items(
@@ -358,8 +364,9 @@ class FileStore:
             self._store,
             verify,
             batch_key=None if is_batched else object(),
+            payload_bytes=_VERIFICATION_COST_BYTES * verify,
             limit_key=is_batched,
-            max_running_count=1 if is_batched else math.inf,
+            max_running_count=(_SMALL_FILE_THREADS if verify else 1) if is_batched else math.inf,
             order=order,
         )
         return share
@@ -391,7 +398,8 @@ class FileStore:
 
     async def _run_maintenance(self) -> None:
         while True:
-            await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+            now = time.monotonic()
+            await asyncio.sleep(get_next_period_time(now, MAINTENANCE_INTERVAL_S) - now)
             self._cache.remove_expired_chunks()
             self._store.reorder_cache.remove_expired_chunks()
             with contextlib.suppress(RetryableError):

@@ -50,7 +50,7 @@ from polaris_relay.storage.space import get_reserved_bytes
 
 MAX_QUERIED_FILES = 16_384
 _BUSY_REPORT_INTERVAL_S = 0.1
-"""While pipeline runs are unfinished, the ledgers get stored files and results in batches this far apart."""
+"""Until the runs of an image end, the ledgers get its files and results in batches this far apart."""
 _OVERLOAD_LAG_S = 0.015
 _ALERT_WAIT_S = 8.0
 """Longer than the interval at which a ledger requests the results that it lacks."""
@@ -103,6 +103,11 @@ class RelayCore:
         self._querying_peers: FIFOCache[FileKey, tuple[str, ...]] = FIFOCache(MAX_QUERIED_FILES)
         """Peers that may be sending each file. They are told of blocks that another peer delivers."""
 
+    @property
+    def has_pending_work(self) -> bool:
+        """Whether a timer may be shorter than the interval of the reports, so that ticks must be frequent."""
+        return self._tasks.has_unfinished_tasks or self._sender.has_transfers or self._reporter.is_overloaded
+
     def send_to_ledgers(self, message: Message) -> None:
         """Queue `message` for every ledger replica of this site."""
         self._ledgers.send_to_all(message)
@@ -122,15 +127,17 @@ class RelayCore:
         """Signal, forward and process. `custody` is the store's answer to the write of `chunk`."""
         self._orphans.record_use([chunk.file.object_key])
         self._unsent_signals.setdefault(peer, []).append(custody)
-        if custody.is_durable and custody.refusal is None:
-            for other_peer in self._querying_peers.get(chunk.file, ()):
+        file, is_complete = chunk.file, custody.is_complete
+        if custody.is_durable and file in self._querying_peers:
+            for other_peer in self._querying_peers[file] if custody.refusal is None else ():
                 if other_peer != peer:
                     self._unsent_signals.setdefault(other_peer, []).append(custody)
-        if custody.is_complete and custody.is_durable:
-            self._querying_peers.pop(chunk.file, None)
-            self._unreported_files[chunk.file] = None
-        if custody.is_complete and custody.refusal is None:
-            self._tasks.handle_file_stored(chunk.file, now)
+            if is_complete:
+                del self._querying_peers[file]
+        if is_complete and custody.is_durable:
+            self._unreported_files[file] = None
+        if is_complete and custody.refusal is None:
+            self._tasks.handle_file_stored(file, now)
         self.forward_chunk(peer, chunk, custody, sent_time, now)
 
     def forward_chunk(
@@ -237,7 +244,8 @@ class RelayCore:
         for peer, files in self._unsent_signals.items():
             self._outbox.send(peer, CustodySignal(files))
         self._unsent_signals.clear()
-        if now >= self._next_report_time or not self._tasks.has_unfinished_tasks:
+        tasks = self._tasks
+        if now >= self._next_report_time or tasks.has_finished_image or not tasks.has_unfinished_tasks:
             self._send_progress_reports(now)
         self._sender.send_queries(now)
 

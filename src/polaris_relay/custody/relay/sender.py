@@ -108,6 +108,10 @@ class FileSender:
     def has_downstream_sites(self) -> bool:
         return bool(self._downstream_sites)
 
+    @property
+    def has_transfers(self) -> bool:
+        return any(queue.has_transfers for queue in self.queues.values())
+
     def push_upload(self, file: FileKey, forwarding: Forwarding, order: SchedulingKey, now: float) -> None:
         """Push a file that a camera has uploaded, unless it needs a credit and gets none."""
         order = self._urgencies.rank_object(file.object_key, order, now)
@@ -125,7 +129,7 @@ class FileSender:
         origin_site: str,
         now: float,
     ) -> None:
-        """Forward the blocks in `custody` to every downstream site."""
+        """Forward the blocks in `custody` to every downstream site. `order` is from `rank_object`."""
         file = custody.file
         push = self._pushes.get(file)
         is_new = push is None
@@ -148,7 +152,13 @@ class FileSender:
     def _push_admitted_images(self, now: float) -> None:
         for image in self._credits.take_admitted_images(now):
             for file, forwarding in image.files.items():
-                self.push_file(FileCustody(file, file.all_blocks), forwarding, image.order, self._site, now)
+                self._push_own_file(file, forwarding, image.order, now)
+
+    def _push_own_file(
+        self, file: FileKey, forwarding: Forwarding, claimed: SchedulingKey, now: float
+    ) -> None:
+        order = self._urgencies.rank_object(file.object_key, claimed, now)
+        self.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
 
     def _demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
         for queue in self.queues.values():
@@ -292,7 +302,7 @@ class FileSender:
             if peer in self.queues and push.peers_by_site.get(site) != peer:
                 self.queues[peer].remove_transfer(file)
         for peer in push.peers_by_site.values():
-            order = self._urgencies.rank_object(file.object_key, push.order, now)
+            order = push.order if is_new else self._urgencies.rank_object(file.object_key, push.order, now)
             # A fresh file that has just arrived cannot be downstream, which saves the query's round trip.
             acknowledged = EMPTY_RANGES if is_new and order.is_fresh else None
             transfer = FileTransfer(file, order, push.available, push.forwarding, acknowledged)
@@ -325,7 +335,7 @@ class FileSender:
         files = {custody.file: claimed for custody in held if custody.is_complete}
         for file in files if self._is_source and self._config.nodes[target].site != self._site else ():
             if (forwarding := self._credits.take_file(file)) and claimed.is_fresh:
-                self.push_file(FileCustody(file, file.all_blocks), forwarding, claimed, self._site, now)
+                self._push_own_file(file, forwarding, claimed, now)
         if (queue := self._find_request_queue(target, now)) is None:
             self._deferred_requests.append(_DeferredRequest(target, files, now + RECONNECTION_GRACE_S))
         else:

@@ -82,6 +82,9 @@ class TaskScheduler:
         self._outbox = outbox
         self._instructions = instructions
         self._unfinished: set[DetectorTask] = set()
+        self._unfinished_counts: dict[ObjectKey, int] = {}
+        self.has_finished_image = False
+        """Whether the last unfinished task of an image has ended since `send_results`."""
         self._queue: FairQueue[_QueuedImage] = FairQueue(config)
         self._queued_images: dict[ObjectKey, _QueuedImage] = {}
         self._awaited: FIFOCache[FileKey, tuple[DetectorTask, float]] = FIFOCache(_MAX_AWAITED_FILES)
@@ -101,6 +104,7 @@ class TaskScheduler:
         if task in self._unfinished or task in self._results:
             return
         self._unfinished.add(task)
+        self._unfinished_counts[task.image_key] = self._unfinished_counts.get(task.image_key, 0) + 1
         if (image := self._queued_images.get(task.image_key)) is None:
             order = self._rank_task(task, readout_monotonic, now)
             image = self._queued_images[task.image_key] = _QueuedImage(task.image_key, order)
@@ -111,12 +115,15 @@ class TaskScheduler:
     def cancel_queued_tasks(self, object_key: ObjectKey) -> None:
         """Drop the tasks of an image that has a batch. A later ProcessRequest would start them again."""
         if image := self._queued_images.pop(object_key, None):
-            self._unfinished.difference_update(image.tasks)
+            for task in image.tasks:
+                self._finish_task(task)
             self._queue.remove_item(image)
 
     def handle_file_stored(self, file: FileKey, now: float) -> None:
-        task, readout_monotonic = self._awaited.pop(file, (None, 0.0))
-        if task and self._rank_task(task, readout_monotonic, now).urgency <= Urgency.UNPROCESSED:
+        if file not in self._awaited:
+            return
+        task, readout_monotonic = self._awaited.pop(file)
+        if self._rank_task(task, readout_monotonic, now).urgency <= Urgency.UNPROCESSED:
             self.start_task(task, readout_monotonic, now)
 
     def handle_request(self, ledger: str, request: ProcessRequest, sent_time: float, now: float) -> None:
@@ -134,10 +141,23 @@ class TaskScheduler:
             self._instructions.append(LookUpCustody(list(unstarted), callback, request_key=ProcessRequest))
 
     def send_results(self) -> None:
+        self.has_finished_image = False
+        previous_results: dict[DetectorTask, DetectorResult] = {}
+        messages: list[ProcessResults] = []
         for ledger, results in self._unsent.items():
-            for message in ProcessResults.create_messages(results.items()):
-                self._outbox.send(ledger, message)
-            results.clear()
+            if results:
+                if results != previous_results:  # The mesh encodes a repeated message object once.
+                    previous_results, messages = results, ProcessResults.create_messages(results.items())
+                for message in messages:
+                    self._outbox.send(ledger, message)
+                self._unsent[ledger] = {}
+
+    def _finish_task(self, task: DetectorTask) -> None:
+        self._unfinished.remove(task)
+        if (unfinished_count := self._unfinished_counts.pop(task.image_key)) > 1:
+            self._unfinished_counts[task.image_key] = unfinished_count - 1
+        else:
+            self.has_finished_image = True
 
     def _rank_task(self, task: DetectorTask, readout_monotonic: float, now: float) -> SchedulingKey:
         claimed = SchedulingKey(Urgency.FRESH, readout_monotonic, task.exposure.instrument or "")
@@ -188,7 +208,7 @@ class TaskScheduler:
         outcome: DetectorResult | FileKey | None,
         now: float,
     ) -> None:
-        self._unfinished.discard(task)
+        self._finish_task(task)
         self._free_run_count += 1
         self._issue_runs(now)
         if isinstance(outcome, DetectorResult):

@@ -16,8 +16,6 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
-from cachetools import FIFOCache
-
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
@@ -118,7 +116,7 @@ class TransferQueue:
         self._create_query_id = create_query_id
         self._transfers: dict[ObjectKey, dict[FileKey, FileTransfer]] = {}
         self._sendable: FairQueue[FileTransfer] = FairQueue(config)
-        self._fresh_sent_bytes: FIFOCache[ObjectKey, int] = FIFOCache(_MAX_FRESH_OBJECTS)
+        self._fresh_sent_bytes: dict[ObjectKey, int] = {}
         self._credit_bytes, self._credit_urgency, self._credit_instrument = 0, Urgency.BACKLOG, ""
         """Bytes of transfers of that urgency or a higher one that replace the instrument's fresh chunks."""
         self._unqueried: FairQueue[FileTransfer] = FairQueue(config)
@@ -131,6 +129,10 @@ class TransferQueue:
         self._has_queried = False
         self.lowest_sent_urgency = Urgency.REFILL
         """Less urgent transfers wait."""
+
+    @property
+    def has_transfers(self) -> bool:
+        return bool(self._transfers)
 
     def get_transfer(self, file: FileKey) -> FileTransfer | None:
         return self._transfers.get(file.object_key, {}).get(file)
@@ -162,8 +164,10 @@ class TransferQueue:
         self._remove_from_queues(transfer)
 
     def demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
-        transfers = self._transfers.get(object_key, {}).values()
         sent_bytes = self._fresh_sent_bytes.pop(object_key, 0)
+        if object_key not in self._transfers:
+            return
+        transfers = self._transfers[object_key].values()
         if sent_bytes and any(transfer.unsent for transfer in transfers):
             self._credit_bytes += BACKLOG_CREDIT_RATIO * sent_bytes
             self._credit_urgency = urgency
@@ -201,12 +205,15 @@ class TransferQueue:
             now - transfer.order.readout_monotonic,
             transfer.forwarding,
         )
+        size = chunk.size
         if transfer.order.is_fresh:
             key = chunk.file.object_key
-            self._fresh_sent_bytes[key] = self._fresh_sent_bytes.get(key, 0) + chunk.size
-        if not transfer.order.is_fresh:
-            self._credit_bytes = max(self._credit_bytes - chunk.size, 0)
-        self._sendable.record_service(transfer.order, chunk.size, now)
+            self._fresh_sent_bytes[key] = self._fresh_sent_bytes.get(key, 0) + size
+            if len(self._fresh_sent_bytes) > _MAX_FRESH_OBJECTS:
+                del self._fresh_sent_bytes[next(iter(self._fresh_sent_bytes))]
+        else:
+            self._credit_bytes = max(self._credit_bytes - size, 0)
+        self._sendable.record_service(transfer.order, size, now)
         transfer.in_flight |= chunk.blocks
         transfer.send_time = now
         self._timers[transfer] = now + SIGNAL_TIMEOUT_S
@@ -281,10 +288,12 @@ class TransferQueue:
 
     def _get_next_transfer(self) -> FileTransfer | None:
         """A later fresh image would fill the window and the peer's write queue ahead of the earlier one."""
-        transfer, awaiting = self._sendable.get_first(), self._awaiting_answer.get_first()
-        if transfer and awaiting and transfer.order.is_fresh and awaiting.order < transfer.order:
+        if (transfer := self._sendable.get_first()) is None:
+            return None
+        awaiting = self._awaiting_answer.get_first()
+        if awaiting and transfer.order.is_fresh and awaiting.order < transfer.order:
             return None if awaiting.order.instrument == transfer.order.instrument else transfer
-        return transfer if transfer and transfer.urgency <= self.lowest_sent_urgency else None
+        return transfer if transfer.order.urgency <= self.lowest_sent_urgency else None
 
     def _is_query_due(self, transfer: FileTransfer) -> bool:
         if transfer.urgency is Urgency.FRESH or len(self._sendable) + len(self._timers) < QUERY_WINDOW_FILES:
@@ -331,8 +340,10 @@ class TransferQueue:
 
     def _update_queues(self, transfer: FileTransfer) -> None:
         _set_membership(self._sendable, transfer, bool(transfer.unsent))
-        is_unknown = transfer.acknowledged is None
+        if transfer.acknowledged is not None:
+            self._awaiting_answer.remove_item(transfer)
+            self._unqueried.remove_item(transfer)
+            return
         is_responsive = not transfer.is_probing and len(transfer.query_ids) < MAX_UNANSWERED_QUERIES
-        is_awaited = transfer.order.is_fresh and is_unknown and is_responsive
-        _set_membership(self._awaiting_answer, transfer, is_awaited)
-        _set_membership(self._unqueried, transfer, is_unknown and transfer not in self._timers)
+        _set_membership(self._awaiting_answer, transfer, transfer.order.is_fresh and is_responsive)
+        _set_membership(self._unqueried, transfer, transfer not in self._timers)

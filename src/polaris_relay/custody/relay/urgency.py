@@ -30,9 +30,11 @@ class UrgencyTracker:
         """
         if key.kind is ObjectKind.REFERENCE and claimed.is_fresh:
             return claimed
-        readout_monotonic = self._readouts.record_readout(key, claimed.readout_monotonic)
+        readout_monotonic = self._on_time.get(key)
+        if readout_monotonic is None:
+            readout_monotonic = self._readouts.record_readout(key, claimed.readout_monotonic)
         order = SchedulingKey(claimed.urgency, readout_monotonic, claimed.instrument)
-        if key in self._resolved:
+        if key not in self._on_time and key in self._resolved:
             return order if order.urgency is Urgency.REFERENCE else order.demote_to(Urgency.BACKLOG)
         deadline = readout_monotonic + self._config.get_deadline_s(claimed.instrument)
         if now >= deadline:

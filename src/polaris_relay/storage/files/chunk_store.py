@@ -42,7 +42,7 @@ from polaris_relay.storage.files.faults import FaultLog
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.locks import FileLocks
-from polaris_relay.storage.files.manifest_files import read_manifest
+from polaris_relay.storage.files.manifest_files import ManifestFiles
 from polaris_relay.storage.files.memory_copies import MemoryCopies
 from polaris_relay.storage.files.partial_file import ChunkWrite, PartialFile
 from polaris_relay.storage.files.partial_store import PartialStore
@@ -87,6 +87,7 @@ class ChunkStore:
         self.memory_copies = MemoryCopies(self.memory)
         self.partials = PartialStore(self.layout, self.locks, self.reorder_cache)
         self.transit = TransitCache(self.locks, self.reorder_cache, self.memory)
+        self.manifests = ManifestFiles(self.layout)
         self.index = FileIndex(self.layout, stale_marker_path)
         self.unindexed = UnindexedFiles(self.layout, self.index)
         self.unlisted_files: dict[ObjectKey, list[FileKey]] = {}
@@ -208,7 +209,7 @@ class ChunkStore:
 
     def is_in_confirmed_manifest(self, file: FileKey) -> bool:
         sequences = self.index.get_sequences(file.object_key)
-        manifests = (read_manifest(self.layout, sequence) for sequence in sequences)
+        manifests = map(self.manifests.read_manifest, sequences)
         return any(entry.file == file for manifest in manifests if manifest for entry in manifest.entries)
 
     def is_indexed_and_held(self, file: FileKey) -> bool:

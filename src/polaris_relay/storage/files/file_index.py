@@ -17,8 +17,10 @@ import logging
 import os
 import sqlite3
 import threading
+from collections import defaultdict
 from collections.abc import Collection, Container, Iterator, Mapping, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import msgspec
 from cachetools import LRUCache
@@ -27,7 +29,7 @@ from msgspec.structs import replace
 from polaris_relay.model.errors import CorruptDataError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.records import T, decode_record, encode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, ShareRule
@@ -83,6 +85,13 @@ class Summary(msgspec.Struct, frozen=True):
     """From a rebuild until every file on the disk has an entry. `used_bytes` omits the others."""
 
 
+class Confirmation(NamedTuple):
+    manifest: Manifest
+    candidates: Mapping[ShareRule, RangeSet]
+    """This relay's share under each rule that the claim may name."""
+    excluded_names: Container[str | None]
+
+
 def _measure_row(row: ObjectRow) -> int:
     return min(max(len(row.entries), _MIN_ROW_ENTRIES), _MAX_ROW_ENTRIES)
 
@@ -92,6 +101,8 @@ def _get_entry_key(file: FileKey, is_alternate: bool) -> str:
 
 
 def _find_entries(row: ObjectRow, manifest: Manifest, excluded_names: Container[str | None]) -> RangeSet:
+    if not row.entries:
+        return EMPTY_RANGES
     indexed = {
         (entry.name, entry.digest) for entry in row.entries.values() if entry.mtime_ns != _INVALID_MTIME_NS
     }
@@ -139,10 +150,10 @@ class FileIndex:
         with self._lock_row(file.object_key) as row:
             return row.entries.get(_get_entry_key(file, is_alternate))
 
-    def copy_entries(self, key: ObjectKey) -> dict[str, IndexEntry]:
-        """Return the object's entries. That of a primary path is under its file's name."""
-        with self._lock_row(key) as row:
-            return row.entries.copy()
+    def copy_entries(self, keys: Collection[ObjectKey]) -> dict[ObjectKey, dict[str, IndexEntry]]:
+        """Return each object's entries. That of a primary path is under its file's name."""
+        with self._lock_rows(keys) as rows:
+            return {key: row.entries.copy() for key, row in rows.items()}
 
     def get_sequences(self, key: ObjectKey) -> SequenceSet:
         """Return the object's confirmed sequences."""
@@ -236,24 +247,24 @@ class FileIndex:
         with self._lock_row(manifest.object_key) as row:
             return _find_entries(row, manifest, excluded_names)
 
-    def confirm_share(
-        self,
-        manifest: Manifest,
-        excluded_names: Container[str | None],
-        candidates: Mapping[ShareRule, RangeSet],
-    ) -> RangeSet:
-        """Record a stored manifest. Claim and return its entries that are indexed at that instant."""
-        sequence = manifest.sequence
-        with self._lock_row(manifest.object_key) as row:
-            held, claims = _find_entries(row, manifest, excluded_names), self.summary.claims
-            if row.key not in self._suspended_keys:
-                claims = claims.with_share(sequence, held, candidates)
-                if sequence not in row.sequences:
-                    row.sequences = row.sequences.with_number(sequence)
-                    self._dirty_rows[row.key] = row
-            manifests = self.summary.manifests.with_number(sequence)
-            self.summary = replace(self.summary, manifests=manifests, claims=claims)
-            return held
+    def confirm_shares(self, confirmations: Sequence[Confirmation]) -> list[RangeSet]:
+        """Record stored manifests. Claim and return the entries of each that are indexed at that instant."""
+        results, claimed = [], defaultdict(list)
+        with self._lock_rows({item.manifest.object_key for item in confirmations}) as rows:
+            for manifest, candidates, excluded_names in confirmations:
+                row = rows[manifest.object_key]
+                results.append(held := _find_entries(row, manifest, excluded_names))
+                if row.key not in self._suspended_keys:
+                    claimed[held, tuple(candidates.items())].append(manifest.sequence)
+                    if manifest.sequence not in row.sequences:
+                        row.sequences = row.sequences.with_number(manifest.sequence)
+                        self._dirty_rows[row.key] = row
+            claims = self.summary.claims
+            for (held, shares), sequences in claimed.items():
+                claims = claims.with_shares(SequenceSet.from_numbers(sequences), held, dict(shares))
+            added = SequenceSet.from_numbers(item.manifest.sequence for item in confirmations)
+            self.summary = replace(self.summary, manifests=self.summary.manifests | added, claims=claims)
+        return results
 
     def record_evictions(self, sequences: SequenceSet) -> None:
         with self._mutex:

@@ -11,7 +11,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.durable import create_directory
 
-_MANIFESTS_PER_DIRECTORY = 1000
+MANIFESTS_PER_GROUP = 1000
 _MAX_CACHED_PATHS = 1024
 """Creating a Path costs more than the system call that uses it."""
 
@@ -33,6 +33,10 @@ def _create_file_path(root: Path, file: FileKey, is_alternate: bool) -> Path:
     if is_alternate:
         return root / f"alternates/{_format_object_path(file.object_key)}/{file.digest.hex()}/{file.name}"
     return _create_directory_path(root, file.object_key) / file.name
+
+
+def _format_group_name(sequence: SequenceNumber) -> str:
+    return f"{sequence.epoch:016x}-{sequence.counter // MANIFESTS_PER_GROUP}"
 
 
 def format_partial_name(file: FileKey) -> str:
@@ -88,5 +92,7 @@ class StoreLayout:
         return self.partial_directory / format_partial_name(file)
 
     def get_manifest_path(self, sequence: SequenceNumber) -> Path:
-        group = sequence.counter // _MANIFESTS_PER_DIRECTORY
-        return self.manifest_directory / f"{sequence.epoch:016x}-{group}/{sequence}.manifest"
+        return self.manifest_directory / f"{_format_group_name(sequence)}/{sequence}.manifest"
+
+    def format_manifest_table_path(self, sequence: SequenceNumber) -> str:
+        return f"{self.manifest_directory}/{_format_group_name(sequence)}.table"

@@ -55,21 +55,17 @@ class PresenceChecker:
     def check_files(self, files: Iterable[FileKey]) -> Presence:
         presence = Presence(set(), set())
         files_by_object = defaultdict(list)
-        for file in files:
-            files_by_object[file.object_key].append(file)
-        for key, object_files in files_by_object.items():
-            with contextlib.suppress(OSError, RetryableError):  # The full look-up reports it.
-                self._check_object(key, object_files, presence)
-        return presence
-
-    def _check_object(self, key: ObjectKey, files: list[FileKey], presence: Presence) -> None:
         # The order follows a file's states, so a concurrent installation cannot hide it.
-        files = [
-            file for file in files if not (self._transit.get_partial(file) or self._partials.may_exist(file))
-        ]
-        entries = self._index.copy_entries(key)
-        with self._mutex:
-            self._compare_entries(key, files, entries, presence)
+        for file in files:
+            if not (self._transit.get_partial(file) or self._partials.may_exist(file)):
+                files_by_object[file.object_key].append(file)
+        with contextlib.suppress(RetryableError):  # The full look-up reports each error.
+            entries_by_object = self._index.copy_entries(files_by_object)
+            with self._mutex:
+                for key, entries in entries_by_object.items():
+                    with contextlib.suppress(OSError):
+                        self._compare_entries(key, files_by_object[key], entries, presence)
+        return presence
 
     def _compare_entries(
         self, key: ObjectKey, files: list[FileKey], entries: dict[str, IndexEntry], presence: Presence
@@ -82,11 +78,13 @@ class PresenceChecker:
                 status = os.stat(f"{directory}/{file.name}")
                 if (status.st_size, status.st_mtime_ns) == (entry.size, entry.mtime_ns):
                     presence.held.add(file)
+        if not unindexed_files:
+            return
         cache_key = (key, self._index.rebuild_count)
         names = self._unindexed_names.get(cache_key)
         is_directory_small = len(entries) < _MAX_ENTRIES_PER_LISTED_FILE * len(unindexed_files)
         if names is None and (is_directory_small or len(unindexed_files) >= _MIN_FILES_PER_LISTING):
             names = self._unindexed_names[cache_key] = self._layout.list_file_names(key) - entries.keys()
-        if names is not None and unindexed_files:
+        if names is not None:
             names = names | {entry.name for entry in entries.values() if entry.is_alternate}
             presence.absent.update(file for file in unindexed_files if file.name not in names)

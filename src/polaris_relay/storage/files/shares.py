@@ -3,7 +3,7 @@
 import contextlib
 import itertools
 import logging
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey
@@ -12,9 +12,8 @@ from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareRule, StorageFault
 from polaris_relay.storage.files.chunk_store import ChunkStore
-from polaris_relay.storage.files.file_index import ObjectRow
+from polaris_relay.storage.files.file_index import Confirmation, IndexEntry, ObjectRow
 from polaris_relay.storage.files.layout import list_directory
-from polaris_relay.storage.files.manifest_files import has_identical_manifest, read_manifest, write_manifest
 
 logger = logging.getLogger(__name__)
 
@@ -42,9 +41,7 @@ def _has_own_claims(store: ChunkStore, relay_name: str, apply_rule: ShareFunctio
             itertools.islice(order, _SAMPLED_CLAIMS_PER_RULE // 2)
             for order in (sequences, reversed(sequences))
         )
-        for manifest in filter(
-            None, (read_manifest(store.layout, item) for item in set(itertools.chain(*samples)))
-        ):
+        for manifest in filter(None, map(store.manifests.read_manifest, set(itertools.chain(*samples)))):
             share = apply_rule(manifest, rule).get(relay_name)
             if rule.owners and (not share or share - store.index.find_indexed_entries(manifest, ())):
                 return False
@@ -52,7 +49,7 @@ def _has_own_claims(store: ChunkStore, relay_name: str, apply_rule: ShareFunctio
 
 
 def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None:
-    manifest = read_manifest(store.layout, sequence)
+    manifest = store.manifests.read_manifest(sequence)
     if manifest is None:
         store.index.remove_manifest(sequence)
     return manifest
@@ -61,50 +58,70 @@ def get_manifest(store: ChunkStore, sequence: SequenceNumber) -> Manifest | None
 def confirm_shares(
     items: list[tuple[Manifest, Mapping[ShareRule, RangeSet]]], store: ChunkStore, verify: bool
 ) -> list[Share]:
-    """Confirm each manifest with its candidate shares. They share one commit of the index."""
-    shares = [_confirm_share(store, manifest, verify, candidates) for manifest, candidates in items]
+    """Confirm each manifest with its candidate shares. They share their syncs and one commit of the index."""
+    manifests = [manifest for manifest, _ in items]
+    missing = [_list_missing_indexes(store, manifest) if verify else () for manifest in manifests]
+    presence = store.presence.check_files(entry.file for manifest in manifests for entry in manifest.entries)
+    settled_files = presence.absent if verify else presence.absent | presence.held
+    checks = [_check_files(store, manifest, settled_files, verify) for manifest in manifests]
+    with contextlib.suppress(OSError, RetryableError):
+        entries = store.index.copy_entries({manifest.object_key for manifest in manifests})
+        for manifest in manifests:
+            key = manifest.object_key
+            store.unlisted_files[key] = _list_unlisted_files(store, manifest, entries[key].values())
+    manifest_errors = _store_manifests(store, manifests)
+    confirmations = [
+        Confirmation(manifest, candidates, {fault.file_name for fault in faults})
+        for (manifest, candidates), (_, faults) in zip(items, checks, strict=True)
+    ]
+    stored = [item for item in confirmations if item.manifest.sequence not in manifest_errors]
+    claimed, shares = iter(store.index.confirm_shares(stored)), []
+    for (manifest, _, unreadable_names), (corrupt, faults), absent in zip(
+        confirmations, checks, missing, strict=True
+    ):
+        key = manifest.object_key
+        if error := manifest_errors.get(manifest.sequence):
+            faults.append(store.faults.record_fault(key, None, error))
+            held = list(store.index.find_indexed_entries(manifest, unreadable_names))
+        else:
+            held = list(next(claimed))
+            store.faults.clear_faults(key, {None, *(manifest.entries[index].file.name for index in held)})
+        if faults:
+            logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
+        lost = {*store.index.find_lost_entries(manifest)}.difference(held, corrupt, absent) if verify else ()
+        shares.append(Share(held, corrupt, tuple(faults), absent, tuple(sorted(lost))))
     store.index.commit()
     return shares
 
 
-def _confirm_share(
-    store: ChunkStore, manifest: Manifest, verify: bool, candidates: Mapping[ShareRule, RangeSet]
-) -> Share:
-    key, files = manifest.object_key, [entry.file for entry in manifest.entries]
+def _check_files(
+    store: ChunkStore, manifest: Manifest, settled_files: set[FileKey], verify: bool
+) -> tuple[list[int], list[StorageFault]]:
+    """Return the indexes of the entries that a verification has quarantined, and the faults."""
     corrupt, faults = [], []
-    missing = tuple(index for index, file in enumerate(files) if verify and _is_missing(store, file))
-    presence = store.presence.check_files(files)
-    settled_files = presence.absent if verify else presence.absent | presence.held
-    for index, file in enumerate(files):
+    for index, entry in enumerate(manifest.entries):
         try:
-            if file not in settled_files and _check_file(store, file, verify):
+            if entry.file not in settled_files and _check_file(store, entry.file, verify):
                 corrupt.append(index)
         except (OSError, RetryableError) as error:
-            faults.append(store.faults.record_fault(key, file.name, error))
-    with contextlib.suppress(OSError, RetryableError):
-        store.unlisted_files[key] = _list_unlisted_files(store, manifest)
-    unreadable_names = {fault.file_name for fault in faults}
-    if manifest_fault := _store_manifest(store, manifest):
-        faults.append(manifest_fault)
-        held = store.index.find_indexed_entries(manifest, unreadable_names)
-    else:
-        held = store.index.confirm_share(manifest, unreadable_names, candidates)
-        store.faults.clear_faults(key, {None, *(files[index].name for index in held)})
-    if faults:
-        logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
-    lost = {*store.index.find_lost_entries(manifest)}.difference(held, corrupt, missing) if verify else ()
-    return Share(list(held), corrupt, tuple(faults), missing, tuple(sorted(lost)))
+            faults.append(store.faults.record_fault(manifest.object_key, entry.file.name, error))
+    return corrupt, faults
 
 
-def _list_unlisted_files(store: ChunkStore, manifest: Manifest) -> list[FileKey]:
+def _list_unlisted_files(
+    store: ChunkStore, manifest: Manifest, entries: Iterable[IndexEntry]
+) -> list[FileKey]:
     key = manifest.object_key
     listed = {(entry.file.name, entry.file.digest) for entry in manifest.entries}
-    entries = store.index.copy_entries(key).values()
     files = {entry.get_file(key) for entry in entries if (entry.name, entry.digest) not in listed}
     for sequence in store.index.get_sequences(key) if files else ():
-        if other := read_manifest(store.layout, sequence):
+        if other := store.manifests.read_manifest(sequence):
             files -= {entry.file for entry in other.entries}
     return sorted(files)
+
+
+def _list_missing_indexes(store: ChunkStore, manifest: Manifest) -> tuple[int, ...]:
+    return tuple(index for index, entry in enumerate(manifest.entries) if _is_missing(store, entry.file))
 
 
 def _is_missing(store: ChunkStore, file: FileKey) -> bool:
@@ -118,17 +135,20 @@ def _is_missing(store: ChunkStore, file: FileKey) -> bool:
     return False
 
 
-def _store_manifest(store: ChunkStore, manifest: Manifest) -> StorageFault | None:
-    sequence = manifest.sequence
-    try:
-        is_stored = sequence in store.index.summary.manifests and (
-            has_identical_manifest(store.layout, manifest) or get_manifest(store, sequence) is not None
-        )
-        if not is_stored:
-            write_manifest(store.layout, manifest)
-    except (OSError, RetryableError) as error:
-        return store.faults.record_fault(manifest.object_key, None, error)
-    return None
+def _store_manifests(store: ChunkStore, manifests: list[Manifest]) -> dict[SequenceNumber, Exception]:
+    """Return the errors of the manifests that are not durable."""
+    errors: dict[SequenceNumber, Exception] = {}
+    unstored = []
+    for manifest in manifests:
+        sequence = manifest.sequence
+        try:
+            if sequence not in store.index.summary.manifests or not (
+                store.manifests.has_identical_manifest(manifest) or get_manifest(store, sequence)
+            ):
+                unstored.append(manifest)
+        except (OSError, RetryableError) as error:
+            errors[sequence] = error
+    return errors | store.manifests.write_manifests(unstored)
 
 
 def _check_file(store: ChunkStore, file: FileKey, verify: bool) -> bool:

@@ -87,5 +87,5 @@ class UnindexedFiles:
     def _measure_object(self, key: ObjectKey, directory: str) -> int:
         """The key of an index entry is its file's path below `directory`."""
         paths = [f"{parent}/{name}" for parent, _, names in os.walk(directory) for name in names]
-        entries = self._index.copy_entries(key)
+        entries = self._index.copy_entries([key])[key]
         return sum(os.stat(path).st_size for path in paths if path[len(directory) + 1 :] not in entries)

@@ -35,7 +35,7 @@ _CHUNK_BYTES = 4 * 1024**2
 _LOSS_DETECTION_S = 0.5
 _MEAN_TASK_S = 0.2
 _FILE_MESSAGE_INTERVAL_S = 0.02
-"""As in the production driver: after any message, those that list files are deferred for this time."""
+"""As in the production driver: after a message, those that list files are deferred for this time."""
 
 
 def create_result(task: DetectorTask, rng: random.Random) -> DetectorResult:
