@@ -18,7 +18,7 @@ async def test_head_of_a_listing_has_no_body(gateway):
     url, context = URL(gateway.url), ssl.create_default_context(cafile=gateway.ca_path)
     reader, writer = await asyncio.open_connection(url.host, url.port, ssl=context)
     headers = f"Host: {url.host}\r\nAuthorization: Bearer {gateway.token}\r\nConnection: close"
-    writer.write(f"HEAD /v1/images HTTP/1.1\r\n{headers}\r\n\r\n".encode())
+    writer.write(f"HEAD /v1/images?allow_partial=true HTTP/1.1\r\n{headers}\r\n\r\n".encode())
     head, _, body = (await reader.read()).partition(b"\r\n\r\n")
     writer.close()
     assert (head.split()[1], body) == (b"200", b"")
