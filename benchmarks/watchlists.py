@@ -8,10 +8,12 @@ Usage: python benchmarks/watchlists.py [CASE...]
 import argparse
 import asyncio
 import json
+import multiprocessing
 import os
 import ssl
 import tempfile
 import time
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import aiohttp
@@ -21,6 +23,7 @@ import uvloop
 from fanout import list_processes, measure_processes
 from scipy.spatial import KDTree
 
+from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.gateway_api.stream import (
     BINARY_QUERY,
     SCHEMA_VERSION_HEADER,
@@ -30,8 +33,9 @@ from polaris_relay.gateway_api.stream import (
 )
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alert_values import list_alerts
+from polaris_relay.model.batch import Batch
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.runtime.host import raise_open_file_limit
+from polaris_relay.runtime.host import get_core_count, raise_open_file_limit
 from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from polaris_relay.testbed.gateway_harness import GatewayHarness
@@ -46,6 +50,7 @@ CASES = {
 POSITION_COUNT = 10_000
 RADIUS_RANGE_ARCSEC = (1, 30)
 TIMEOUT_S = 120
+MAX_HEARTBEAT_BYTES = 200
 
 
 def compute_vectors(ra: np.ndarray, dec: np.ndarray) -> np.ndarray:
@@ -82,12 +87,17 @@ class Reader:
 
     async def open_stream(self, **query: str) -> None:
         response = await self._session.get(STREAM_PATH, params=BINARY_QUERY | query, headers=self._headers)
+        self._decoder.decode_events(await response.content.readany())  # The header is no batch.
         self.task = asyncio.create_task(self._read_chunks(response))
 
     async def _read_chunks(self, response: aiohttp.ClientResponse) -> None:
         async with response:
             while data := await response.content.readany():
                 self._chunks.append((time.monotonic(), data))
+
+    def has_batch(self) -> bool:
+        """Return whether a batch has begun to arrive since the last delivery. A heartbeat is shorter."""
+        return any(len(data) > MAX_HEARTBEAT_BYTES for _, data in self._chunks)
 
     async def take_delivery(self) -> tuple[float, BatchDelivery]:
         while True:
@@ -112,32 +122,46 @@ async def run_costly_token(session: aiohttp.ClientSession, token: str, document:
             reader.task.cancel()
 
 
-def check_deliveries(batch: object, lists: list[np.ndarray], deliveries: list[BatchDelivery]) -> int:
-    """Return the number of matches."""
-    alerts = list_alerts(batch)
-    tree = KDTree(compute_vectors(*np.array([(alert.ra, alert.dec) for alert in alerts]).T))
-    for (ra, dec, radii), delivery in zip(lists, deliveries, strict=True):
-        groups = tree.query_ball_point(compute_vectors(ra, dec), 2 * np.sin(np.radians(radii) / 2))
-        expected = {(alerts[index].alert_id, str(row)) for row, group in enumerate(groups) for index in group}
-        assert {(match.alert_id, match.name) for match in delivery.envelope.matches} == expected
-    return sum(len(delivery.envelope.matches) for delivery in deliveries)
+def check_deliveries(images: list[tuple[Batch, list[BatchDelivery]]], seeds: range, field_count: int) -> int:
+    """Each image has a delivery for the list of each of `seeds`. Return the number of matches."""
+    for batch, deliveries in images:
+        alerts = list_alerts(batch)
+        tree = KDTree(compute_vectors(*np.array([(alert.ra, alert.dec) for alert in alerts]).T))
+        for seed, delivery in zip(seeds, deliveries, strict=True):
+            ra, dec, radii = create_positions(seed, POSITION_COUNT, field_count)
+            groups = tree.query_ball_point(compute_vectors(ra, dec), 2 * np.sin(np.radians(radii) / 2))
+            pairs = {(index, str(row)) for row, group in enumerate(groups) for index in group}
+            received = AlertBatch.from_delivery(delivery)
+            assert {(match.alert_id, match.name) for match in received.matches} == {
+                (alerts[index].alert_id, name) for index, name in pairs
+            }
+            assert received.alerts == [alerts[index] for index in sorted({index for index, _ in pairs})]
+    return sum(len(delivery.envelope.matches) for _, deliveries in images for delivery in deliveries)
+
+
+def create_document(seed: int, field_count: int) -> bytes:
+    return encode_document(create_positions(seed, POSITION_COUNT, field_count))
 
 
 async def measure_case(
-    case: str, options: argparse.Namespace, harness: GatewayHarness, session: aiohttp.ClientSession
+    case: str,
+    options: argparse.Namespace,
+    harness: GatewayHarness,
+    session: aiohttp.ClientSession,
+    executor: ProcessPoolExecutor,
 ) -> dict[str, object]:
     pids = list_processes([gateway.pid for gateway in harness.gateways.values()])
     readers = [Reader(session, issue_token(harness.config, str(index))) for index in range(options.lists)]
     field_count = POSITION_COUNT // (1 if case == "field" else 100)
-    lists = [create_positions(seed, POSITION_COUNT, field_count) for seed in range(options.lists)]
-    slots = asyncio.Semaphore(4)
+    slots, run_call = asyncio.Semaphore(2 * options.workers), asyncio.get_running_loop().run_in_executor
 
     async def connect_reader(index: int) -> None:
         async with slots:
             if case == "none":
                 await readers[index].open_stream(filter=f"snr > 58 AND x > -{index}")
             else:
-                digest = await readers[index].upload_document(encode_document(lists[index]))
+                document = await run_call(executor, create_document, index, field_count)
+                digest = await readers[index].upload_document(document)
                 await readers[index].open_stream(watchlist=digest)
 
     start_cpu_s, _ = measure_processes(pids)
@@ -158,7 +182,10 @@ async def measure_case(
         await asyncio.sleep(1)
         (start_cpu_s, _), commit_time = measure_processes(pids), time.monotonic()
         harness.commit_batch(committed)
-        await asyncio.sleep(2)
+        async with asyncio.timeout(TIMEOUT_S):  # Decoding would delay the reads of the other streams.
+            while not all(reader.has_batch() for reader in readers):
+                await asyncio.sleep(0.05)
+        await asyncio.sleep(0.1)
         cpu_times.append(round(measure_processes(pids)[0] - start_cpu_s, 2))
         async with asyncio.timeout(TIMEOUT_S):
             times, deliveries = zip(*[await reader.take_delivery() for reader in readers], strict=True)
@@ -168,12 +195,17 @@ async def measure_case(
     for task in tasks:
         assert task.cancel(), task.exception()
     if case != "none":
-        counts = [await asyncio.to_thread(check_deliveries, batch, lists, found) for batch, found in results]
-        result["matches_per_delivery"] = round(sum(counts) / len(counts) / options.lists, 1)
+        checks = []
+        for start in range(0, options.lists, 50):
+            seeds = range(start, min(start + 50, options.lists))
+            images = [(batch, deliveries[start : seeds.stop]) for batch, deliveries in results]
+            checks.append(run_call(executor, check_deliveries, images, seeds, field_count))
+        match_count = sum(await asyncio.gather(*checks))
+        result["matches_per_delivery"] = round(match_count / len(results) / options.lists, 1)
     return result
 
 
-async def run_cases(options: argparse.Namespace) -> None:
+async def run_cases(options: argparse.Namespace, executor: ProcessPoolExecutor) -> None:
     for case in options.cases or CASES:
         with tempfile.TemporaryDirectory() as directory:
             async with GatewayHarness(Path(directory), 1, options.workers) as harness:
@@ -182,7 +214,9 @@ async def run_cases(options: argparse.Namespace) -> None:
                 async with aiohttp.ClientSession(
                     url, connector=connector, raise_for_status=True, timeout=aiohttp.ClientTimeout()
                 ) as session:
-                    print(json.dumps(await measure_case(case, options, harness, session)), flush=True)
+                    print(
+                        json.dumps(await measure_case(case, options, harness, session, executor)), flush=True
+                    )
 
 
 def main() -> None:
@@ -196,7 +230,8 @@ def main() -> None:
     if unknown_cases := set(options.cases).difference(CASES):
         parser.error(f"unknown cases: {', '.join(sorted(unknown_cases))}")
     raise_open_file_limit()
-    uvloop.run(run_cases(options))
+    with ProcessPoolExecutor(get_core_count(), multiprocessing.get_context("spawn")) as executor:
+        uvloop.run(run_cases(options, executor))
 
 
 if __name__ == "__main__":

@@ -11,6 +11,7 @@ from mocpy import MOC
 
 from polaris_relay.client import read_region
 from polaris_relay.gateway.scheduler import run_steps
+from polaris_relay.gateway.sky_selections import matching
 from polaris_relay.gateway.sky_selections.matching import match_region, match_watchlist
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment, encode_segment
 from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, SkyIndex, compute_cells
@@ -49,7 +50,9 @@ def scatter_positions(rng, center, radius, count):
 @pytest.mark.parametrize("center", CENTERS)
 @pytest.mark.parametrize("scale", [0.001, 0.05, 9.9])
 @pytest.mark.parametrize("field_ratio", [1, 20], ids=["overlapping", "sparse"])
-def test_matches_equal_astropy(center, scale, field_ratio):
+@pytest.mark.parametrize("min_mapped_positions", [0, 1000], ids=["distance map", "cells"])
+def test_matches_equal_astropy(center, scale, field_ratio, min_mapped_positions, monkeypatch):
+    monkeypatch.setattr(matching, "_MIN_MAPPED_POSITIONS", min_mapped_positions)
     rng = np.random.default_rng(1)
     alerts, positions = (scatter_positions(rng, center, min(scale * field_ratio, 90), 600) for _ in range(2))
     radii = scale * 10 ** rng.uniform(-1.5, 0, len(positions))
@@ -84,6 +87,19 @@ def test_largest_radius_of_each_order_reaches_across_cell_corners(order, max_rad
     rims = alerts[:, None].directional_offset_by(np.arange(0, 360, 5) * units.deg, radius * units.deg)
     cells = compute_cells(rims.ra.deg.ravel(), rims.dec.deg.ravel()) >> 2 * (29 - order)
     assert set(zip(cells, np.repeat(np.arange(len(alerts)), 72), strict=True)) <= pairs
+
+
+@pytest.mark.parametrize("center", CENTERS)
+@pytest.mark.parametrize("radius", [1e-6, 0.01, 2, 180])
+def test_distance_map_keeps_each_circle_that_reaches_an_alert_and_drops_most_others(center, radius):
+    rng = np.random.default_rng(2)
+    alerts, positions = (scatter_positions(rng, center, radius * scale, 500) for scale in (0.8, 1))
+    vectors = positions.cartesian.xyz.value.T
+    sky = SkyIndex(alerts.ra.deg, alerts.dec.deg)
+    squared_chords = ((vectors[:, None] - sky.unit_vectors) ** 2).sum(axis=2).min(axis=1)
+    assert len(sky.distance_map.find_candidates(np.column_stack((vectors, squared_chords)))) == 500
+    if radius > 1e-6:
+        assert len(sky.distance_map.find_candidates(np.column_stack((vectors, np.zeros(500))))) < 50
 
 
 def test_boundary_is_exact_to_a_microarcsecond():

@@ -11,6 +11,7 @@ from polaris_relay.gateway.extras import ExtraColumns
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import ALERT_FIELDS, FieldType
 from polaris_relay.model.alert_values import AlertValues, TextValues, collect_values
+from polaris_relay.model.avro import encode_string
 from polaris_relay.model.batch import Batch
 
 Truth = NDArray[np.int8]
@@ -95,6 +96,11 @@ class AlertColumns:
     def alert_ids(self) -> list[str]:
         alert_ids: list[str] = self.values["alertId"].list_values()
         return alert_ids
+
+    @cached_property
+    def encoded_alert_ids(self) -> NDArray[np.object_]:
+        """As Avro strings."""
+        return np.array(list(map(encode_string, self.alert_ids)), object)
 
     @cached_property
     def shared_values(self) -> dict[object, Any]:

@@ -2,7 +2,6 @@
 
 import operator
 import zlib
-from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterator
 from functools import cache, cached_property, lru_cache, partial
 from typing import Protocol
@@ -11,7 +10,6 @@ import msgspec
 import numpy as np
 import zstandard
 from blake3 import blake3
-from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import AlertColumns
 from polaris_relay.gateway.extras import (
@@ -21,7 +19,7 @@ from polaris_relay.gateway.extras import (
     encode_json_objects,
 )
 from polaris_relay.gateway.scheduler import Steps
-from polaris_relay.gateway.sky_selections.selector import AlertSelector, SelectedAlerts
+from polaris_relay.gateway.sky_selections.selector import AlertSelector, MatchReport, SelectedAlerts
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.gateway_api import stream_codec
 from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder
@@ -75,24 +73,29 @@ _GZIP_HEADER = b"\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\xff"
 class _AlertEncodings:
     """The bytes of each alert of a batch in one format. Concurrent computations share the steps."""
 
-    def __init__(self, batch: Batch) -> None:
+    def __init__(
+        self, batch: Batch, columns: AlertColumns, encode: Callable[[AlertValues], list[bytes]]
+    ) -> None:
         self._batch = batch
-        self._items = np.empty(batch.alert_count, object)
+        self._columns = columns
+        self._encode = encode
+        self.items = np.empty(columns.alert_count, object)
+        self.is_complete = False
         self._item_count = self._result_count = 0
 
-    def select_items(
-        self, indexes: NDArray[np.intp], encode: Callable[[AlertValues], list[bytes]]
-    ) -> Steps[list[bytes]]:
-        while results := self._batch.results[self._result_count :]:
-            counts = np.cumsum([result.alert_count for result in results])
-            results = results[: int(np.searchsorted(counts, _ALERTS_PER_STEP)) + 1]
-            items = encode(collect_values(msgspec.structs.replace(self._batch, results=results)))
-            self._items[self._item_count : self._item_count + len(items)] = np.array(items, object)
+    def encode_items(self) -> Steps[None]:
+        while not self.is_complete:
+            results, values = self._batch.results[self._result_count :], self._columns.values
+            if len(self.items) > _ALERTS_PER_STEP:
+                counts = np.cumsum([result.alert_count for result in results])
+                results = results[: int(np.searchsorted(counts, _ALERTS_PER_STEP)) + 1]
+                values = collect_values(msgspec.structs.replace(self._batch, results=results))
+            items = self._encode(values)
+            self.items[self._item_count : self._item_count + len(items)] = np.array(items, object)
             self._item_count += len(items)
             self._result_count += len(results)
+            self.is_complete = self._item_count == len(self.items)
             yield
-        selected: list[bytes] = self._items[indexes].tolist()
-        return selected
 
 
 def _encode_json_alerts(values: AlertValues) -> list[bytes]:
@@ -126,9 +129,7 @@ class EncodedBatch:
         self._templates: dict[tuple[StreamSchema, bool, bool], BatchTemplate] = {}
         self.size_bytes = _ALERT_MEMORY_BYTES * (self.alert_count + len(self.batch.results) + 10)
         self.size_bytes += 2 * sum(len(part.data) for result in self.batch.results for part in result.columns)
-        self._alert_encodings: defaultdict[int | None, _AlertEncodings] = defaultdict(
-            partial(_AlertEncodings, self.batch)
-        )
+        self._alert_encodings: dict[int | None, _AlertEncodings] = {}
         """By schema version, and None for JSON."""
 
     @cached_property
@@ -217,16 +218,33 @@ class EncodedBatch:
             records += yield from self._list_part(part, schema_version)
         return records
 
+    def _get_encodings(self, version: int | None) -> _AlertEncodings:
+        if version not in self._alert_encodings:
+            encode = (
+                _encode_json_alerts if version is None else partial(encode_records, schema_version=version)
+            )
+            self._alert_encodings[version] = _AlertEncodings(self.batch, self.columns, encode)
+        return self._alert_encodings[version]
+
+    def _list_items(self, part: SelectedAlerts, version: int | None) -> Steps[list[bytes]]:
+        encodings = self._get_encodings(version)
+        yield from encodings.encode_items()
+        items: list[bytes] = encodings.items[part.indexes].tolist()
+        return items
+
     def _list_part(self, part: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:
         version = schema_version - has_extras(schema_version)
-        encode = partial(encode_records, schema_version=version)
-        items = yield from self._alert_encodings[version].select_items(part.indexes, encode)
+        items = yield from self._list_items(part, version)
         if version == schema_version:
             return items
         return list(map(operator.add, items, (yield from encode_avro_maps(part.extras or [], part.indexes))))
 
     def select_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[tuple[str, list[bytes]]]:
         """Return the `alerts_digest`, and the alerts' Avro records in chunks."""
+        encodings = self._alert_encodings.get(schema_version)  # None for a version with extra fields.
+        if encodings and encodings.is_complete and len(selected.indexes) <= _ALERTS_PER_STEP:
+            data = b"".join(encodings.items[selected.indexes].tolist())
+            return blake3(data).hexdigest(), [data]
         chunks, digest = [], blake3()
         for part in _split_selection(selected):
             chunks.append(b"".join((yield from self._list_part(part, schema_version))))
@@ -252,7 +270,7 @@ class EncodedBatch:
         digest, _ = yield from self.select_records(selected, self._stored_version)
         alerts = bytearray(b"[")
         for part in _split_selection(selected):
-            objects = yield from self._alert_encodings[None].select_items(part.indexes, _encode_json_alerts)
+            objects = yield from self._list_items(part, None)
             if part.extras is not None:
                 extras = yield from encode_json_objects(part.extras, part.indexes)
                 objects = [
@@ -269,7 +287,7 @@ class EncodedBatch:
             "alerts": msgspec.Raw(alerts),
         }
         if selected.matches is not None:
-            parts = yield from selected.matches.encode_chunks(lambda chunk: msgspec.json.encode(chunk)[1:-1])
+            parts = yield from selected.matches.encode_chunks(MatchReport.encode_json)
             fields["matches"] = msgspec.Raw(b"[%b]" % b",".join(parts))
             yield
         return msgspec.json.encode(fields)
@@ -309,7 +327,7 @@ class AvroFormat:
         if is_columnar := self.schema.has_columns and batch.is_columnar(selected):
             chunks = yield from batch.select_columns(selected)
         report = selected.matches
-        blocks = None if report is None else (yield from report.encode_chunks(stream_codec.encode_matches))
+        blocks = None if report is None else (yield from report.encode_chunks(MatchReport.encode_avro))
         parts = batch.get_template(self.schema, is_late, selected.has_footprints).encode_parts(
             len(selected.indexes), digest, chunks, _list_warnings(selected), blocks, is_columnar=is_columnar
         )

@@ -74,7 +74,7 @@ def convert_to_number(value: Any) -> Any:
 
 
 def _has_null(value: Any) -> bool:
-    return math.isnan(value.min(initial=0) if value.ndim else value)  # The minimum is NaN if any item is.
+    return math.isnan(np.minimum.reduce(value, initial=0) if value.ndim else value)  # NaN if any item is.
 
 
 def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import heapq
 import math
 import time
 from collections.abc import Callable
@@ -14,7 +15,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway_api.cursor import MAX_UNSKETCHED_EPOCHS
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
@@ -41,8 +42,9 @@ class BatchReplica:
         self._needs_commit = False
         self.is_serving = True
         self.is_ready = False
-        self._deadlines: dict[SequenceNumber, float] = {}
-        """Of the fresh batches, on the monotonic clock."""
+        self._fresh = EMPTY_SEQUENCES
+        self._deadlines: list[tuple[float, SequenceNumber]] = []
+        """A heap of the fresh batches, by their deadline on the monotonic clock."""
 
     async def open(self) -> None:
         certificate_path = get_certificate_path(self._config, self._node_name)
@@ -128,7 +130,7 @@ class BatchReplica:
             self._next_tick_time = now + _TICK_INTERVAL_S
         fresh_batches = self._take_fresh_batches(now)
         self._needs_commit = self._store.is_commit_due(now)
-        held, fresh = self._store.sequences, SequenceSet.from_numbers(self._deadlines)
+        held, fresh = self._store.sequences, self._fresh
         expiry_time, partial_expiry_time = (
             # Without the rounding, each advertisement would send the state to every worker.
             value // _EXPIRY_RESOLUTION_S * _EXPIRY_RESOLUTION_S if value > now else -math.inf
@@ -161,13 +163,11 @@ class BatchReplica:
 
     def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
         batches = [self._attach_readout(new.batch) for new in self._replicator.take_new_batches()]
-        self._deadlines |= {
-            batch.sequence: now + self._config.get_deadline_s(batch.instrument) - batch.age_s
-            for batch in batches
-        }
-        self._deadlines = {
-            sequence: deadline
-            for sequence, deadline in self._deadlines.items()
-            if deadline > now and sequence in self._store.sequences
-        }
-        return [batch for batch in batches if batch.sequence in self._deadlines]
+        for batch in batches:
+            deadline = now + self._config.get_deadline_s(batch.instrument) - batch.age_s
+            heapq.heappush(self._deadlines, (deadline, batch.sequence))
+            self._fresh = self._fresh.with_number(batch.sequence)
+        while self._deadlines and self._deadlines[0][0] <= now:
+            self._fresh = self._fresh.without_number(heapq.heappop(self._deadlines)[1])
+        self._fresh &= self._store.sequences
+        return [batch for batch in batches if batch.sequence in self._fresh]

@@ -2,7 +2,6 @@
 
 import functools
 import io
-import struct
 from collections.abc import Callable, Iterable, Sequence
 from typing import Any, NamedTuple, Self
 
@@ -12,7 +11,6 @@ import zstandard
 from blake3 import blake3
 from fastavro.schema import SchemaParseException
 
-from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.gateway_api.stream import (
     DEFAULT_STREAM_VERSION,
     SUFFIX_SEPARATOR,
@@ -76,7 +74,6 @@ _FOOTPRINT_SCHEMA = {
     "fields": [{"name": name, "type": field_type} for name, field_type in _FOOTPRINT_FIELDS.items()],
 }
 _NULL = _ARRAY_END = encode_long(0)
-_DOUBLE = struct.Struct("<d")
 _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
     2: {
         "BatchEnvelope": {
@@ -248,14 +245,6 @@ def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: C
     """Return the block of a Packet. Deflate only stores it: cutouts are mostly noise."""
     fields = (encode_long(_EVENT_TYPES.index(Packet)), alert_record, *map(encode_optional_bytes, cutouts))
     return encode_block(b"".join(fields), codec, deflate_level=0)
-
-
-def encode_matches(matches: Sequence[WatchlistMatch]) -> bytes:
-    """Return one block of an Avro array. `matches` must not be empty."""
-    return encode_long(len(matches)) + b"".join(
-        encode_string(match.alert_id) + encode_string(match.name) + _DOUBLE.pack(match.separation_arcsec)
-        for match in matches
-    )
 
 
 def encode_problems(problems: Sequence[DetectorProblem]) -> bytes:

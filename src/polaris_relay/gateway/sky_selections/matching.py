@@ -17,6 +17,10 @@ from polaris_relay.gateway_api.sky_selections import MAX_MATCHES_PER_ALERT
 Mask = NDArray[np.bool_]
 _PAIRS_PER_STEP = 16_384
 _ROW_BITS = 32
+_MIN_MAPPED_POSITIONS = 1000
+"""A segment with fewer positions near the alerts is matched without the DistanceMap."""
+_MAX_MAPPED_ALERTS = 50_000
+"""For more alerts the map excludes few positions, and takes too long for one step."""
 
 
 class Matches(NamedTuple):
@@ -36,11 +40,16 @@ class Matches(NamedTuple):
         return separations
 
     def list_names(self, segments: Sequence[WatchlistSegment]) -> list[str]:
+        return list(map(bytes.decode, self.list_encoded_names(segments)))
+
+    def list_encoded_names(self, segments: Sequence[WatchlistSegment]) -> list[bytes]:
+        if len(segments) == 1:
+            return segments[0].list_encoded_names(self.position_ids)
         segment_indexes, rows = np.divmod(self.position_ids, 1 << _ROW_BITS)
         names = np.empty(len(rows), object)
         for index in set(segment_indexes.tolist()):
             is_member = segment_indexes == index
-            names[is_member] = segments[index].list_names(rows[is_member])
+            names[is_member] = np.array(segments[index].list_encoded_names(rows[is_member]), object)
         return list(names)
 
 
@@ -67,11 +76,9 @@ def match_watchlist(segments: Sequence[WatchlistSegment], sky: SkyIndex, is_elig
         return _NO_MATCHES
     nearest = _NearestPositions(sky.alert_count)
     for segment_index, segment in enumerate(segments):
-        for order, start, stop in segment.row_ranges:
-            yield
-            neighborhoods = sky.get_neighborhoods(order)
-            for rows, alert_indexes in _generate_candidates(segment.cells[start:stop], neighborhoods):
-                rows += start
+        for near_rows, neighborhoods in (yield from _find_near_rows(segment, sky)):
+            for indexes, alert_indexes in _generate_candidates(segment.cells[near_rows], neighborhoods):
+                rows = near_rows[indexes]
                 circles = segment.circles.take(rows, axis=0)
                 offsets = sky.unit_vectors.take(alert_indexes, axis=0) - circles[:, :3]
                 squared_chords = np.einsum("ij,ij->i", offsets, offsets)
@@ -82,29 +89,43 @@ def match_watchlist(segments: Sequence[WatchlistSegment], sky: SkyIndex, is_elig
     return nearest.get_matches()
 
 
+def _find_near_rows(segment: WatchlistSegment, sky: SkyIndex) -> Steps[list[tuple[Integers, Neighborhoods]]]:
+    """Return for each order the ascending rows that may match, none of them beyond the alerts' cells."""
+    spans = []
+    for order, start, stop in segment.row_ranges:
+        yield
+        near = sky.get_neighborhoods(order)
+        first, last = segment.cells[start:stop].searchsorted((near.cells[0], near.cells[-1] + 1)).tolist()
+        if first < last:
+            spans.append((start + first, start + last, near))
+    row_count = sum(stop - start for start, stop, _ in spans)
+    if row_count < _MIN_MAPPED_POSITIONS or sky.alert_count > _MAX_MAPPED_ALERTS:
+        return [(np.arange(start, stop), near) for start, stop, near in spans]
+    yield
+    rows = sky.distance_map.find_candidates(segment.circles)
+    return [(rows[slice(*rows.searchsorted((start, stop)))], near) for start, stop, near in spans]
+
+
 def _generate_candidates(cells: Integers, near: Neighborhoods) -> Iterator[tuple[Integers, Integers]]:
     """Yield pairs of an index into the ascending `cells` and an alert in or beside that cell."""
-    start, stop = np.searchsorted(cells, (near.cells[0], near.cells[-1] + 1))
-    if start == stop:
-        return
-    slots = np.searchsorted(near.cells, cells[start:stop])
-    rows = np.flatnonzero(near.cells[slots] == cells[start:stop])
+    slots = near.cells.searchsorted(cells)
+    rows = (near.cells[slots] == cells).nonzero()[0]
     slots = slots[rows]
     member_stops = near.offsets[slots + 1]
     pair_stops = np.cumsum(member_stops - near.offsets[slots], dtype=np.int64)
     pair_count = int(pair_stops[-1]) if len(rows) else 0
     for first_pair in range(0, pair_count, _PAIRS_PER_STEP):
         pairs = np.arange(first_pair, min(first_pair + _PAIRS_PER_STEP, pair_count))
-        owners = np.searchsorted(pair_stops, pairs, "right")
+        owners = pair_stops.searchsorted(pairs, "right")
         members = member_stops[owners] - (pair_stops[owners] - pairs)
-        yield rows[owners] + start, near.alert_indexes[members].astype(np.int64)
+        yield rows[owners], near.alert_indexes[members].astype(np.int64)
 
 
 def _keep_nearest(parts: Sequence[Matches]) -> tuple[Matches, Integers]:
     """Return the nearest pairs of each alert in `parts`, and the rank of each. Ties keep their order."""
     pairs = Matches(*map(np.concatenate, zip(*parts, strict=True)))
     pairs = pairs.select_pairs(np.lexsort((pairs.squared_chords, pairs.alert_indexes)))
-    ranks = np.arange(len(pairs.alert_indexes)) - np.searchsorted(pairs.alert_indexes, pairs.alert_indexes)
+    ranks = np.arange(len(pairs.alert_indexes)) - pairs.alert_indexes.searchsorted(pairs.alert_indexes)
     is_kept = ranks < MAX_MATCHES_PER_ALERT
     return pairs.select_pairs(is_kept), ranks[is_kept]
 

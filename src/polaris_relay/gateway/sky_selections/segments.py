@@ -57,9 +57,9 @@ class WatchlistSegment:
         """The unit vector of each position, and the squared chord of its radius."""
         self._names = names.view(np.uint8).data
 
-    def list_names(self, rows: Integers) -> list[str]:
-        spans = self._name_spans.view(np.int32).reshape(-1, 2)[rows].tolist()
-        return [str(self._names[start:stop], "utf-8") for start, stop in spans]
+    def list_encoded_names(self, rows: Integers) -> list[bytes]:
+        starts, stops = self._name_spans.take(rows).view(np.int32).reshape(-1, 2).T.tolist()
+        return list(map(memoryview.tobytes, map(self._names.__getitem__, map(slice, starts, stops))))
 
 
 class RegionSegment:

@@ -5,6 +5,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
@@ -19,6 +20,7 @@ from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
 from polaris_relay.gateway.sky_selections.store import OpenSelection
 from polaris_relay.gateway_api.instruments import InstrumentSelection
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
+from polaris_relay.model.avro import encode_long
 from polaris_relay.model.extra_fields import ALL_FIELDS
 
 _MATCHES_PER_STEP = 1024
@@ -32,17 +34,30 @@ class MatchReport(NamedTuple):
     watchlist: OpenSelection
     columns: AlertColumns
 
-    def encode_chunks(self, encode: Callable[[list[WatchlistMatch]], bytes]) -> Steps[list[bytes]]:
-        """Call `encode` on consecutive non-empty lists of the matches, one in each step."""
+    def encode_chunks(self, encode: Callable[["MatchReport"], bytes]) -> Steps[list[bytes]]:
+        """Call `encode` on consecutive non-empty parts of the matches, one in each step."""
         parts = []
         for start in range(0, len(self.matches.alert_indexes), _MATCHES_PER_STEP):
             chunk = self.matches.select_pairs(slice(start, start + _MATCHES_PER_STEP))
-            alert_ids = map(self.columns.alert_ids.__getitem__, chunk.alert_indexes.tolist())
-            names = chunk.list_names(self.watchlist.segments)
-            separations = chunk.compute_separations_arcsec().tolist()
-            parts.append(encode(list(map(WatchlistMatch, alert_ids, names, separations))))
+            parts.append(encode(MatchReport(chunk, self.watchlist, self.columns)))
             yield
         return parts
+
+    def encode_json(self) -> bytes:
+        """Return the items of a JSON array of WatchlistMatch."""
+        alert_ids = map(self.columns.alert_ids.__getitem__, self.matches.alert_indexes.tolist())
+        names = self.matches.list_names(self.watchlist.segments)
+        separations = self.matches.compute_separations_arcsec().tolist()
+        return msgspec.json.encode(list(map(WatchlistMatch, alert_ids, names, separations)))[1:-1]
+
+    def encode_avro(self) -> bytes:
+        """Return one block of an Avro array of WatchlistMatch."""
+        names = self.matches.list_encoded_names(self.watchlist.segments)
+        parts = [b""] * (4 * len(names))
+        parts[0::4] = self.columns.encoded_alert_ids[self.matches.alert_indexes].tolist()
+        parts[1::4], parts[2::4] = map(encode_long, map(len, names)), names
+        parts[3::4] = self.matches.compute_separations_arcsec().astype("<f8").view("V8").tolist()
+        return encode_long(len(names)) + b"".join(parts)
 
 
 class SelectedAlerts(NamedTuple):

@@ -1,9 +1,11 @@
 """A HEALPix index of the positions of alerts, which all watch lists and regions share.
 
 Invariant: a circle whose radius is at most `MAX_RADII[i]` lies within the cell of its center at `ORDERS[i]`
-and that cell's neighbors. The index only proposes candidates, so it cannot change a result.
+and that cell's neighbors. The index only proposes candidates, so it cannot change a result. A DistanceMap
+only removes candidates that cannot match.
 """
 
+import math
 from functools import cached_property
 from typing import NamedTuple
 
@@ -19,6 +21,12 @@ Integers = NDArray[np.int64]
 ORDERS = np.array([16, 14, 12, 10, 8, 6, 4, 1])
 MAX_RADII = np.degrees(0.6 / 2.0**ORDERS)
 """In degrees. Opposite edges of the narrowest cell are about 0.69 / 2**order radians apart."""
+_MAP_REACH = 7
+"""The largest distance that a DistanceMap records, in pixels."""
+_MAP_PIXELS_PER_ALERT = 400
+_MAX_MAP_SIDE = 2048
+_MIN_PIXEL_SIZE = 1e-7
+"""In radians. Far above the rounding error of a projection."""
 
 
 def compute_cells(ra: Floats, dec: Floats) -> Integers:
@@ -38,6 +46,47 @@ class Neighborhoods(NamedTuple):
     cells: Integers
     offsets: NDArray[np.int32]
     alert_indexes: NDArray[np.int32]
+
+
+class DistanceMap:
+    """For each pixel of a plane, a lower bound of the distance to the nearest alert.
+
+    Neither the orthographic projection nor clipping to the map makes a distance longer, so the bound holds
+    for the chord between any two positions on the sphere.
+    """
+
+    def __init__(self, unit_vectors: Floats) -> None:
+        """`unit_vectors` has a finite row for each alert, and at least one."""
+        axes = np.linalg.svd(unit_vectors[:1])[2][1:]  # Perpendicular to the first alert.
+        points = np.einsum("ij,kj->ki", unit_vectors, axes)
+        side = min(math.isqrt(_MAP_PIXELS_PER_ALERT * len(unit_vectors)), _MAX_MAP_SIDE)
+        pixel_size = max(float(np.ptp(points, axis=1).max()) / side, _MIN_PIXEL_SIZE)
+        self._side = side + 2 * _MAP_REACH + 4
+        self._axes = axes / pixel_size
+        self._origin = points.min(axis=1) / pixel_size - _MAP_REACH - 2
+        self._squared_pixel_size = 0.999 * pixel_size**2  # The factor covers rounding.
+        offsets = np.arange(-_MAP_REACH, _MAP_REACH + 1)
+        squared_gaps = np.maximum(np.abs(offsets) - 1, 0) ** 2
+        squared_distances = np.add.outer(squared_gaps, squared_gaps)
+        pixel_offsets = np.add.outer(offsets * self._side, offsets)
+        self._squared_distances = np.full(self._side**2, _MAP_REACH**2, np.uint8)
+        pixels = np.sort(self._locate_pixels(unit_vectors))[:, None]
+        for value in np.unique(squared_distances[squared_distances < _MAP_REACH**2])[::-1]:
+            self._squared_distances[pixels + pixel_offsets[squared_distances == value]] = value
+
+    def _locate_pixels(self, unit_vectors: Floats) -> Integers:
+        x, y, z = unit_vectors.T
+        rows, columns = (
+            (axis[0] * x + axis[1] * y + axis[2] * z - origin).clip(0, self._side - 1).astype(np.int64)
+            for axis, origin in zip(self._axes, self._origin, strict=True)
+        )
+        pixels: Integers = rows * self._side + columns
+        return pixels
+
+    def find_candidates(self, circles: Floats) -> Integers:
+        """Return the rows of `circles` (unit vector and squared chord) that may contain an alert."""
+        bounds = self._squared_distances.take(self._locate_pixels(circles[:, :3]))
+        return np.flatnonzero(bounds * self._squared_pixel_size <= circles[:, 3])
 
 
 class SkyIndex:
@@ -60,6 +109,11 @@ class SkyIndex:
         cells = compute_cells(self._ra[indexes], self._dec[indexes])
         permutation = np.argsort(cells)
         return cells[permutation], indexes[permutation]
+
+    @cached_property
+    def distance_map(self) -> DistanceMap:
+        """At least one alert must have a position."""
+        return DistanceMap(self.unit_vectors[self.sorted_cells[1]])
 
     def get_neighborhoods(self, order: int) -> Neighborhoods:
         """At least one alert must have a position."""

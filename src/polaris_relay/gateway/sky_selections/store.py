@@ -20,6 +20,7 @@ from weakref import WeakValueDictionary
 
 from aiohttp import StreamReader, web
 from blake3 import blake3
+from xxhash import xxh3_128_digest
 
 from polaris_relay.gateway.limits import check_queue_length
 from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
@@ -56,14 +57,14 @@ class OpenSelection:
         """Reads every byte of `segments`, so call it in a thread."""
         self.digest = digest
         self.is_corrupt = False
-        self._checksums = [(segment, blake3(segment).digest()) for segment in segments]
+        self._checksums = [(segment, xxh3_128_digest(segment)) for segment in segments]
         segment_type = WatchlistSegment if kind is SelectionKind.WATCHLIST else RegionSegment
         self.segments: list[Any] = list(map(segment_type, segments))
 
     def verify_segments(self) -> Steps[None]:
         """Raises CorruptDataError if the mapped file has changed. The kernel may reread it at any time."""
         for segment, checksum in self._checksums:
-            if blake3(segment).digest() != checksum:
+            if xxh3_128_digest(segment) != checksum:
                 self.is_corrupt = True
                 raise CorruptDataError(
                     f"this gateway's copy of watch list or region {self.digest} is corrupt"

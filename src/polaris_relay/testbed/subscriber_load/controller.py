@@ -26,8 +26,10 @@ from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.testbed.subscriber_load.worker import LoadWorker, ReceivedBatch, SubscriberLog
 
-_IMAGES_PER_CHECKING_PROCESS = 50
-"""Checking this many images takes longer than the start of a process."""
+_VARIANTS_PER_IMAGE = 200
+"""Decoding an image takes about as long as checking this many of its distinct deliveries."""
+_VARIANTS_PER_CHECKING_PROCESS = 10_000
+"""Checking this many takes longer than the start of a process."""
 
 
 class SubscriberLoad:
@@ -116,7 +118,8 @@ class SubscriberLoad:
         for log in logs:
             for batch in log.batches:
                 deliveries[batch.image_id].add((log.load_filter, batch))
-        process_count = min(len(deliveries) // _IMAGES_PER_CHECKING_PROCESS, get_core_count())
+        variant_count = sum(len(variants) + _VARIANTS_PER_IMAGE for variants in deliveries.values())
+        process_count = min(variant_count // _VARIANTS_PER_CHECKING_PROCESS, get_core_count())
         urls, token, ca_path = self._access
         # The random order spreads the checks of several hosts over the gateways.
         gateways = GatewayPool(random.sample(urls, len(urls)), token, ca_path)
@@ -126,8 +129,13 @@ class SubscriberLoad:
             while deliveries:
                 image_id, variants = deliveries.popitem()
                 data = await gateways.fetch_body(BATCH_PATH.format(image_id=image_id), {"format": "record"})
-                loop = asyncio.get_running_loop()
-                problems.extend(await loop.run_in_executor(executor, _check_deliveries, data, variants))
+                loop, items = asyncio.get_running_loop(), list(variants)
+                step = 1 + len(items) // _VARIANTS_PER_CHECKING_PROCESS
+                checks = (
+                    loop.run_in_executor(executor, _check_deliveries, data, items[start::step])
+                    for start in range(step)
+                )
+                problems.extend(problem for found in await asyncio.gather(*checks) for problem in found)
 
         async with contextlib.AsyncExitStack() as stack:
             stack.push_async_callback(gateways.close)
