@@ -4,8 +4,6 @@ import asyncio
 import contextlib
 import multiprocessing
 import random
-import socket
-import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
@@ -24,7 +22,13 @@ from polaris_relay.model.records import decode_record
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
-from polaris_relay.testbed.subscriber_load.worker import LoadWorker, ReceivedBatch, SubscriberLog
+from polaris_relay.testbed.subscriber_load.worker import (
+    LoadWorker,
+    ReceivedBatch,
+    SubscriberLog,
+    serve_load_worker,
+)
+from polaris_relay.testbed.worker_process import start_worker
 
 _VARIANTS_PER_IMAGE = 200
 """Decoding an image takes about as long as checking this many of its distinct deliveries."""
@@ -68,17 +72,9 @@ class SubscriberLoad:
         await self._stack.aclose()
 
     async def _start_process(self, stack: contextlib.AsyncExitStack) -> RpcChannel:
-        own_socket, worker_socket = socket.socketpair()
-        # With -m, the worker would pickle its classes as members of __main__.
-        program = f"from {LoadWorker.__module__} import main; main()"
-        with worker_socket:
-            process = await asyncio.create_subprocess_exec(
-                sys.executable, "-c", program, stdin=worker_socket.fileno(), start_new_session=True
-            )
-        self.processes.append(process)
-        channel = await RpcChannel.open(own_socket)
-        stack.push_async_callback(_stop_process, process, asyncio.create_task(channel.serve_object(None)))
-        return channel
+        worker = await stack.enter_async_context(start_worker(serve_load_worker))
+        self.processes.append(worker.process)
+        return worker.channel
 
     async def wait_for_batches(self, batch_count: int, timeout_s: float) -> bool:
         """Return whether every subscriber has received `batch_count` batches within `timeout_s`."""
@@ -145,13 +141,6 @@ class SubscriberLoad:
                 executor = stack.enter_context(ProcessPoolExecutor(process_count, context))
             await asyncio.gather(*(check_images(executor) for _ in range(process_count + 1)))
         return problems
-
-
-async def _stop_process(process: asyncio.subprocess.Process, channel_task: asyncio.Task[None]) -> None:
-    with contextlib.suppress(ProcessLookupError):
-        process.kill()
-    await process.wait()
-    await channel_task
 
 
 def _check_deliveries(data: bytes, deliveries: Iterable[tuple[LoadFilter, ReceivedBatch]]) -> list[str]:

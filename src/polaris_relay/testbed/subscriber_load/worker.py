@@ -9,14 +9,11 @@ import contextlib
 import functools
 import gc
 import logging
-import os
-import socket
 import sys
 import time
 from typing import Any
 
 import msgspec
-import uvloop
 from blake3 import blake3
 from cachetools import FIFOCache
 
@@ -29,9 +26,9 @@ from polaris_relay.gateway_api.stream_codec import BlockDecoder, StreamDecoder, 
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.runtime.host import raise_open_file_limit
-from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
+from polaris_relay.testbed.worker_process import serve_parent
 
 _BLOCK_CACHE_BYTES = 32 * 1024**2
 _POLL_INTERVAL_S = 0.05
@@ -151,15 +148,9 @@ def _intern_value(value: Any) -> Any:
     return sys.intern(value) if isinstance(value, str) else value
 
 
-async def _serve_parent() -> None:
-    """Run until the parent closes the socket that is this process's standard input."""
-    worker = LoadWorker()
-    channel = await RpcChannel.open(socket.socket(fileno=os.dup(sys.stdin.fileno())))
-    await channel.serve_object(worker)
-    await worker.tasks.close()
-
-
-def main() -> None:
+async def serve_load_worker() -> None:
     logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)  # Each subscriber would log a warning.
     raise_open_file_limit()
-    uvloop.run(_serve_parent())
+    worker = LoadWorker()
+    await serve_parent(worker)
+    await worker.tasks.close()
