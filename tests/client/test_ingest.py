@@ -31,8 +31,17 @@ from polaris_relay.model.errors import (
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, ImageManifest
 from polaris_relay.model.sequence import SequenceNumber
-from polaris_relay.model.submissions import WAITS_PATH, WaitReply, WaitRequest, WaitState, WaitUpdate
+from polaris_relay.model.submissions import Wait, WaitState, WaitUpdate
+from polaris_relay.node.http_server import detach_stream
+from polaris_relay.protocol.ingest_stream import (
+    INGEST_STREAM_PATH,
+    RequestKind,
+    StreamReply,
+    encode_body,
+    request_decoder,
+)
 from polaris_relay.runtime.http import create_json_response
+from polaris_relay.runtime.message_stream import MessageStream
 from tests.client.fits_files import write_fits
 from tests.polling import wait_until
 
@@ -50,12 +59,11 @@ class ScriptedSummit:
         self.copies = {}
         self.waiting_reason = "no link is up"
         self.rank_relays = lambda name: RELAYS
-        self.waits, self.poll_count, self._sessions = [], 0, {}
+        self.waits, self.probe_count, self.streams = [], 0, []
         self.routes = [
-            web.post(WAITS_PATH, self.wait_for_submissions),
-            web.get("/v1/incarnation", self.get_incarnation),
+            web.get(INGEST_STREAM_PATH, self.get_incarnation),
+            web.post(INGEST_STREAM_PATH, self.start_stream),
             web.get("/healthz", self.get_incarnation),
-            web.post("/v1/declarations", self.declare_object),
             web.get("/v1/objects/image/image-1", self.get_status),
         ]
 
@@ -70,14 +78,14 @@ class ScriptedSummit:
     async def get_incarnation(self, request):
         return create_json_response(api.SummitIdentity(self.incarnation, 0.0))
 
-    async def declare_object(self, request):
-        self.declarations.append(msgspec.json.decode(await request.read(), type=api.Declaration))
+    def declare_object(self, declaration):
+        self.declarations.append(declaration)
         stored, names = self.get_file_keys(), [file.name for file in self.declarations[-1].files]
         uploads = [
             api.Upload(name, name, self.rank_relays(name), stored.get(name), name not in stored)
             for name in names
         ]
-        return create_json_response(api.UploadPlan(uploads, b"submission"))
+        return api.UploadPlan(uploads, b"submission")
 
     async def store_file(self, ticket, content, digest):
         if self.is_full:
@@ -85,21 +93,33 @@ class ScriptedSummit:
         assert digest == blake3(content).hexdigest()
         self.contents[ticket] = content
 
-    async def wait_for_submissions(self, request):
-        """Lists the stored files once it has all declared ones, whatever files the wait names."""
-        body = msgspec.json.decode(await request.read(), type=WaitRequest)
-        session = self._sessions.setdefault(body.session_id, {"waits": {}, "poll_count": 0})
-        self.waits += body.waits.values()
-        session["waits"] |= {number: wait for number, wait in body.waits.items() if wait.object_key == KEY}
-        updates, end_time = {}, time.monotonic() + (body.timeout_s or 0)
-        if body.timeout_s is not None:
-            while not session["waits"] and time.monotonic() < end_time:
-                await asyncio.sleep(0.005)
-            waits, session["waits"] = session["waits"], {}
-            updates = {number: self.create_update(wait) for number, wait in waits.items()}
-            session["poll_count"] += 1
-            self.poll_count += 1
-        return create_json_response(WaitReply(0.0, session["poll_count"], updates))
+    async def start_stream(self, request):
+        def handle_message(message):
+            requests = request_decoder.decode(message)
+            self.probe_count += not requests
+            results = ((item.number, self.handle_request(item)) for item in requests)
+            replies = [StreamReply(number, 200, encode_body(result)) for number, result in results if result]
+            stream.send_message(msgspec.json.encode(replies))
+
+        async def start_stream():
+            await stream.start()
+            stream.send_message(b"[]")
+
+        stream = MessageStream(await detach_stream(request), 2**24, handle_message, lambda: None)
+        self.streams.append(stream)
+        await asyncio.shield(start_stream())
+        return web.Response()
+
+    def handle_request(self, request):
+        """A wait lists the stored files once all declared ones are there, whatever files it names."""
+        if request.kind is RequestKind.INCARNATION:
+            return api.SummitIdentity(self.incarnation, 0.0)
+        if request.kind is RequestKind.DECLARATION:
+            return self.declare_object(msgspec.json.decode(request.body, type=api.Declaration))
+        if request.kind is RequestKind.WAIT:
+            self.waits.append(wait := msgspec.json.decode(request.body, type=Wait))
+            return self.create_update(wait) if wait.object_key == KEY else None
+        return None
 
     def create_update(self, wait):
         self.before_status()

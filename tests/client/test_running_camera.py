@@ -124,11 +124,12 @@ async def test_fresh_image_overtakes_one_that_has_become_late(
         await late
 
 
-async def test_waiting_images_share_one_request_and_are_sent_once(
+async def test_waiting_images_share_one_stream_and_are_sent_once(
     config, serve_node, serve_relay, tmp_path, monkeypatch
 ):
     monkeypatch.setattr("polaris_relay.client.connections._MAX_CONCURRENT_REQUESTS", 16)
-    monkeypatch.setattr("polaris_relay.client.wait_sessions._POLL_TIMEOUT_S", 0.005)
+    monkeypatch.setattr("polaris_relay.client.ledger_stream._TICK_INTERVAL_S", 0.005)
+    monkeypatch.setattr("polaris_relay.client.ledger_stream._MIN_PROBE_INTERVAL_S", 0.001)
     summit = ScriptedSummit()
     await serve_node("summit-ledger", summit.routes)
     await serve_relay(RELAYS[0], summit.store_file, summit.get_incarnation)
@@ -136,8 +137,8 @@ async def test_waiting_images_share_one_request_and_are_sent_once(
         handles = [SubmissionHandle(ObjectKey(ObjectKind.IMAGE, f"old-{n}"), b"id") for n in range(600)]
         waits = [asyncio.create_task(client.wait_for_milestone(item, Milestone.SAVED)) for item in handles]
         try:
-            await wait_until(lambda: summit.poll_count > 5 and len(summit.waits) >= len(handles))
-            assert (len(summit.waits), summit.declarations) == (len(handles), [])
+            await wait_until(lambda: summit.probe_count > 5 and len(summit.waits) >= len(handles))
+            assert (len(summit.waits), summit.declarations, len(summit.streams)) == (len(handles), [], 1)
             status = await client.ingest_image(write_files(tmp_path, "file"), "image-1", timeout_s=30)
         finally:
             await cancel_tasks(*waits)

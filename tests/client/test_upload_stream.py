@@ -139,7 +139,7 @@ async def test_file_that_changed_is_not_stored(relay, upload, size, edit_file):
 @pytest.mark.parametrize("last_part", [None, b"", b"too long"], ids=["truncated", "short", "long"])
 async def test_file_with_a_missing_or_wrong_part_is_not_stored(relay, pool, last_part):
     def send_parts(connection):
-        stream = connection.open_upload_stream(30)
+        stream = connection.open_stream(UPLOAD_STREAM_PATH, 30)
         start = FileStart("file", UPLOAD_PART_BYTES + 1, "")
         stream.send_frame(RawFrame(msgspec.msgpack.encode(start), bytes(UPLOAD_PART_BYTES)))
         if last_part is not None:
@@ -188,7 +188,7 @@ async def test_upload_allocates_no_buffer_until_the_budget_has_memory(relay, upl
 async def test_client_that_stalls_in_a_file_loses_its_memory(relay, pool, monkeypatch):
     def send_first_part(connection):
         start = msgspec.msgpack.encode(FileStart("file", UPLOAD_PART_BYTES + 1, ""))
-        connection.open_upload_stream(30).send_frame(RawFrame(start, bytes(UPLOAD_PART_BYTES)))
+        connection.open_stream(UPLOAD_STREAM_PATH, 30).send_frame(RawFrame(start, bytes(UPLOAD_PART_BYTES)))
 
     monkeypatch.setattr(upload_stream, "STALL_TIMEOUT_S", 1.0)
     await pool._use_connection(RELAY, send_first_part, is_upload=True)

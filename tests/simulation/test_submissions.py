@@ -6,9 +6,10 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S
+from polaris_relay.ledger.ingest.waits import Session
 from polaris_relay.model.api import Abandonment, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, StorageFullError
-from polaris_relay.model.submissions import Wait, WaitRequest, WaitState
+from polaris_relay.model.submissions import Wait, WaitState
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
 from tests.simulation.test_declarations import NAMES, create_host, create_subset, declare_again
@@ -175,20 +176,19 @@ def test_waiting_images_are_examined_only_when_their_receipts_change():
     cluster.cut_links("summit-base", "public-internet")
     images = [upload_once(cluster) for _ in range(8)]
     cluster.scheduler.advance_clock(10.0)
-    waits, notify = cluster.ledgers[SUMMIT].machine.ingest.waits, mock.Mock()
-    request = WaitRequest({index: Wait(item.key, item.submission_id) for index, item in enumerate(images)})
-    session = waits.update_session("client", request, cluster.scheduler.now)
-    session.notify = notify
+    waits, updates = cluster.ledgers[SUMMIT].machine.ingest.waits, []
+    session = Session(updates.extend)
+    for index, image in enumerate(images):
+        waits.add_wait(session, index, Wait(image.key, image.submission_id))
     cluster.scheduler.advance_clock(1.0)
     with mock.patch.object(waits, "_compute_progress", side_effect=AssertionError):
         cluster.scheduler.advance_clock(20.0)
-    notify.assert_not_called()
+    assert not updates
     cluster.cut_links()
     for image in images:
         wait_until_saved(cluster, image)
     cluster.scheduler.advance_clock(0.5)
-    updates = waits.take_updates(session, cluster.scheduler.now)
-    assert notify.called and [update.state for _, _, update in updates] == [WaitState.REACHED] * len(images)
+    assert [update.state for _, _, update in updates] == [WaitState.REACHED] * len(images)
 
 
 def test_waiting_client_learns_that_a_relay_has_lost_its_file():
@@ -198,13 +198,14 @@ def test_waiting_client_learns_that_a_relay_has_lost_its_file():
     cluster.scheduler.advance_clock(10.0)
     waits = cluster.ledgers[SUMMIT].machine.ingest.waits
     wait = Wait(image.key, image.submission_id, files=((NAMES[0], image.files[NAMES[0]].digest),))
-    session = waits.update_session("client", WaitRequest({0: wait}), cluster.scheduler.now)
+    updates = []
+    waits.add_wait(Session(updates.extend), 0, wait)
     cluster.scheduler.advance_clock(1.0)
-    assert not session.changed
+    assert not updates
     cluster.relays[RELAY].replace_disk(None)
     cluster.relays[RELAY].start_process()
-    cluster.wait_until(lambda: session.changed, "the notification", 10.0)
-    assert waits.take_updates(session, cluster.scheduler.now)[0][2].state is WaitState.DECLARE_AGAIN
+    cluster.wait_until(lambda: updates, "the notification", 10.0)
+    assert updates[0][2].state is WaitState.DECLARE_AGAIN
 
 
 def test_active_ledger_reserves_space_for_an_upload_that_a_sibling_has_planned():

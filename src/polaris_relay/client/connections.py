@@ -7,6 +7,7 @@ encrypt on several cores, and the pool is not tied to one event loop. See journa
 import asyncio
 import contextlib
 import http.client
+import math
 import ssl
 import time
 from collections import defaultdict
@@ -24,11 +25,17 @@ from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.errors import AuthenticationError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.times import format_time
+from polaris_relay.protocol.adaptive_timeout import AdaptiveTimeout
+from polaris_relay.protocol.upload_messages import UPLOAD_STREAM_PATH
+from polaris_relay.runtime.blocking_sockets import FrameSocket
 from polaris_relay.security.credentials import ReloadingClientContext, get_certificate_path, read_expiry_time
 from polaris_relay.security.generations import GenerationTable
 
 DEFAULT_TIMEOUT_S = 5.0
 _SUBSTITUTION_DELAY_S = 0.5
+_MAX_SUBSTITUTION_DELAY_S = 2.0
+_RELOAD_INTERVAL_S = 0.02
+"""The requests within this time share one check of the configuration and credential files."""
 _MAX_CONCURRENT_REQUESTS = 512
 _IDLE_TIMEOUT_S = 45.0
 """Exceeds the interval between images, so only the connections that a backlog added expire."""
@@ -84,6 +91,11 @@ class ConnectionPool:
         self._idle: defaultdict[tuple[str, bool], list[Connection]] = defaultdict(list)
         """By node name, and whether the connections are for uploads."""
         self._health_checks: dict[str, asyncio.Task[None]] = {}
+        self._reply_times: defaultdict[str, float] = defaultdict(lambda: -math.inf)
+        self._substitution_delay = AdaptiveTimeout(_MAX_SUBSTITUTION_DELAY_S)
+        self._reload_time = -math.inf
+        self.revision = 0
+        """Grows when the configuration or the credentials change, which outdates every connection."""
 
     def close(self) -> None:
         for health_check in self._health_checks.values():
@@ -93,9 +105,16 @@ class ConnectionPool:
 
     def get_config(self) -> ClusterConfig:
         """Return the configuration, which with `reloads_config` is the file's current one."""
+        if (now := time.monotonic()) < self._reload_time:
+            return self._config
+        self._reload_time = now + _RELOAD_INTERVAL_S
         if self._config_file is not None and self._config_file.reload_file():
             self._config = self._config_file.config
             self._generations = GenerationTable(self._config)
+            self.revision += 1
+            self._close_idle_connections()
+        if self._credentials.reload_files():
+            self.revision += 1
             self._close_idle_connections()
         return self._config
 
@@ -122,8 +141,20 @@ class ConnectionPool:
         """Leave an upload stream to the relay in the pool. Concurrent calls leave one each."""
         timeout_s = self._config.settings.link_timeout_s
         await self._use_connection(
-            node_name, lambda connection: connection.open_upload_stream(timeout_s), is_upload=True
+            node_name,
+            lambda connection: connection.open_stream(UPLOAD_STREAM_PATH, timeout_s),
+            is_upload=True,
         )
+
+    async def open_stream(self, node_name: str, path: str) -> FrameSocket:
+        """Return a stream of the route `path`, which the caller must close."""
+
+        def detach_socket(connection: Connection) -> FrameSocket:
+            frame_socket = connection.open_stream(path, DEFAULT_TIMEOUT_S)
+            connection.sock = None
+            return frame_socket
+
+        return await self._use_connection(node_name, detach_socket, is_upload=False)
 
     def close_upload_streams(self) -> None:
         """Close the idle upload streams."""
@@ -168,8 +199,9 @@ class ConnectionPool:
         return await self.request_json(ledger_name, request, ObjectStatus)
 
     async def check_health(self, node_name: str) -> None:
-        timeout_s = self._config.settings.link_timeout_s
+        timeout_s, start_time = self._config.settings.link_timeout_s, time.monotonic()
         await self.send_request(node_name, Request("GET", "/healthz", timeout_s=timeout_s))
+        self._substitution_delay.record_reply(start_time, time.monotonic())
 
     async def wait_while_healthy(
         self, node_name: str, task: "asyncio.Task[T]", interval_s: float, substitute: str | None = None
@@ -179,36 +211,39 @@ class ConnectionPool:
         This tells a paused or powered-off node from one that is busy with a slow request. The check fails
         well before its timeout if `substitute`, a node that could take over the request, passes one.
         """
-        while not task.done():
-            probe = asyncio.create_task(self.probe_node(node_name, interval_s, substitute))
-            try:
-                await asyncio.wait([task, probe], return_when=asyncio.FIRST_COMPLETED)
-                if not task.done():
-                    probe.result()
-            except BaseException:
-                task.cancel()
-                raise
-            finally:
-                probe.cancel()
+        try:
+            while not task.done():
+                start_time = time.monotonic()
+                if not (await asyncio.wait([task], timeout=interval_s))[0]:
+                    probe = asyncio.create_task(self.require_reply(node_name, start_time, substitute))
+                    try:
+                        await asyncio.wait([task, probe], return_when=asyncio.FIRST_COMPLETED)
+                        if not task.done():
+                            probe.result()
+                    finally:
+                        probe.cancel()
+        except BaseException:
+            task.cancel()
+            raise
         return task.result()
 
-    async def probe_node(self, node_name: str, delay_s: float, substitute: str | None) -> None:
-        """Make one health check of `wait_while_healthy` after `delay_s`.
-
-        A check that another caller has started meanwhile counts, so their number does not raise the rate.
-        """
-        earlier_check = self._health_checks.get(node_name)
-        await asyncio.sleep(delay_s)
-        if (health_check := self._health_checks.get(node_name)) is None or health_check is earlier_check:
-            health_check = self._start_health_check(node_name)
+    async def require_reply(self, node_name: str, start_time: float, substitute: str | None) -> None:
+        """Make one health check of `wait_while_healthy`. Any reply after `start_time` passes it."""
+        if self._reply_times[node_name] > start_time:
+            return
+        health_check, delay_s = self._start_health_check(node_name), None
         if substitute is not None:
-            await asyncio.wait([health_check], timeout=_SUBSTITUTION_DELAY_S)
-        if substitute is not None and not health_check.done():
+            delay_s = self._substitution_delay.get_timeout_s(_SUBSTITUTION_DELAY_S, time.monotonic())
+        await asyncio.wait([health_check], timeout=delay_s)
+        if substitute is not None and not health_check.done() and self._reply_times[node_name] <= start_time:
             substitute_check = self._start_health_check(substitute)
             await asyncio.wait([health_check, substitute_check], return_when=asyncio.FIRST_COMPLETED)
-            if not health_check.done() and substitute_check.exception() is None:
-                raise self._convert_error(node_name, TimeoutError())
-        await asyncio.shield(health_check)
+            if not health_check.done() and substitute_check.exception() is not None:
+                await asyncio.wait([health_check])
+        if self._reply_times[node_name] <= start_time:
+            if not health_check.done():
+                raise self.convert_error(node_name, TimeoutError())
+            health_check.result()
 
     def _start_health_check(self, node_name: str) -> "asyncio.Task[None]":
         """Callers share one check, which outlives them: cancelling it would close its connection."""
@@ -221,8 +256,6 @@ class ConnectionPool:
 
     async def _use_connection(self, node_name: str, call: Callable[[Connection], T], *, is_upload: bool) -> T:
         """Run `call` in a thread. It is repeated if a pooled connection turns out to be closed."""
-        if self._credentials.reload_files():
-            self._close_idle_connections()
         if (node := self.get_config().nodes.get(node_name)) is None:
             raise UnreachableError(f"{node_name} is not in this host's configuration: install the new bundle")
         idle_connections = self._idle[node_name, is_upload]
@@ -242,12 +275,14 @@ class ConnectionPool:
             except (OSError, http.client.HTTPException) as error:
                 if is_reused and not isinstance(error, TimeoutError):
                     continue
-                raise self._convert_error(node_name, error) from error
+                raise self.convert_error(node_name, error) from error
             self.certificate_expiry_times[node_name] = connection.certificate_expiry_time
-            _release_connection(idle_connections, connection)
+            self._reply_times[node_name] = time.monotonic()
+            if connection.sock is not None:
+                _release_connection(idle_connections, connection)
             return result
 
-    def _convert_error(self, node_name: str, error: Exception) -> Exception:
+    def convert_error(self, node_name: str, error: Exception) -> PolarisError:
         node = self._config.nodes.get(node_name)
         subject = f"{node_name} at {node.url}" if node else node_name
         if isinstance(error, ssl.SSLCertVerificationError):

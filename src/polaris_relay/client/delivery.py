@@ -31,6 +31,7 @@ from polaris_relay.model.errors import ConflictError, NotFoundError, PolarisErro
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.submissions import Wait, WaitUpdate
+from polaris_relay.runtime.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 
@@ -61,15 +62,17 @@ class Deliveries:
         self._start_credits: WeakValueDictionary[tuple[str | None, bool], asyncio.Semaphore] = (
             WeakValueDictionary()
         )
-        self._sessions = WaitSessions(connections, summit.list_ledgers)
+        self._sessions = WaitSessions(summit)
         self._guard = UploadGuard(connections, self._wait_until_saved, self._get_status)
         self._warning_time = -math.inf
+        self._tasks = TaskSet()
 
     async def finish_watches(self) -> None:
         await self._guard.close()
 
     async def close(self) -> None:
         await self._sessions.close()
+        await self._tasks.close()
 
     @contextlib.asynccontextmanager
     async def take_start_credit(self, instrument: str | None, readout_time: float) -> AsyncIterator[None]:
@@ -113,7 +116,7 @@ class Deliveries:
 
     async def record_declaration(self, declaration: Declaration) -> None:
         if declaration.object_key.kind is ObjectKind.IMAGE and declaration.exposure.key is None:
-            await asyncio.to_thread(self._journal.record_declaration, declaration)
+            await self._journal.run_write(partial(self._journal.record_declaration, declaration))
 
     async def upload_files(
         self, declaration: Declaration, uploader: FileUploader, first_ledger: str | None = None
@@ -189,21 +192,25 @@ class Deliveries:
             return f"not {milestone} yet{f': {reason}' if reason else ''}"
 
         async def warn_of_slow_wait() -> None:
-            await asyncio.sleep(_SLOW_WAIT_S)
             if time.monotonic() >= self._warning_time + _SLOW_WAIT_S:
                 self._warning_time = time.monotonic()
                 logger.warning("%s is %s", key, await explain_wait(), extra={"image_id": key.object_id})
 
-        warning = asyncio.create_task(warn_of_slow_wait())
+        is_saved = milestone is Milestone.SAVED
+        warning = asyncio.get_running_loop().call_later(
+            _SLOW_WAIT_S, lambda: self._tasks.start_task(warn_of_slow_wait())
+        )
         try:
             while True:
                 files = tuple((file.name, file.digest) for file in handle.files)
                 wait = Wait(key, handle.submission_id, milestone, files, is_per_file, not is_per_file)
                 retries.explain_wait = explain_wait
-                outcome = await self._sessions.wait_for_update(
-                    wait, declared_names, grace_s, retries.failure_timeout_s
-                )
+                with self._guard.share_wait(key) if is_saved else contextlib.nullcontext():
+                    outcome = await self._sessions.wait_for_update(
+                        wait, declared_names, grace_s, retries.failure_timeout_s
+                    )
                 if isinstance(outcome, WaitUpdate):
+                    self._guard.record_saved(key, outcome.files if is_saved else ())
                     return handle, outcome
                 handle = await retries.retry_operation(partial(redeclare, handle, outcome))
                 grace_s = min(2 * grace_s, _MAX_GRACE_S)

@@ -117,6 +117,7 @@ class AsyncIngestClient(AsyncClient):
         """Waits briefly while a fresh image is unsaved, in case a relay that holds it goes silent."""
         await self.finish_background_work()
         await self._deliveries.close()
+        self._summit.close()
         self._connections.close()
         self.journal.close()
 
@@ -124,7 +125,8 @@ class AsyncIngestClient(AsyncClient):
         """Connect to the summit's live nodes now, so that the first image pays for no TLS handshake."""
         relay_names = self._connections.get_config().list_nodes(self._summit.site, NodeRole.RELAY)
         await asyncio.gather(
-            *map(self._connections.check_health, [*self._summit.list_ledgers(), *relay_names]),
+            self._summit.open_streams(),
+            *map(self._connections.check_health, relay_names),
             *map(self._connections.open_upload_stream, relay_names * MAX_UPLOADS_PER_RELAY),
             return_exceptions=True,
         )

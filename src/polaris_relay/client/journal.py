@@ -9,14 +9,16 @@ Invariants:
 - It has no `submission_id` if the ID has had two submissions, because the ID then names neither.
 """
 
+import asyncio
 import contextlib
 import os
 import secrets
 import sqlite3
 import threading
 import zlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Any, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -30,6 +32,8 @@ from polaris_relay.security.credentials import TOKEN_PUBLIC_KEY_FILE, get_creden
 _LOCK_TIMEOUT_S = 30.0
 _MAX_DECLARATION_COUNT = 8192
 """A week of images, at 5 kB each."""
+
+T = TypeVar("T")
 
 
 def get_journal_path(config: ClusterConfig, journal_directory: Path | None) -> Path:
@@ -58,13 +62,17 @@ class IngestJournal:
 
     def __init__(self, path: Path) -> None:
         self.path = path
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
+        self._is_in_transaction = False
+        self._queued_writes: list[tuple[Callable[[], Any], asyncio.Future[Any]]] = []
+        self._writer: asyncio.Task[None] | None = None
         with self._convert_errors():
             path.parent.mkdir(parents=True, exist_ok=True)
             self._database = sqlite3.connect(path, timeout=_LOCK_TIMEOUT_S, check_same_thread=False)
             self._database.executescript(
                 """
                 PRAGMA synchronous = EXTRA;
+                PRAGMA journal_mode = PERSIST;  -- Unlike WAL, it works in a home directory that hosts share.
                 CREATE TABLE IF NOT EXISTS tokens (image_id TEXT PRIMARY KEY, token BLOB) WITHOUT ROWID;
                 CREATE TABLE IF NOT EXISTS camera (id INTEGER PRIMARY KEY, camera_id TEXT NOT NULL);
                 CREATE TABLE IF NOT EXISTS declarations (image_id TEXT NOT NULL UNIQUE, record BLOB NOT NULL);
@@ -74,6 +82,14 @@ class IngestJournal:
     def close(self) -> None:
         with self._lock:
             self._database.close()
+
+    async def run_write(self, write: Callable[[], T]) -> T:
+        """Call `write`, which uses this journal, in a thread. Overlapping calls share one transaction."""
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        self._queued_writes.append((write, future))
+        if self._writer is None or self._writer.done():
+            self._writer = asyncio.create_task(self._run_queued_writes())
+        return await future
 
     def record_token(self, image_id: str, incarnation: bytes) -> bytes | None:
         """Make `incarnation` the token of `image_id` unless the image is known. Return its token."""
@@ -115,10 +131,32 @@ class IngestJournal:
             camera_id: str = database.execute("SELECT camera_id FROM camera").fetchall()[0][0]
         return camera_id
 
+    async def _run_queued_writes(self) -> None:
+        def run_transaction(writes: list[Callable[[], Any]]) -> list[Any]:
+            with self._open_transaction():
+                return [write() for write in writes]
+
+        while queued := [item for item in self._queued_writes if not item[1].done()]:
+            self._queued_writes = []
+            try:
+                results = await asyncio.to_thread(run_transaction, [write for write, _ in queued])
+                for (_, future), result in zip(queued, results, strict=True):
+                    if not future.done():
+                        future.set_result(result)
+            except Exception as error:
+                for future in (future for _, future in queued if not future.done()):
+                    future.set_exception(error)
+
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[sqlite3.Connection]:
-        with self._lock, self._convert_errors(), self._database:
-            yield self._database
+        """A nested call joins the outer transaction."""
+        with self._lock, self._convert_errors():
+            is_nested, self._is_in_transaction = self._is_in_transaction, True
+            try:
+                with contextlib.nullcontext() if is_nested else self._database:
+                    yield self._database
+            finally:
+                self._is_in_transaction = is_nested
 
     @contextlib.contextmanager
     def _convert_errors(self) -> Iterator[None]:

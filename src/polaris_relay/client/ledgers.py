@@ -22,6 +22,10 @@ class LedgerSelector:
         self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
         """The replicas of each site, in the order in which they are asked."""
 
+    def get_ledgers(self, site: str) -> list[str]:
+        """Return the replicas of `site`, in the order in which they are asked."""
+        return self._ledgers[site]
+
     def set_ledgers(self, site: str, ledger_names: list[str]) -> None:
         """Replace the replicas of `site`. Their order is kept unless a name has changed."""
         if set(ledger_names) != set(self._ledgers[site]):

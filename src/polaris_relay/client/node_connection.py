@@ -1,9 +1,10 @@
-"""One blocking connection to a node's HTTPS port. It carries requests, or becomes an upload stream."""
+"""One blocking connection to a node's HTTPS port. It carries requests, or becomes a stream of frames."""
 
+import contextlib
 import http.client
 import math
 import ssl
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import TypeVar, cast
 
 import msgspec
@@ -53,7 +54,7 @@ class Connection(http.client.HTTPConnection):
         self._context = context
         self._generations = generations
         self._peer_generation = 0
-        self._upload_stream: FrameSocket | None = None
+        self._stream: FrameSocket | None = None
         self._is_aborted = False
 
     def abort(self) -> None:
@@ -78,28 +79,27 @@ class Connection(http.client.HTTPConnection):
             raise create_http_error(self._node_name, reply.status, reply.read(MAX_ERROR_BODY_BYTES))
         return reply
 
-    def open_upload_stream(self, timeout_s: float) -> FrameSocket:
-        """Return this connection as an upload stream."""
-        if self._upload_stream is None:
-            from polaris_relay.runtime import encryption  # Only uploads need this slow import.
+    def open_stream(self, path: str, timeout_s: float) -> FrameSocket:
+        """Return this connection as a stream of the route `path`, once the node's first frame has arrived."""
+        if self._stream is None:
+            from polaris_relay.runtime import encryption  # Only ingest needs this slow import.
 
-            self.send_request("GET", UPLOAD_STREAM_PATH, None, {}, timeout_s).read()
+            self.send_request("GET", path, None, {}, timeout_s).read()
             self._prepare_socket(timeout_s)
             stream_secret = encryption.create_stream_secret()
-            self.request("POST", UPLOAD_STREAM_PATH, stream_secret)
+            self.request("POST", path, stream_secret)
             self.sock = detach_tls(cast(ssl.SSLSocket, self.sock))
-            self._upload_stream = FrameSocket(
-                self.sock, *encryption.create_codecs(stream_secret, is_dialer=True)
-            )
-            self._upload_stream.set_timeout(timeout_s)
-            _receive_header(self._upload_stream, _reply_decoder)
+            self._stream = FrameSocket(self.sock, *encryption.create_codecs(stream_secret, is_dialer=True))
+            self._stream.set_timeout(timeout_s)
+            with _convert_protocol_error():
+                self._stream.receive_frame()
         self._prepare_socket(timeout_s)
-        self._upload_stream.set_timeout(timeout_s)
-        return self._upload_stream
+        self._stream.set_timeout(timeout_s)
+        return self._stream
 
     def upload_files(self, files: Sequence[TicketedFile], timeout_s: float) -> list[PolarisError | None]:
         """Return the relay's error for each file, or None if it is durable."""
-        stream = self.open_upload_stream(timeout_s)
+        stream = self.open_stream(UPLOAD_STREAM_PATH, timeout_s)
         if sum(file.size for _, file in files) > UPLOAD_PART_BYTES:
             replies = [_send_file(stream, ticket, file) for ticket, file in files]
         else:
@@ -152,7 +152,13 @@ def _send_batch(stream: FrameSocket, files: Sequence[TicketedFile]) -> list[Repl
 
 
 def _receive_header(stream: FrameSocket, decoder: "msgspec.msgpack.Decoder[T]") -> T:
-    try:
+    with _convert_protocol_error():
         return decode_untrusted(decoder, stream.receive_frame().header)
+
+
+@contextlib.contextmanager
+def _convert_protocol_error() -> Iterator[None]:
+    try:
+        yield
     except ProtocolError as error:
         raise ConnectionError(error) from error  # As for a TLS record that fails authentication.

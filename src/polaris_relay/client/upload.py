@@ -173,8 +173,7 @@ class FileUploader:
         self._object_key = object_key
         self._readout_time = readout_time
         self._files = {name: LocalFile(path) for name, path in self.paths_by_name.items()}
-        self._hash_executor = ThreadPoolExecutor(_MAX_HASH_THREADS, thread_name_prefix="polaris-hash")
-        """For the files that the summit already has, and that no upload therefore reads."""
+        self.total_bytes = sum(file.size for file in self._files.values())
         self._scheduler = scheduler
         self.get_upload_class = get_upload_class
         self._relay_errors: dict[str, PolarisError] = {}
@@ -184,7 +183,6 @@ class FileUploader:
     def close(self) -> None:
         if self._release_timer is not None:
             self._release_timer.cancel()
-        self._hash_executor.shutdown(wait=False, cancel_futures=True)
 
     def require_digests(self, digests: Mapping[str, bytes]) -> None:
         """Make the upload of each named file fail, before it completes, if the file has another digest."""
@@ -194,11 +192,14 @@ class FileUploader:
     async def check_digests(self, stored_files: Iterable[FileKey]) -> None:
         """Raise ConflictError if one of `stored_files` has the name of a local file and other bytes."""
         pairs = [(stored, self._files[stored.name]) for stored in stored_files if stored.name in self._files]
-        loop = asyncio.get_running_loop()
-        unread_files = {local for _, local in pairs if local.digest is None}
-        await asyncio.gather(
-            *(loop.run_in_executor(self._hash_executor, local.compute_digest) for local in unread_files)
-        )
+        if unread_files := {local for _, local in pairs if local.digest is None}:
+            loop, executor = asyncio.get_running_loop(), ThreadPoolExecutor(_MAX_HASH_THREADS, "polaris-hash")
+            try:
+                await asyncio.gather(
+                    *(loop.run_in_executor(executor, item.compute_digest) for item in unread_files)
+                )
+            finally:
+                executor.shutdown(wait=False, cancel_futures=True)
         for stored, local in pairs:
             if (stored.size, stored.digest) != (local.size, local.digest):
                 local_digest = local.compute_digest()
@@ -339,7 +340,10 @@ class FileUploader:
             if rank == len(upload.relays):
                 record_outcome(upload, None)
         batches = self._create_batches([upload for upload in uploads if rank < len(upload.relays)], rank)
-        await run_with_progress(map(upload_batch, batches), len(batches), None)
+        if len(batches) == 1:
+            await upload_batch(batches[0])
+        else:
+            await run_with_progress(map(upload_batch, batches), len(batches), None)
 
     @contextlib.asynccontextmanager
     async def _acquire_slot(self, relay_name: str) -> AsyncIterator[_RelayQueue]:

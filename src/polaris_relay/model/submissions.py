@@ -112,21 +112,13 @@ class WaitUpdate(msgspec.Struct, omit_defaults=True):
 
 
 class WaitRequest(msgspec.Struct, omit_defaults=True):
-    """Adds `waits` to a session, and returns when one of the session's waits has another state."""
+    """Returns when one of `waits` is no longer pending, or after `timeout_s`."""
 
     waits: Annotated[dict[int, Wait], msgspec.Meta(max_length=MAX_WAITS_PER_REQUEST)] = {}
     """By a number that the client chooses."""
-    session_id: Annotated[str, msgspec.Meta(max_length=64)] | None = None
-    """Chosen by the client, so that later requests need not repeat `waits`. None ends with the request."""
-    cancelled: list[int] = []
-    timeout_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_S)] | None = MAX_WAIT_S
-    """None returns at once, and leaves the updates to another request of the session."""
+    timeout_s: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_S)] = MAX_WAIT_S
 
 
 class WaitReply(msgspec.Struct):
-    session_start: float
-    """Changes if the ledger has forgotten the session, whose waits must then be added to a new one."""
-    poll_count: int
-    """The session's replies to requests with a timeout. A gap means that updates were lost."""
     updates: dict[int, WaitUpdate]
-    """Each is sent once. A wait starts as pending, and ends when it is reached."""
+    """It omits the waits that are pending."""

@@ -3,6 +3,8 @@
 import asyncio
 import contextlib
 import math
+import os
+import socket
 from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 
@@ -13,6 +15,8 @@ from aiohttp.typedefs import Handler
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.runtime.blocking_sockets import FrameSocket
+from polaris_relay.runtime.encryption import SECRET_BYTES, create_codecs
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.security.credentials import (
@@ -37,10 +41,31 @@ T = TypeVar("T")
 async def read_json_body(request: web.Request, body_type: type[T]) -> T:
     if (request.content_length or 0) > MAX_JSON_BODY_BYTES:
         raise web.HTTPRequestEntityTooLarge(MAX_JSON_BODY_BYTES, request.content_length or 0)
+    return decode_json_body(await request.read(), body_type)
+
+
+def decode_json_body(body: bytes | msgspec.Raw, body_type: type[T]) -> T:
     try:
-        return msgspec.json.decode(await request.read(), type=body_type)
+        return msgspec.json.decode(body, type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InvalidInputError(f"invalid request body: {error}") from error
+
+
+async def detach_stream(request: web.Request) -> FrameSocket:
+    """Take the socket from the HTTP server, which sends no response. The body is the stream's secret.
+
+    The client has read the reply to an earlier request, so that no TLS record of the server is in flight.
+    """
+    if request.content_length != SECRET_BYTES:
+        raise InvalidInputError(
+            f"invalid stream secret: expected={SECRET_BYTES} bytes actual={request.content_length}"
+        )
+    stream_secret = await request.read()
+    if request.transport is None:
+        raise ConnectionResetError("the client has disconnected")
+    connection = socket.socket(fileno=os.dup(request.transport.get_extra_info("socket").fileno()))
+    request.transport.abort()
+    return FrameSocket(connection, *create_codecs(stream_secret, is_dialer=False))
 
 
 def get_query_number(request: web.Request, name: str, maximum: float = math.inf) -> float | None:

@@ -18,6 +18,7 @@ from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.attestation_api import create_attestation_route
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
+from polaris_relay.node.ingest_api import IngestApi
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
 from polaris_relay.node.ledger_listing import LedgerLister
@@ -153,6 +154,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     refuse_revoked_readers(app, lambda: ledger.revocations.token_ids)
     lister = LedgerLister(ledger.driver, node_name, directory)
     app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
+    app.add_routes((ingest_api := IngestApi(ledger.driver)).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
     app.add_routes(VerificationApi(ledger.driver).list_routes())
     app.add_routes([create_attestation_route(ledger.driver)])
@@ -171,6 +173,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     )
     async with contextlib.AsyncExitStack() as stack:
         stack.callback(lister.close)
+        stack.push_async_callback(ingest_api.close)
         await ledger.mesh.start()
         stack.push_async_callback(ledger.mesh.close)
         async with serve_application(app, config, node_name, ledger.mesh.generations):

@@ -1,9 +1,5 @@
 """HTTP routes of a ledger. docs/http-api.md describes them."""
 
-import asyncio
-import contextlib
-import secrets
-import time
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -11,20 +7,17 @@ from aiohttp import web
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.ledger.ingest.core import IngestCore
-from polaris_relay.ledger.ingest.waits import Session
 from polaris_relay.model.api import (
     Abandonment,
     Declaration,
     Milestone,
     PipelineActivation,
     SiteStatus,
-    SummitIdentity,
 )
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
-from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH, WaitReply, WaitRequest, WaitState
+from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
     get_object_key,
@@ -32,6 +25,7 @@ from polaris_relay.node.http_server import (
     read_json_body,
     require_role,
 )
+from polaris_relay.node.ingest_api import require_ingest
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.runtime.http import create_json_response
@@ -41,14 +35,6 @@ _REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
 MAX_LIST_LIMIT = 10_000
-
-
-def _require_ingest(core: LedgerCore) -> IngestCore:
-    if core.ingest is None:
-        raise InvalidInputError(
-            f"this route is served by the source site's ledger, not by {core.context.site}"
-        )
-    return core.ingest
 
 
 def _check_listing_complete(core: LedgerCore, offered: SequenceSet) -> None:
@@ -71,9 +57,6 @@ class LedgerApi:
     def list_routes(self) -> list[web.RouteDef]:
         ingest, objects_path = CredentialRole.INGEST, f"/v1/objects/{OBJECT_KIND_PATTERN}"
         return [
-            web.get("/v1/incarnation", require_role(self._get_incarnation, ingest)),
-            web.post("/v1/declarations", require_role(self._declare_object, ingest)),
-            web.post(WAITS_PATH, require_role(self._wait_for_submissions, ingest)),
             web.post("/v1/reference-predictions", require_role(self._predict_reference, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
             web.get(objects_path + "/{id}", require_role(self._get_object, ingest, CredentialRole.READER)),
@@ -83,55 +66,10 @@ class LedgerApi:
             web.put("/v1/pipeline", require_role(self._activate_pipeline)),
         ]
 
-    async def _get_incarnation(self, request: web.Request) -> web.Response:
-        incarnation = await self._driver.call_core(lambda core, now: core.publisher.issue_token(now))
-        return create_json_response(SummitIdentity(incarnation, time.monotonic()))
-
-    async def _declare_object(self, request: web.Request) -> web.Response:
-        declaration = await read_json_body(request, Declaration)
-        plan = await self._driver.call_core(
-            lambda core, now: _require_ingest(core).declare_object(declaration, now), is_write=True
-        )
-        return create_json_response(plan)
-
-    async def _wait_for_submissions(self, request: web.Request) -> web.Response:
-        body = await read_json_body(request, WaitRequest)
-        session_id, loop, has_changes = (
-            body.session_id or secrets.token_hex(),
-            asyncio.get_running_loop(),
-            asyncio.Event(),
-        )
-
-        def update_session(core: LedgerCore, now: float) -> Session:
-            session = _require_ingest(core).waits.update_session(session_id, body, now)
-            if body.timeout_s is not None:
-                session.notify = lambda: loop.call_soon_threadsafe(has_changes.set)
-                if session.changed:
-                    session.notify()
-            return session
-
-        def take_updates(core: LedgerCore, now: float) -> None:
-            waits = _require_ingest(core).waits
-            for number, wait, update in waits.take_updates(session, now):
-                reply.updates[number] = update
-                if wait.includes_status and update.state is WaitState.REACHED:
-                    update.status = ledger_status.get_object_status(core, wait.object_key, now)
-            reply.poll_count = session.poll_count
-            if body.session_id is None:
-                waits.close_session(session)
-
-        session = await self._driver.call_core(update_session)
-        reply = WaitReply(session.start_time, 0, {})
-        if body.timeout_s is not None:
-            with contextlib.suppress(TimeoutError):
-                await asyncio.wait_for(has_changes.wait(), body.timeout_s)
-            await self._driver.call_core(take_updates)
-        return create_json_response(reply)
-
     async def _predict_reference(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)
         reference = await self._driver.call_core(
-            lambda core, now: _require_ingest(core).predict_reference(declaration, now)
+            lambda core, now: require_ingest(core).predict_reference(declaration, now)
         )
         entries = reference.entries if reference else ()
         return create_json_response({entry.file.name: entry.detector for entry in entries if entry.detector})
@@ -142,7 +80,7 @@ class LedgerApi:
 
         def abandon_files(core: LedgerCore, now: float) -> set[str]:
             """Return the names that were lost before. Those of a new manifest would need a new search."""
-            ingest = _require_ingest(core)
+            ingest = require_ingest(core)
             lost_files = ingest.find_abandonable_files(core.contents.get_contents(key))
             ingest.abandon_files(key, abandonment, now)
             return {file.name for file in lost_files}
@@ -206,12 +144,12 @@ class LedgerApi:
     async def _activate_pipeline(self, request: web.Request) -> web.Response:
         activation = await read_json_body(request, PipelineActivation)
         await self._driver.call_core(
-            lambda core, now: _require_ingest(core).activations.activate_pipeline(activation.pipeline_id),
+            lambda core, now: require_ingest(core).activations.activate_pipeline(activation.pipeline_id),
             is_write=True,
         )
 
         def is_replicated(core: LedgerCore) -> bool:
-            return _require_ingest(core).activations.is_replicated
+            return require_ingest(core).activations.is_replicated
 
         await self._driver.wait_until(is_replicated, _REPLICATION_TIMEOUT_S)
         if not await self._driver.call_core(lambda core, now: is_replicated(core)):

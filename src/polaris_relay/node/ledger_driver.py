@@ -112,6 +112,14 @@ class LedgerDriver:
     def post_event(self, event: Event) -> None:
         self._events.put(event)
 
+    def call_after_commit(self, callback: Callable[[], object]) -> None:
+        """From the driver's thread: run `callback` on the event loop once the current step has committed."""
+
+        def schedule_callback(commit_error: RetryableError | None) -> None:
+            self._loop.call_soon_threadsafe(callback)
+
+        self._replies.append(schedule_callback)
+
     async def call_core(self, function: Callable[[LedgerCore, float], T], *, is_write: bool = False) -> T:
         """Return the result of `function` after its step has committed. A write fails if the commit does."""
         future: Future[T] = Future()

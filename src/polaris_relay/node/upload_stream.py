@@ -1,7 +1,7 @@
-"""A summit relay's end of the upload streams. Each has a thread that receives and decrypts its files.
+"""A summit relay's end of the upload streams. Threads receive and decrypt all but the smallest files.
 
 Invariants:
-- An idle stream holds no buffer, and is closed when another client needs its slot.
+- An idle stream holds no buffer and no thread, and is closed when another client needs its slot.
 - A stream reads no payload before it has reserved the memory for its whole file's transfer.
 """
 
@@ -9,18 +9,16 @@ import asyncio
 import itertools
 import logging
 import math
-import os
-import socket
 from collections.abc import AsyncIterator, Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import Protocol
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import Any, Protocol, TypeVar
 
 import msgspec
 from aiohttp import web
 
-from polaris_relay.model.errors import InvalidInputError, PolarisError, ProtocolError, RetryableError
+from polaris_relay.model.errors import PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.http_errors import get_error_status
-from polaris_relay.node.http_server import DEFAULT_ERROR_STATUS
+from polaris_relay.node.http_server import DEFAULT_ERROR_STATUS, detach_stream
 from polaris_relay.protocol.upload_messages import (
     STREAM_VERSION,
     UPLOAD_PART_BYTES,
@@ -32,14 +30,17 @@ from polaris_relay.protocol.upload_messages import (
 )
 from polaris_relay.protocol.wire import decode_untrusted
 from polaris_relay.runtime.blocking_sockets import FrameSocket, interrupt_calls
-from polaris_relay.runtime.encryption import SECRET_BYTES, create_codecs
 from polaris_relay.runtime.framing import Buffer, RawFrame
 from polaris_relay.runtime.memory_budget import MemoryBudget
 from polaris_relay.runtime.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
 
-MAX_STREAM_COUNT = 512
+MAX_STREAM_COUNT = 16_384
+"""Each of 1,250 cameras keeps up to four streams to a relay, and so needs no handshake for an image."""
+_MAX_THREAD_COUNT = 512
+_MAX_INLINE_BYTES = 128 * 1024
+"""Decrypting this much on the event loop takes less time than a call to a thread."""
 _IDLE_TIMEOUT_S = 3600.0
 """As for an idle HTTP connection."""
 STALL_TIMEOUT_S = 30.0
@@ -51,6 +52,8 @@ _start_decoder: msgspec.msgpack.Decoder[FileStart | FileBatch] = msgspec.msgpack
     FileStart | FileBatch
 )
 _part_decoder = msgspec.msgpack.Decoder(FilePart)
+
+T = TypeVar("T")
 
 
 class UploadSink(Protocol):
@@ -73,12 +76,14 @@ class UploadStreamServer:
         self._memory = memory
         self._tasks = TaskSet()
         self._streams: set[_UploadStream] = set()
+        self._executor = ThreadPoolExecutor(_MAX_THREAD_COUNT, "upload")
         self._is_closed = False
 
     async def close(self) -> None:
         """End every stream. A request that is still being read starts none afterwards."""
         self._is_closed = True
         await self.end_streams()
+        self._executor.shutdown(wait=False)
 
     async def end_streams(self) -> None:
         await self._tasks.close()
@@ -96,19 +101,14 @@ class UploadStreamServer:
         return web.Response(status=204)
 
     async def start_stream(self, request: web.Request) -> web.Response:
-        """Take the socket from the HTTP server. The body of `request` is the stream's secret."""
-        if request.content_length != SECRET_BYTES:
-            raise InvalidInputError(
-                f"invalid stream secret: expected={SECRET_BYTES} bytes actual={request.content_length}"
-            )
-        stream_secret = await request.read()
-        response = await self.offer_stream(request)
-        if request.transport is not None:
-            connection = socket.socket(fileno=os.dup(request.transport.get_extra_info("socket").fileno()))
-            request.transport.abort()  # Sends nothing, not even `response`.
-            stream = _UploadStream(FrameSocket(connection, *create_codecs(stream_secret, is_dialer=False)))
-            self._streams.add(stream)
-            self._tasks.start_task(self._serve_stream(stream))
+        frame_socket = await detach_stream(request)
+        try:
+            response = await self.offer_stream(request)
+        except RetryableError:
+            frame_socket.connection.close()
+            raise
+        self._streams.add(stream := _UploadStream(frame_socket, self._executor))
+        self._tasks.start_task(self._serve_stream(stream))
         return response
 
     async def _serve_stream(self, stream: "_UploadStream") -> None:
@@ -130,14 +130,15 @@ def _split_batch(batch: FileBatch, payload: memoryview) -> list[Buffer]:
 
 
 class _UploadStream:
-    def __init__(self, frame_socket: FrameSocket) -> None:
+    def __init__(self, frame_socket: FrameSocket, executor: ThreadPoolExecutor) -> None:
         self.idle_time = math.inf
         """Since when the stream has waited for a file. Infinite during an upload."""
         self._socket = frame_socket
-        self._executor = ThreadPoolExecutor(1, "upload")
+        self._executor = executor
+        self._thread_call: Future[Any] | None = None
         self._loop = asyncio.get_running_loop()
         self._remaining_bytes = 0
-        """Of the current file. Only the thread changes it."""
+        """Of the current file."""
         self._digest = ""
         self._error: Exception | None = None
         """Set once a part could not be received. The stream then yields nothing more."""
@@ -150,21 +151,24 @@ class _UploadStream:
         try:
             while True:
                 self.idle_time = self._loop.time()
-                part_bytes = await self._loop.run_in_executor(self._executor, self._wait_for_file, reply)
+                part_bytes = await self._wait_for_file(reply)
                 self.idle_time = math.inf
                 async with memory.reserve_transfer(compute_upload_memory(part_bytes)):
-                    reply = await self._receive_upload(sink)
+                    reply = await self._receive_upload(sink, part_bytes)
         except ProtocolError as error:
             logger.warning("upload stream closed: %s", error)
         except OSError as error:
             logger.debug("upload stream closed: %s", error)
         finally:
             self.interrupt()
-            self._executor.submit(self._socket.connection.close)
-            self._executor.shutdown(wait=False)
+            if self._thread_call is None:
+                self._socket.connection.close()
+            else:
+                self._thread_call.add_done_callback(lambda _: self._socket.connection.close())
 
-    async def _receive_upload(self, sink: UploadSink) -> Reply | BatchReply:
-        start, parts = await self._loop.run_in_executor(self._executor, self._start_upload)
+    async def _receive_upload(self, sink: UploadSink, part_bytes: int) -> Reply | BatchReply:
+        frame = self._socket.receive_available() if part_bytes <= _MAX_INLINE_BYTES else None
+        start, parts = self._start_upload(frame or await self._run_in_thread(self._socket.receive_frame))
         if isinstance(start, FileBatch):
             try:
                 errors = await sink.store_batch(list(zip(start.files, parts, strict=True)))
@@ -178,7 +182,7 @@ class _UploadStream:
         else:
             reply = Reply()
         while self._remaining_bytes:  # The client reads the reply only after it has sent a refused file.
-            await self._loop.run_in_executor(self._executor, self._receive_part)
+            await self._run_in_thread(self._receive_part)
         return reply
 
     async def _iterate_parts(self, received_parts: list[Buffer]) -> AsyncIterator[Buffer]:
@@ -186,20 +190,38 @@ class _UploadStream:
             yield received_parts.pop()
         while self._remaining_bytes:
             try:
-                yield await self._loop.run_in_executor(self._executor, self._receive_part)
+                yield await self._run_in_thread(self._receive_part)
             except (OSError, ProtocolError) as error:
                 raise ConnectionError(error) from error
 
-    def _wait_for_file(self, reply: Reply | BatchReply) -> int:
-        """Send `reply` for the previous file, and return the size of the next file's first part."""
-        self._socket.set_timeout(_IDLE_TIMEOUT_S)
-        self._socket.send_frame(RawFrame(msgspec.msgpack.encode(reply)))
-        return self._socket.receive_prefix()
+    async def _run_in_thread(self, function: Callable[[], T]) -> T:
+        def call_function() -> T:
+            self._socket.connection.setblocking(True)  # uvloop makes a socket that it watches non-blocking.
+            self._socket.set_timeout(STALL_TIMEOUT_S)
+            return function()
 
-    def _start_upload(self) -> tuple[FileStart | FileBatch, list[Buffer]]:
+        self._thread_call = call = self._executor.submit(call_function)
+        result = await asyncio.wrap_future(call)
+        self._thread_call = None
+        return result
+
+    async def _wait_for_file(self, reply: Reply | BatchReply) -> int:
+        """Send `reply` for the previous file, and return the size of the next file's first part."""
+        self._socket.send_small_frame(RawFrame(msgspec.msgpack.encode(reply)))
+        descriptor, is_readable = self._socket.connection.fileno(), asyncio.Event()
+        self._loop.add_reader(descriptor, is_readable.set)
+        try:
+            async with asyncio.timeout(_IDLE_TIMEOUT_S):
+                while (part_bytes := self._socket.decoder.payload_bytes) is None:
+                    await is_readable.wait()
+                    is_readable.clear()
+                    self._socket.receive_available()
+        finally:
+            self._loop.remove_reader(descriptor)
+        return part_bytes
+
+    def _start_upload(self, frame: RawFrame) -> tuple[FileStart | FileBatch, list[Buffer]]:
         """Return the header, with the files of a batch or the first part of a file."""
-        self._socket.set_timeout(STALL_TIMEOUT_S)
-        frame = self._socket.receive_frame()
         start = decode_untrusted(_start_decoder, frame.header)
         if isinstance(start, FileBatch):
             return start, _split_batch(start, memoryview(frame.payload))

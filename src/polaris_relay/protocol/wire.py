@@ -51,7 +51,9 @@ def decode_message(data: bytes | bytearray | memoryview) -> Message:
     return decode_untrusted(_decoder, data)
 
 
-def decode_untrusted(decoder: msgspec.msgpack.Decoder[T], data: bytes | bytearray | memoryview) -> T:
+def decode_untrusted(
+    decoder: msgspec.msgpack.Decoder[T] | msgspec.json.Decoder[T], data: bytes | bytearray | memoryview
+) -> T:
     """Decode bytes that a peer sent, and report every failure as a ProtocolError."""
     try:
         return decoder.decode(data)

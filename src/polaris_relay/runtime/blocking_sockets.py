@@ -39,7 +39,7 @@ class FrameSocket:
 
     def __init__(self, connection: socket.socket, encoder: FrameEncoder, decoder: FrameDecoder) -> None:
         self.connection = connection
-        self._encoder, self._decoder = encoder, decoder
+        self.encoder, self.decoder = encoder, decoder
         self._timeout_s = 0.0
         connection.setblocking(True)
 
@@ -52,27 +52,34 @@ class FrameSocket:
 
     def send_frame(self, frame: RawFrame) -> None:
         try:
-            for buffer in self._encoder.encode_frame(frame):
+            for buffer in self.encoder.encode_frame(frame):
                 self.connection.sendall(buffer)
         except BlockingIOError:
             raise TimeoutError(f"the peer read nothing: timeout_s={self._timeout_s}") from None
 
-    def receive_prefix(self) -> int:
-        """Wait for the next frame to begin, and return the size of its payload. It touches no buffer."""
-        while self._decoder.payload_bytes is None:
-            self._receive_bytes()
-        return self._decoder.payload_bytes
+    def send_small_frame(self, frame: RawFrame) -> None:
+        """Send without blocking. Raises OSError if the frame does not fit in the socket's buffer."""
+        for buffer in self.encoder.encode_frame(frame):
+            if self.connection.send(buffer, socket.MSG_DONTWAIT) < len(buffer):
+                raise ConnectionError("the peer does not read its frames")
+
+    def receive_available(self) -> RawFrame | None:
+        """Read what has arrived of the next frame's prefix, or else of its body, without blocking."""
+        try:
+            return self._receive_bytes(socket.MSG_DONTWAIT)
+        except TimeoutError:
+            return None
 
     def receive_frame(self) -> RawFrame:
-        while not (frame := self._receive_bytes()):
+        while not (frame := self._receive_bytes(socket.MSG_WAITALL)):
             pass
         return frame
 
-    def _receive_bytes(self) -> RawFrame | None:
+    def _receive_bytes(self, flags: int) -> RawFrame | None:
         try:
-            byte_count = self.connection.recv_into(self._decoder.get_buffer(), 0, socket.MSG_WAITALL)
+            byte_count = self.connection.recv_into(self.decoder.get_buffer(), 0, flags)
         except BlockingIOError:
             raise TimeoutError(f"the peer sent nothing: timeout_s={self._timeout_s}") from None
         if not byte_count:
             raise ConnectionError("the peer closed the stream")
-        return self._decoder.consume_bytes(byte_count)
+        return self.decoder.consume_bytes(byte_count)

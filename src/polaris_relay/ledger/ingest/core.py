@@ -152,6 +152,7 @@ class IngestCore:
 
     def handle_manifest(self, manifest: Manifest) -> None:
         for open_object in self._open_objects.list_objects(manifest.object_key):
+            self._sealer.record_sibling_manifest(open_object)
             self._open_objects.refresh_contents(open_object.key)
         self._planner.handle_manifest(manifest)
         self.waits.handle_change(manifest.object_key)

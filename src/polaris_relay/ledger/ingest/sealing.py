@@ -35,13 +35,15 @@ from polaris_relay.model.manifest import (
     ReferenceManifest,
 )
 from polaris_relay.model.partner import decode_incarnations, decode_partner
+from polaris_relay.protocol.adaptive_timeout import AdaptiveTimeout
 
 logger = logging.getLogger(__name__)
 
 DEADLINE_RESERVE_SHARE = 1 / 6
 """The share of `deadline_s` that is left for the batch of an image that is sealed without some files."""
 TAKEOVER_DELAY_S = 0.5
-"""Time that a replica leaves to each replica before it in the order of sealing."""
+"""Time that a replica leaves to each replica before it in the order of sealing. It grows with the load."""
+_MAX_TAKEOVER_DELAY_S = 4.0
 _RANK_OFFSET_S = TAKEOVER_DELAY_S / 4
 _CATCH_UP_TURN_COUNT = 4
 """Further delays for a replica that is still fetching manifests, one of which may be of the same object."""
@@ -72,6 +74,7 @@ class Sealer:
         self._step_time, self._was_idle = context.start_time, True
         self._resume_time = context.start_time
         """When this process started or last resumed from a pause."""
+        self._takeover_delay = AdaptiveTimeout(_MAX_TAKEOVER_DELAY_S)
         self._queue_times: WeakKeyDictionary[OpenObject, float] = WeakKeyDictionary()
         """When the files of each image last may have been queued behind those of an earlier image."""
 
@@ -89,6 +92,10 @@ class Sealer:
             if submission := self._choose_submission(open_object, now):
                 sealed.append(self._seal_submission(open_object, submission))
         return sealed
+
+    def record_sibling_manifest(self, open_object: OpenObject) -> None:
+        if open_object.due_time is not None:
+            self._takeover_delay.record_reply(open_object.due_time, self._step_time)
 
     def seal_replacement(self, contents: ObjectContents, lost_files: set[FileKey]) -> None:
         """Abandon `lost_files`, with a manifest of the other files of each manifest that lists one."""
@@ -207,7 +214,8 @@ class Sealer:
             turn_count += _CATCH_UP_TURN_COUNT
         # Replicas that disagree on which others respond can count the same turn. Their ranks never agree.
         offset_s = _RANK_OFFSET_S * ranking.index(node_name) if turn_count else 0.0
-        return due_time + TAKEOVER_DELAY_S * turn_count + offset_s
+        delay_s = self._takeover_delay.get_timeout_s(TAKEOVER_DELAY_S, self._step_time)
+        return due_time + (delay_s + self._context.lags.reply_lag_s) * turn_count + offset_s
 
     def _is_upload_blocked(self, submission: Submission) -> bool:
         """Whether no relay answers, or none has space for another file until a stored image is evicted."""

@@ -1,14 +1,14 @@
 """The waits of ingest clients. A wait names its submission, and learns which files have reached a milestone.
 
 Invariants:
-- An update is computed when it is sent, from the manifests of the wait's own submission.
-- Sessions are only in memory, and carry no promise: a client adds its waits again if one is forgotten.
+- An update is computed at the end of a step, from the manifests of the wait's own submission.
+- Sessions are only in memory, and carry no promise: a client adds its waits again if its connection ends.
 - An image that the summit holds, and that waits for another site, is examined when a receipt or a manifest of
   it changes. A backlog of waiting images therefore costs no requests, and no work in each step.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field
 
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
@@ -21,29 +21,24 @@ from polaris_relay.model.api import Milestone
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.submissions import FileDigest, Wait, WaitRequest, WaitState, WaitUpdate
+from polaris_relay.model.submissions import FileDigest, Wait, WaitState, WaitUpdate
 from polaris_relay.protocol.timers import Timers
 
-_SESSION_GRACE_S = 15.0
-"""A session ends this long after the timeout of its last request."""
 _MAX_WAIT_COUNT = 1_000_000
-_UNSETTLED_INTERVAL_S = 0.5
-"""For a submission that waits for more than receipts, such as an upload or a repair."""
+_MIN_UNSETTLED_INTERVAL_S, _MAX_UNSETTLED_INTERVAL_S = 0.5, 4.0
+"""For a submission that waits for more than receipts, such as a repair. It grows until the next change."""
+_INTERVAL_PER_UNCHANGED_S = 0.25
 _SETTLED_INTERVAL_S = 120.0
-_MAX_OBJECTS_PER_STEP = 64
+_MAX_OBJECTS_PER_STEP = 256
+
+NumberedUpdate = tuple[int, Wait, WaitUpdate]
 
 
 @dataclass(eq=False)
 class Session:
-    session_id: str
-    start_time: float
-    expiry_time: float = -math.inf
-    poll_count: int = 0
+    send_updates: Callable[[list[NumberedUpdate]], object]
+    """Called at the end of each step that changes the state of a wait. One that is reached has ended."""
     entries: dict[int, "_Entry"] = field(default_factory=dict)
-    changed: dict[int, "_Entry"] = field(default_factory=dict)
-    """The entries whose state the client does not know yet."""
-    notify: Callable[[], object] = lambda: None
-    """Wakes the session's long poll."""
 
 
 @dataclass(eq=False)
@@ -97,8 +92,8 @@ class WaitRegistry:
         self._open_objects = open_objects
         self._planner = planner
         self._readiness = readiness
-        self._sessions: dict[str, Session] = {}
-        self._expiries = Timers[Session]()
+        self._change_times: dict[ObjectKey, float] = {}
+        """For each object that has been examined since its last change, when that first happened."""
         self._entries: dict[ObjectKey, dict[_Entry, None]] = {}
         self._entry_count = 0
         self._examinations = Timers[ObjectKey]()
@@ -107,42 +102,18 @@ class WaitRegistry:
         """The awaited objects that depend on each manifest."""
         self._deciding_sets: list[SequenceSet] = []
 
-    def update_session(self, session_id: str, request: WaitRequest, now: float) -> Session:
-        if self._entry_count + len(request.waits) > _MAX_WAIT_COUNT:
+    def add_wait(self, session: Session, number: int, wait: Wait) -> None:
+        self.remove_waits(session, [number])
+        if self._entry_count >= _MAX_WAIT_COUNT:
             raise RetryableError(f"too many clients are waiting: limit={_MAX_WAIT_COUNT}")
-        session = self._sessions.setdefault(session_id, Session(session_id, now))
-        session.expiry_time = max(session.expiry_time, now + (request.timeout_s or 0.0) + _SESSION_GRACE_S)
-        self._expiries.schedule_item(session, session.expiry_time)
-        for number in (*request.cancelled, *request.waits):
-            if entry := session.entries.get(number):
-                self._remove_entry(entry)
-        for number, wait in request.waits.items():
-            entry = session.entries[number] = _Entry(session, number, wait)
-            self._entries.setdefault(wait.object_key, {})[entry] = None
-            self._entry_count += 1
-            self._examinations.schedule_item(wait.object_key, -math.inf)
-        return session
+        entry = session.entries[number] = _Entry(session, number, wait)
+        self._entries.setdefault(wait.object_key, {})[entry] = None
+        self._entry_count += 1
+        self.handle_change(wait.object_key)
 
-    def close_session(self, session: Session) -> None:
-        for entry in list(session.entries.values()):
+    def remove_waits(self, session: Session, numbers: Iterable[int]) -> None:
+        for entry in list(filter(None, map(session.entries.get, numbers))):
             self._remove_entry(entry)
-        self._expiries.cancel_item(session)
-        if self._sessions.get(session.session_id) is session:
-            del self._sessions[session.session_id]
-
-    def take_updates(self, session: Session, now: float) -> list[tuple[int, Wait, WaitUpdate]]:
-        """Return the number, the wait and the new state of each changed wait. One that is reached ends."""
-        updates, progress = [], dict[tuple[ObjectKey, bytes], _Progress]()
-        entries, session.changed = session.changed, {}
-        session.poll_count += 1
-        for entry in entries.values():
-            update = self._create_update(entry.wait, progress, now)
-            if update.state is not entry.sent_state:
-                entry.sent_state = update.state
-                updates.append((entry.number, entry.wait, update))
-            if update.state is WaitState.REACHED:
-                self._remove_entry(entry)
-        return updates
 
     def examine_wait(self, wait: Wait, now: float) -> WaitUpdate:
         return self._create_update(wait, {}, now)
@@ -151,16 +122,15 @@ class WaitRegistry:
         """Call this when `key` has a new manifest or its batch."""
         if key in self._entries:
             self._examinations.schedule_item(key, -math.inf)
+            self._change_times.pop(key, None)
 
     def finish_step(self, now: float) -> None:
-        for session in self._expiries.take_due_items(now):
-            if now < session.expiry_time:
-                self._expiries.schedule_item(session, session.expiry_time)
-            else:
-                self.close_session(session)
         self._find_changed_receipts()
+        updates: dict[Session, list[NumberedUpdate]] = {}
         for key in self._examinations.take_due_items(now, _MAX_OBJECTS_PER_STEP):
-            self._examine_object(key, now)
+            self._examine_object(key, updates, now)
+        for session, session_updates in updates.items():
+            session.send_updates(session_updates)
 
     def _find_changed_receipts(self) -> None:
         sets = self._milestones.list_deciding_sets() if self._entries else []
@@ -174,17 +144,22 @@ class WaitRegistry:
         for key in sorted({key for sequence in sequences for key in self._keys.get(sequence, ())}):
             self.handle_change(key)
 
-    def _examine_object(self, key: ObjectKey, now: float) -> None:
+    def _examine_object(
+        self, key: ObjectKey, updates: dict[Session, list[NumberedUpdate]], now: float
+    ) -> None:
         progress: dict[tuple[ObjectKey, bytes], _Progress] = {}
-        for entry in self._entries[key]:
-            if self._create_update(entry.wait, progress, now).state is not entry.sent_state:
-                entry.session.changed[entry.number] = entry
-                entry.session.notify()
-        self._watch_sequences(key, self._contents.list_sequences(key))
-        is_settled = all(item.is_settled for item in progress.values())
-        self._examinations.schedule_item(
-            key, now + (_SETTLED_INTERVAL_S if is_settled else _UNSETTLED_INTERVAL_S)
-        )
+        for entry in list(self._entries[key]):
+            if (update := self._create_update(entry.wait, progress, now)).state is not entry.sent_state:
+                entry.sent_state = update.state
+                updates.setdefault(entry.session, []).append((entry.number, entry.wait, update))
+            if update.state is WaitState.REACHED:
+                self._remove_entry(entry)
+        if key in self._entries:
+            self._watch_sequences(key, self._contents.list_sequences(key))
+            interval_s = (now - self._change_times.setdefault(key, now)) * _INTERVAL_PER_UNCHANGED_S
+            interval_s = min(max(interval_s, _MIN_UNSETTLED_INTERVAL_S), _MAX_UNSETTLED_INTERVAL_S)
+            is_settled = all(item.is_settled for item in progress.values())
+            self._examinations.schedule_item(key, now + (_SETTLED_INTERVAL_S if is_settled else interval_s))
 
     def _watch_sequences(self, key: ObjectKey, sequences: list[SequenceNumber]) -> None:
         for sequence in self._sequences.pop(key, ()):
@@ -199,11 +174,11 @@ class WaitRegistry:
     def _remove_entry(self, entry: _Entry) -> None:
         key = entry.wait.object_key
         del entry.session.entries[entry.number], self._entries[key][entry]
-        entry.session.changed.pop(entry.number, None)
         self._entry_count -= 1
         if not self._entries[key]:
             del self._entries[key]
             self._examinations.cancel_item(key)
+            self._change_times.pop(key, None)
             self._watch_sequences(key, [])
 
     def _create_update(
