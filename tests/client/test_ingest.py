@@ -55,7 +55,7 @@ class ScriptedSummit:
         self.declarations: list[api.Declaration] = []
         self.contents: dict[str, bytes] = {}
         self.before_status = lambda: None
-        self.is_full = False
+        self.is_full = self.is_silent = False
         self.copies = {}
         self.waiting_reason = "no link is up"
         self.rank_relays = lambda name: RELAYS
@@ -97,9 +97,10 @@ class ScriptedSummit:
         def handle_message(message):
             requests = request_decoder.decode(message)
             self.probe_count += not requests
-            results = ((item.number, self.handle_request(item)) for item in requests)
+            results = ((item.number, self.handle_request(item)) for item in requests if not self.is_silent)
             replies = [StreamReply(number, 200, encode_body(result)) for number, result in results if result]
-            stream.send_message(msgspec.json.encode(replies))
+            if not self.is_silent:
+                stream.send_message(msgspec.json.encode(replies))
 
         async def start_stream():
             await stream.start()

@@ -166,6 +166,13 @@ async def test_idle_stream_gives_its_slot_to_another_client(relay, config, uploa
     assert relay.parts == {"file": [b"content"]} and relay.stream_count == 3
 
 
+async def test_idle_streams_and_small_files_need_no_thread(relay, pool, upload):
+    """K533."""
+    await asyncio.gather(*(pool.open_upload_stream(RELAY) for _ in range(8)))
+    await upload("file", b"content")
+    assert relay.stream_count == 8 and not relay.server._executor._threads
+
+
 async def test_number_of_uploads_in_progress_is_limited(relay, pool, upload, monkeypatch):
     monkeypatch.setattr(upload_stream, "MAX_STREAM_COUNT", 1)
     stalled_upload = asyncio.create_task(upload("stall", b"content"))
