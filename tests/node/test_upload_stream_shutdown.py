@@ -6,7 +6,8 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.node.upload_stream import SECRET_BYTES, UploadStreamServer
+from polaris_relay.node.upload_stream import UploadStreamServer
+from polaris_relay.runtime.encryption import SECRET_BYTES
 
 
 async def test_request_that_ends_after_the_close_starts_no_stream():

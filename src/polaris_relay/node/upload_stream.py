@@ -101,13 +101,9 @@ class UploadStreamServer:
         return web.Response(status=204)
 
     async def start_stream(self, request: web.Request) -> web.Response:
-        frame_socket = await detach_stream(request)
-        try:
-            response = await self.offer_stream(request)
-        except RetryableError:
-            frame_socket.connection.close()
-            raise
-        self._streams.add(stream := _UploadStream(frame_socket, self._executor))
+        await request.read()  # The server may close meanwhile.
+        response = await self.offer_stream(request)
+        self._streams.add(stream := _UploadStream(await detach_stream(request), self._executor))
         self._tasks.start_task(self._serve_stream(stream))
         return response
 
