@@ -154,7 +154,9 @@ async def test_memory_copy_is_reused_only_after_its_release(open_store, monkeypa
     assert (copy.path.stat().st_ino, copy.path.read_bytes()) == (inode, third.content)
 
 
-async def test_upload_is_forwarded_from_memory_only_after_its_digest_matched(open_store, read_calls):
+async def test_upload_without_a_digest_is_forwarded_from_memory_only_after_the_digest_matched(
+    open_store, read_calls
+):
     store, (chunk, data) = await open_store(), SAMPLE.create_chunk(10, 80)
 
     async def stream_parts():
@@ -162,7 +164,7 @@ async def test_upload_is_forwarded_from_memory_only_after_its_digest_matched(ope
             yield create_chunk(index)[1].payload
             assert await store.read_chunk(create_chunk(0)[0]) is None
 
-    await store.write_file(SAMPLE.key, stream_parts())
+    await store.write_file(replace(SAMPLE.key, digest=bytes(32)), stream_parts(), lambda: SAMPLE.key)
     assert await store.read_chunk(chunk) == data and not read_calls
     assert await store.read_chunk(chunk) == data and read_calls
 

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Callable, Collection
+from functools import partial
 
 from aiohttp import StreamReader, web
 
@@ -18,7 +19,8 @@ from polaris_relay.model.errors import (
     RetryableError,
     StorageFullError,
 )
-from polaris_relay.model.identifiers import DIGEST_BYTES, MAX_FILE_BYTES, FileKey, parse_digest
+from polaris_relay.model.identifiers import DIGEST_BYTES, MAX_FILE_BYTES, FileKey, ObjectKey, parse_digest
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.node.http_server import OBJECT_KIND_PATTERN, get_object_key, get_query_number, require_role
 from polaris_relay.node.relay_driver import RelayDriver
 from polaris_relay.node.upload_service import UploadService
@@ -114,7 +116,10 @@ class RelayApi:
 
         try:
             with contextlib.closing(_WriteTracker(self._driver.slow_uploads, [ticket], start_time)) as writes:
-                await self._store.write_file(file, writes.iterate_parts(parts), log_upload)
+                listener = partial(
+                    self._forward_upload, {(ticket.object_key, ticket.name): ticket}, start_time
+                )
+                await self._store.write_file(file, writes.iterate_parts(parts), log_upload, listener)
         except (ConnectionError, TimeoutError) as error:
             raise RetryableError(f"the upload of {file} was interrupted") from error
         except RetryableError as error:
@@ -134,10 +139,12 @@ class RelayApi:
             except PolarisError as error:
                 errors[index] = error
         log_writes = {uploads.log_upload(ticket.submission_id, file) for ticket, file in accepted.values()}
+        tickets_by_name = {(ticket.object_key, ticket.name): ticket for ticket, _ in accepted.values()}
         tickets = {ticket.object_key: ticket for ticket, _ in accepted.values()}.values()
         with contextlib.closing(_WriteTracker(self._driver.slow_uploads, tickets, start_time)):
             outcomes = await self._store.write_files(
-                [(file, files[index][1]) for index, (_, file) in accepted.items()]
+                [(file, files[index][1]) for index, (_, file) in accepted.items()],
+                partial(self._forward_upload, tickets_by_name, start_time),
             )
         for (index, (ticket, file)), outcome in zip(accepted.items(), outcomes, strict=True):
             errors[index] = outcome
@@ -149,6 +156,13 @@ class RelayApi:
     def _get_uploads(self) -> UploadService:
         assert self._driver.uploads is not None
         return self._driver.uploads
+
+    def _forward_upload(
+        self, tickets: dict[tuple[ObjectKey, str], Ticket], start_time: float, file: FileKey, blocks: RangeSet
+    ) -> None:
+        ticket = tickets[file.object_key, file.name]
+        forwarding, readout = ticket.create_forwarding(file), start_time - ticket.age_s
+        self._driver.forward_upload(file, blocks, forwarding, ticket.urgency, readout)
 
     def _finish_upload(
         self, ticket: Ticket, file: FileKey, start_time: float, error: PolarisError | None

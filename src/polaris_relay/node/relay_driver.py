@@ -28,6 +28,7 @@ from polaris_relay.model.api import DiskHistory, NodeStatus
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKind
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.shares import Share, StorageFault
 from polaris_relay.node.cutout_service import CutoutService
 from polaris_relay.node.upload_service import UploadService
@@ -138,6 +139,13 @@ class RelayDriver:
         self._has_output.set()
 
     @exit_on_error
+    def forward_upload(
+        self, file: FileKey, blocks: RangeSet, forwarding: Forwarding, urgency: Urgency, readout: float
+    ) -> None:
+        self._core.forward_upload(file, blocks, forwarding, urgency, readout, time.monotonic())
+        self._has_output.set()
+
+    @exit_on_error
     def send_to_ledgers(self, message: Message) -> None:
         self._core.send_to_ledgers(message)
         self._has_output.set()
@@ -170,13 +178,16 @@ class RelayDriver:
         self._store.set_forwarding(self._core.is_forwarding)
         with self._store.serve_from_memory(first, data) as is_served:
             if is_served:
-                self._forward_file(peer, first, sent_time)
-                chunks[0] = replace(first, forwarding=None)
+                self._forward_chunk(peer, first, sent_time)
+                if (
+                    first.size == first.file.size
+                ):  # Otherwise its write may complete the file, and start a run.
+                    chunks[0] = replace(first, forwarding=None)
             custodies = await self._store.write_chunks(writes, is_copy=peer in self._site_relays)
         self._handle_chunks_stored(peer, chunks, custodies, sent_time)
 
     @exit_on_error
-    def _forward_file(self, peer: str, chunk: Chunk, sent_time: float) -> None:
+    def _forward_chunk(self, peer: str, chunk: Chunk, sent_time: float) -> None:
         custody = FileCustody(chunk.file, chunk.blocks, is_durable=False)
         self._core.forward_chunk(peer, chunk, custody, sent_time, time.monotonic())
         self._has_output.set()

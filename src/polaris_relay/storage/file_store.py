@@ -18,23 +18,25 @@ from blake3 import blake3
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
-from polaris_relay.model.ranges import RangeSet
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareClaims, ShareRule, StorageFault
-from polaris_relay.protocol.block_digests import Buffer
+from polaris_relay.protocol.block_digests import Buffer, compute_block_digests
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Urgency
 from polaris_relay.protocol.scheduling import ReadoutTracker
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.runtime.durable import create_directory, open_descriptor
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.storage.files import shares
-from polaris_relay.storage.files.chunk_cache import join_parts, slice_blocks
-from polaris_relay.storage.files.chunk_store import ChunkStore, UnwrittenFile
+from polaris_relay.storage.files.chunk_cache import join_parts
+from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
 from polaris_relay.storage.files.maintenance import Maintenance
 from polaris_relay.storage.files.memory_copies import MemoryCopy
 from polaris_relay.storage.files.partial_file import ChunkWrite
 from polaris_relay.storage.files.staging import StagedFile, WholeFile, WholeFileWriter
+from polaris_relay.storage.files.unsynced_content import RunningWrite
 from polaris_relay.storage.reserve import SpaceReserve
 from polaris_relay.storage.thread_pools import PoolName, ThreadPools
 
@@ -52,6 +54,8 @@ _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
 T = TypeVar("T")
+UploadListener = Callable[[FileKey, RangeSet], None]
+"""Gets the blocks of an upload that can be read before it is durable, and no blocks if it then fails."""
 
 
 def _get_batch_key(write: ChunkWrite) -> tuple[Urgency, FileKey | None]:
@@ -92,7 +96,7 @@ class FileStore:
         self._pools = pools
         self._whole_files = WholeFileWriter(self._store)
         self._cache = self._store.forwarding_cache
-        self._unwritten_files = self._store.unwritten_files
+        self._unsynced = self._store.unsynced
         self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
         self._tasks = TaskSet(is_essential=True)
 
@@ -200,55 +204,112 @@ class FileStore:
 
     @contextlib.contextmanager
     def serve_from_memory(self, chunk: Chunk, data: ChunkData) -> Iterator[bool]:
-        """Make a fresh file that arrived as one chunk readable while it is written. Yields whether it is.
+        """Make a fresh pushed chunk readable while it is written. Yields whether it is.
 
-        The write takes many system calls, each of which waits for the interpreter lock behind the event
-        loop. Neither the next hop nor the pipeline needs to wait for that.
-        See journal/decisions/headline-latency.md.
+        Neither the next hop nor the pipeline needs to wait for the sync. Files of one block gain more from
+        sharing frames and calls. See journal/decisions/relay-cost.md.
         """
-        file = chunk.file
+        file, is_whole = chunk.file, chunk.size == chunk.file.size
         is_served = (
             chunk.urgency is Urgency.FRESH
             and chunk.forwarding is not None
-            and BLOCK_BYTES < chunk.size == file.size
-            and file not in self._unwritten_files
-            and blake3(data.payload).digest() == file.digest
+            and file.size > BLOCK_BYTES
+            and (is_whole or self._store.is_forwarding)
+            and (blake3(data.payload).digest() == file.digest if is_whole else is_chunk_valid(chunk, data))
         )
         if not is_served:
             yield False
             return
-        if self._store.is_read_by_workers(chunk):
+        if is_whole and self._store.is_read_by_workers(chunk):
             self._store.memory_copies.offer_content(file, data.payload)
-        self._unwritten_files[file] = UnwrittenFile(data, asyncio.Event())
+        if self._store.is_forwarding:
+            self._cache.add_chunk(file, chunk.start_block, data)
+        self._unsynced.add_write(write := RunningWrite(file, data.payload))
         try:
             yield True
         finally:
-            self._unwritten_files.pop(file).has_write_ended.set()
+            self._unsynced.end_write(write)
 
     def set_forwarding(self, is_forwarding: bool) -> None:
         """While `is_forwarding`, the first read of a chunk that was pushed here is served from memory."""
         self._store.is_forwarding = is_forwarding
 
-    async def write_files(self, files: Sequence[tuple[FileKey, Buffer]]) -> list[PolarisError | None]:
+    async def write_files(
+        self, files: Sequence[tuple[FileKey, Buffer]], listener: UploadListener | None = None
+    ) -> list[PolarisError | None]:
         """Store each file's content durably, in a shared batch. Returns what `write_file` would raise."""
-        return await self._pools.submit_items(
-            PoolName.URGENT_WRITE,
-            self._whole_files.write_files,
-            [WholeFile(file, content) for file, content in files],
-            payload_bytes=sum(file.size for file, _ in files),
-            max_running_count=_SMALL_FILE_THREADS,
-            order=0.0,
-        )
+        writes: dict[int, RunningWrite] = {}
+        errors: list[PolarisError | None] = []
+        try:
+            for index, (file, content) in enumerate(files):
+                if (
+                    listener is not None
+                    and BLOCK_BYTES < file.size == len(content)
+                    and blake3(content).digest() == file.digest
+                ):
+                    self._cache.add_chunk(file, 0, ChunkData(compute_block_digests(content), content))
+                    writes[index] = RunningWrite(file, content)
+                    self._unsynced.add_write(writes[index])
+                    listener(file, file.all_blocks)
+            errors = await self._pools.submit_items(
+                PoolName.URGENT_WRITE,
+                self._whole_files.write_files,
+                [WholeFile(file, content) for file, content in files],
+                payload_bytes=sum(file.size for file, _ in files),
+                max_running_count=_SMALL_FILE_THREADS,
+                order=0.0,
+            )
+            return errors
+        finally:
+            for index, write in writes.items():
+                self._unsynced.end_write(write)
+                if listener is not None and (not errors or errors[index]):
+                    listener(write.file, EMPTY_RANGES)
 
     async def write_file(
-        self, file: FileKey, parts: AsyncIterator[Buffer], identify_file: Callable[[], FileKey] | None = None
+        self,
+        file: FileKey,
+        parts: AsyncIterator[Buffer],
+        identify_file: Callable[[], FileKey] | None = None,
+        listener: UploadListener | None = None,
     ) -> None:
         """Store `parts` durably as `file`. Each part is written while the next one arrives.
 
-        If the digest is known only after the last part, `identify_file` then returns `file` with that digest.
+        If the digest is known only after the last part, `file` has zeros and `identify_file` then returns it.
         Raises CorruptDataError if their size or digest differs. Other bytes under the name are kept too.
         """
-        upload, pool = StagedFile(self._store, file), PoolName.URGENT_WRITE
+        write: RunningWrite | None = None
+
+        def announce_blocks(block_count: int) -> None:
+            nonlocal write
+            if listener is not None and not has_ended:
+                if write is None:
+                    self._unsynced.add_write(write := RunningWrite(upload.file, read_chunk=upload.read_chunk))
+                listener(upload.file, RangeSet.from_range(0, block_count))
+
+        loop, has_ended = asyncio.get_running_loop(), False
+        upload = StagedFile(
+            self._store, file, lambda count: loop.call_soon_threadsafe(announce_blocks, count)
+        )
+        try:
+            await self._write_parts(upload, parts, identify_file, listener)
+        except BaseException:
+            if write is not None and listener is not None:
+                listener(write.file, EMPTY_RANGES)
+            raise
+        finally:
+            has_ended = True
+            if write is not None:
+                self._unsynced.end_write(write)
+
+    async def _write_parts(
+        self,
+        upload: StagedFile,
+        parts: AsyncIterator[Buffer],
+        identify_file: Callable[[], FileKey] | None,
+        listener: UploadListener | None,
+    ) -> None:
+        file, pool = upload.file, PoolName.URGENT_WRITE
         last_part: Buffer = b""
         last_call: asyncio.Future[None] | None = None
         received_bytes = 0
@@ -268,7 +329,7 @@ class FileStore:
             if identify_file is not None:
                 upload.file = identify_file()
             if last_call is None and file.size < MIN_DIRECT_BYTES:
-                if error := (await self.write_files([(upload.file, last_part)]))[0]:
+                if error := (await self.write_files([(upload.file, last_part)], listener))[0]:
                     raise error
                 return
             last_call = self._pools.submit_call(pool, upload.finish_file, last_part)
@@ -285,15 +346,16 @@ class FileStore:
         """
         pool = PoolName.URGENT_READ if chunks[0].urgency is Urgency.FRESH else PoolName.BULK_READ
         contents: list[ChunkData | None] = []
-        for chunk, parts in zip(chunks, self._cache.take_chunks(chunks), strict=True):
-            if self._unwritten_files and (unwritten := self._unwritten_files.get(chunk.file)):
-                contents.append(slice_blocks(unwritten.data, chunk.start_block, chunk.stop_block))
-            elif len(parts) > 1:
+        for parts in self._cache.take_chunks(chunks):
+            if len(parts) > 1:
                 contents.append(await self._pools.submit_call(pool, join_parts, parts))
             else:
                 contents.append(parts[0] if parts else None)
         if not (unread := [chunk for chunk, data in zip(chunks, contents, strict=True) if data is None]):
             return contents
+        for chunk in unread:
+            if chunk.file.size > BLOCK_BYTES:
+                await self._unsynced.wait_for_writes(chunk.file)
         if unread[0].file.block_count > 1:
             future = self._pools.submit_call(pool, self._store.read_chunks, unread)
         else:
@@ -319,8 +381,7 @@ class FileStore:
 
         Look-ups that wait for a thread share one call.
         """
-        if unwritten := self._unwritten_files.get(file):
-            await unwritten.has_write_ended.wait()
+        await self._unsynced.wait_for_writes(file)
         (path,) = await self._pools.submit_items(
             PoolName.URGENT_READ, self._store.get_paths, [file], max_running_count=2, order=_PATH_LOOKUP_ORDER
         )

@@ -22,6 +22,7 @@ from polaris_relay.custody.relay.task_scheduler import TaskScheduler
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.ranges import RangeSet
 from polaris_relay.protocol.custody_messages import (
     Chunk,
     CustodyQuery,
@@ -120,6 +121,22 @@ class RelayCore:
         self._orphans.record_use([file.object_key])
         order = SchedulingKey(urgency, readout_monotonic, forwarding.instrument)
         self._sender.push_upload(file, forwarding, order, now)
+
+    def forward_upload(
+        self,
+        file: FileKey,
+        blocks: RangeSet,
+        forwarding: Forwarding,
+        urgency: Urgency,
+        readout_monotonic: float,
+        now: float,
+    ) -> None:
+        """Start moving `blocks` of an upload that is not durable yet. No blocks means that it has failed."""
+        if blocks:
+            order = SchedulingKey(urgency, readout_monotonic, forwarding.instrument)
+            self._sender.push_upload(file, forwarding, order, now, blocks)
+        else:
+            self._sender.abort_upload(file)
 
     def handle_chunk_stored(
         self, peer: str, chunk: Chunk, custody: FileCustody, sent_time: float, now: float

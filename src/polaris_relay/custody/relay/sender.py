@@ -87,6 +87,8 @@ class FileSender:
         self.queues: dict[str, TransferQueue] = {}
         """One queue for each live peer relay."""
         self._pushes: dict[FileKey, _Push] = {}
+        self._unsynced_uploads: dict[FileKey, RangeSet] = {}
+        """The readable blocks of each upload that is pushed or withheld, and not durable yet."""
         self._credits = PushCredits(config, self._site)
         # An archive forwards only on a detour, so its pushes usually end by expiry.
         self._is_archive = config.sites[self._site].role is SiteRole.ARCHIVE
@@ -112,14 +114,31 @@ class FileSender:
     def has_transfers(self) -> bool:
         return any(queue.has_transfers for queue in self.queues.values())
 
-    def push_upload(self, file: FileKey, forwarding: Forwarding, order: SchedulingKey, now: float) -> None:
-        """Push a file that a camera has uploaded, unless it needs a credit and gets none."""
+    def push_upload(
+        self,
+        file: FileKey,
+        forwarding: Forwarding,
+        order: SchedulingKey,
+        now: float,
+        unsynced_blocks: RangeSet | None = None,
+    ) -> None:
+        """Push a camera's file, or its `unsynced_blocks`, unless it needs a credit and gets none."""
+        previous_blocks = self._unsynced_uploads.pop(file, None)
+        if unsynced_blocks is not None:
+            self._unsynced_uploads[file] = unsynced_blocks
+        elif previous_blocks == file.all_blocks:
+            return
         order = self._urgencies.rank_object(file.object_key, order, now)
-        needs_credit = order.urgency <= Urgency.UNPROCESSED
+        needs_credit = order.urgency <= Urgency.UNPROCESSED and file not in self._pushes
         if needs_credit and not self._credits.admit_file(file, forwarding, order, now):
             self._push_admitted_images(now)
         else:
-            self.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
+            self._push_own_file(file, forwarding, order, now)
+
+    def abort_upload(self, file: FileKey) -> None:
+        if self._unsynced_uploads.pop(file, None) is not None:
+            self._credits.take_file(file)
+            self.drop_file(file)
 
     def push_file(
         self,
@@ -158,7 +177,8 @@ class FileSender:
         self, file: FileKey, forwarding: Forwarding, claimed: SchedulingKey, now: float
     ) -> None:
         order = self._urgencies.rank_object(file.object_key, claimed, now)
-        self.push_file(FileCustody(file, file.all_blocks), forwarding, order, self._site, now)
+        blocks = self._unsynced_uploads.get(file) or file.all_blocks
+        self.push_file(FileCustody(file, blocks), forwarding, order, self._site, now)
 
     def _demote_object(self, object_key: ObjectKey, urgency: Urgency) -> None:
         for queue in self.queues.values():

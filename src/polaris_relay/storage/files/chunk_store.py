@@ -8,7 +8,6 @@ Invariants:
 - Every state change of a file happens under its FileLock.
 """
 
-import asyncio
 import contextlib
 import itertools
 import logging
@@ -16,7 +15,6 @@ import os
 import time
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -24,7 +22,7 @@ from msgspec.structs import replace
 from polaris_relay.model.errors import CorruptDataError, RetryableError, StorageFullError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
-from polaris_relay.protocol.block_digests import Buffer, compute_block_digests
+from polaris_relay.protocol.block_digests import compute_block_digests
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Refusal, Urgency
 from polaris_relay.runtime.buffers import BUFFER_POOL
 from polaris_relay.runtime.durable import convert_os_error, open_descriptor
@@ -49,17 +47,13 @@ from polaris_relay.storage.files.partial_store import PartialStore
 from polaris_relay.storage.files.presence import PresenceChecker
 from polaris_relay.storage.files.transit_cache import TransitCache
 from polaris_relay.storage.files.unindexed_files import UnindexedFiles
+from polaris_relay.storage.files.unsynced_content import UnsyncedContent
 from polaris_relay.storage.space import get_reserved_bytes, is_needed_for_alerts
 
 logger = logging.getLogger(__name__)
 
 _STORAGE_ERRORS = (OSError, RetryableError, CorruptDataError)
 _BLOCKS_PER_COPY = 64
-
-
-class UnwrittenFile(NamedTuple):
-    data: ChunkData
-    has_write_ended: asyncio.Event
 
 
 class ChunkStore:
@@ -81,9 +75,7 @@ class ChunkStore:
         self.memory = MemoryBudget(worker_count, BUFFER_POOL)
         self.reorder_cache = ChunkCache(self.memory, MemoryUse.REORDERING)
         self.forwarding_cache = ChunkCache(self.memory, MemoryUse.FORWARDING)
-        """Under a FileKey, it has only blocks that are verified and synced."""
-        self.unwritten_files: dict[FileKey, UnwrittenFile] = {}
-        """Only the event loop changes it."""
+        self.unsynced = UnsyncedContent()
         self.memory_copies = MemoryCopies(self.memory)
         self.partials = PartialStore(self.layout, self.locks, self.reorder_cache)
         self.transit = TransitCache(self.locks, self.reorder_cache, self.memory)
@@ -103,7 +95,11 @@ class ChunkStore:
     def write_chunks(self, writes: Sequence[ChunkWrite], is_copy: bool = False) -> list[FileCustody]:
         """Store chunks of one file and one urgency with one sync, and return the answer to each."""
         file, accepts_transit = writes[0][0].file, is_needed_for_alerts(writes[0][0].urgency)
-        validities = [is_chunk_valid(chunk, data) for chunk, data in writes]
+        validities = [
+            (chunk.size < file.size and self.unsynced.is_served(file, data.payload))
+            or is_chunk_valid(chunk, data)
+            for chunk, data in writes
+        ]
         custody_by_validity = {}
         with self.locks.get_lock(file):
             if valid_writes := list(itertools.compress(writes, validities)):
@@ -129,6 +125,8 @@ class ChunkStore:
         return [custodies[file] for file in files]
 
     def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        if data := self.unsynced.read_staged_chunk(chunk):
+            return data
         if chunk.file.block_count == 1 and (data := self._read_small_file(chunk.file)):
             return data
         with self.locks.get_lock(chunk.file):
@@ -219,11 +217,6 @@ class ChunkStore:
         with self.locks.get_lock(file):
             return self.complete.find_path(file) is not None
 
-    def is_served(self, file: FileKey, content: Buffer) -> bool:
-        """Whether `content` is served from memory as `file`, and has therefore matched its digest."""
-        unwritten = self.unwritten_files.get(file)
-        return unwritten is not None and unwritten.data.payload is content
-
     def install_files(self, verified_files: Sequence[VerifiedFile]) -> set[str]:
         """Install the files that are not held yet, and return their source paths."""
         with self.locks.lock_files(item.file for item in verified_files):
@@ -257,14 +250,16 @@ class ChunkStore:
                 self.counters.increment("duplicate_bytes", total_bytes)
                 return FileCustody(file, file.all_blocks)
             partial = self.partials.find_partial(file) or self._create_partial(writes[0][0])
-            written_bytes = partial.write_chunks(
-                writes, self.forwarding_cache if self.is_forwarding else None
-            )
+            written_bytes = partial.write_chunks(writes, self._cache_pushed_chunk)
             self.counters.add_written_bytes(written_bytes, is_copy=is_copy)
             self.counters.increment("duplicate_bytes", total_bytes - written_bytes)
             return self._finalize_partial(partial) or self._get_durable_custody(file)
         except _STORAGE_ERRORS as error:
             return replace(self._get_durable_custody(file), refusal=self._report_failure(error, file))
+
+    def _cache_pushed_chunk(self, chunk: Chunk, data: ChunkData) -> None:
+        if self.is_forwarding and chunk.forwarding and not self.unsynced.is_served(chunk.file, data.payload):
+            self.forwarding_cache.add_chunk(chunk.file, chunk.start_block, data)
 
     def _create_partial(self, chunk: Chunk) -> PartialFile:
         with self.space.admit_file(chunk.file, chunk.urgency):

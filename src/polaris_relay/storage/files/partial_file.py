@@ -17,7 +17,7 @@ import operator
 import os
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from blake3 import blake3
@@ -71,10 +71,12 @@ class PartialFile:
     def get_custody(self) -> FileCustody:
         return FileCustody(self.file, self.blocks, self._is_durable)
 
-    def write_chunks(self, writes: Sequence[ChunkWrite], forwarding_cache: ChunkCache | None = None) -> int:
+    def write_chunks(
+        self, writes: Sequence[ChunkWrite], on_stored: Callable[[Chunk, ChunkData], None] | None = None
+    ) -> int:
         """Store the missing blocks of verified chunks with one sync, and return their size in bytes.
 
-        Pushed chunks enter `forwarding_cache` before any other call can report their blocks.
+        `on_stored` gets each wholly new chunk before any other call can report its blocks.
         """
         self.last_use_time = time.monotonic()
         blocks = functools.reduce(operator.or_, (chunk.blocks for chunk, _ in writes))
@@ -98,8 +100,8 @@ class PartialFile:
             if size == chunk.size:
                 is_next = chunk.offset < self._get_prefix_bytes() and not self._is_hashing
                 self._reorder_cache.add_chunk(self, chunk.start_block, data, is_forced=is_next)
-                if forwarding_cache is not None and chunk.forwarding is not None:
-                    forwarding_cache.add_chunk(self.file, chunk.start_block, data)
+                if on_stored is not None:
+                    on_stored(chunk, data)
         self._hash_prefix()
         return sum(written_sizes)
 

@@ -7,19 +7,19 @@ another. A batch of staged files is installed together, and shares its writeback
 import contextlib
 import itertools
 import os
-from collections.abc import Sequence
+from collections.abc import Callable, Hashable, Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
 
 from polaris_relay.model.errors import CorruptDataError, PolarisError, RetryableError
-from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey
+from polaris_relay.model.identifiers import BLOCK_BYTES, BLOCK_DIGEST_BYTES, FileKey
 from polaris_relay.protocol.block_digests import Buffer, compute_block_digests
-from polaris_relay.protocol.custody_messages import ChunkData, FileCustody, Urgency
+from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustody, Urgency
 from polaris_relay.runtime import durable
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.complete_files import VerifiedFile
-from polaris_relay.storage.files.digests import FileHasher
+from polaris_relay.storage.files.digests import FileHasher, read_chunk_data
 from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, write_payload
 from polaris_relay.storage.files.layout import create_file
 from polaris_relay.storage.files.partial_file import ChunkWrite
@@ -46,12 +46,27 @@ def _check_digest(file: FileKey, size: int, digest: bytes) -> None:
 
 
 class StagedFile:
-    """An upload in parts. Methods block, one at a time. `close` deletes the file unless it was installed."""
+    """An upload in parts. `close` deletes the file unless it was installed.
 
-    def __init__(self, store: ChunkStore, file: FileKey) -> None:
+    Methods block, and only `read_chunk` may run beside another.
+    """
+
+    def __init__(
+        self,
+        store: ChunkStore,
+        file: FileKey,
+        on_readable: Callable[[int], object] = lambda block_count: None,
+    ) -> None:
+        """`on_readable` gets the number of leading blocks that may be forwarded, whenever that grows."""
         self.file = file
+        self.is_identified = any(file.digest)
+        """Chunks are named by the file digest, so none can be forwarded before it is known."""
         self._store = store
+        self._on_readable = on_readable
         self._hasher = FileHasher()
+        self._block_digests = b""
+        """Of the blocks that were announced."""
+        self._cache_key: Hashable = file if self.is_identified else self
         self._path = _create_staging_path(store)
         self._descriptor: int | None = None
         """Stays None if the store already holds the file: the content is then only checked."""
@@ -59,6 +74,38 @@ class StagedFile:
         self._resources = contextlib.ExitStack()
 
     def append_part(self, part: Buffer) -> None:
+        self._write_part(part)
+        if self.is_identified:
+            self._announce_blocks(self._hasher.size // BLOCK_BYTES)
+
+    def finish_file(self, last_part: Buffer) -> None:
+        """Append `last_part`, check the digest and make the file durable under its final name."""
+        with contextlib.closing(self):
+            self._write_part(last_part)
+            store, actual = self._store, self._hasher.get_digests()
+            _check_digest(self.file, actual.size, actual.digest)
+            if self._descriptor is None:
+                return
+            if self._cache_key is self:
+                store.forwarding_cache.rename_key(self, self.file)
+                self._cache_key = self.file
+            self._announce_blocks(self.file.block_count)
+            durable.sync_file(self._descriptor)
+            if store.install_files([VerifiedFile(self.file, self._path, actual.block_digests)]):
+                self._is_installed = True
+                store.counters.add_written_bytes(self.file.size, is_copy=False)
+
+    def read_chunk(self, chunk: Chunk) -> ChunkData | None:
+        """Return None if a block has not been announced, or once the file is installed or deleted."""
+        if chunk.stop_block * BLOCK_DIGEST_BYTES <= len(self._block_digests):
+            with contextlib.suppress(OSError), durable.open_descriptor(self._path) as descriptor:
+                return read_chunk_data(descriptor, chunk, self._block_digests)
+        return None
+
+    def close(self) -> None:
+        self._resources.close()
+
+    def _write_part(self, part: Buffer) -> None:
         store, offset = self._store, self._hasher.size
         if offset == 0 and self._descriptor is None and not store.is_indexed_and_held(self.file):
             self._resources.enter_context(store.space.admit_file(self.file, Urgency.FRESH))
@@ -73,28 +120,16 @@ class StagedFile:
             len(part) % BLOCK_BYTES == 0 or self._hasher.size == self.file.size
         ):
             data = ChunkData(self._hasher.get_block_digests(offset // BLOCK_BYTES), part)
-            store.forwarding_cache.add_chunk(self, offset // BLOCK_BYTES, data)
+            store.forwarding_cache.add_chunk(self._cache_key, offset // BLOCK_BYTES, data)
 
-    def finish_file(self, last_part: Buffer) -> None:
-        """Append `last_part`, check the digest and make the file durable under its final name."""
-        with contextlib.closing(self):
-            self.append_part(last_part)
-            store, actual = self._store, self._hasher.get_digests()
-            _check_digest(self.file, actual.size, actual.digest)
-            if self._descriptor is None:
-                return
-            durable.sync_file(self._descriptor)
-            if store.install_files([VerifiedFile(self.file, self._path, actual.block_digests)]):
-                self._is_installed = True
-                store.counters.add_written_bytes(self.file.size, is_copy=False)
-                store.forwarding_cache.rename_key(self, self.file)
-
-    def close(self) -> None:
-        self._resources.close()
+    def _announce_blocks(self, block_count: int) -> None:
+        if self._descriptor is not None and block_count * BLOCK_DIGEST_BYTES > len(self._block_digests):
+            self._block_digests = self._hasher.get_block_digests(0)[: block_count * BLOCK_DIGEST_BYTES]
+            self._on_readable(block_count)
 
     def _discard_content(self) -> None:
         if not self._is_installed:
-            self._store.forwarding_cache.remove_keys([self])
+            self._store.forwarding_cache.remove_keys([self._cache_key])
             _delete_staged_file(self._path)
 
 
@@ -106,8 +141,6 @@ class WholeFile(NamedTuple):
     """Whether a large write bypasses the page cache."""
     is_forwarded: bool = True
     """Whether the content stays in memory for the next hop."""
-    is_verified: bool = False
-    """Whether the caller has compared `content` with the digest of `file`."""
 
 
 class WholeFileWriter:
@@ -143,7 +176,6 @@ class WholeFileWriter:
                 chunk.urgency,
                 chunk.file.size >= MIN_DIRECT_BYTES and not store.is_read_by_workers(chunk),
                 store.is_forwarding and chunk.forwarding is not None,
-                store.is_served(chunk.file, data.payload),
             )
             for index, (chunk, data) in enumerate(writes)
             if not (chunk.file in indexed_files or store.partials.may_exist(chunk.file))
@@ -200,7 +232,7 @@ class WholeFileWriter:
 
     def _stage_file(self, item: WholeFile, descriptors: list[int]) -> VerifiedFile:
         """Check and write `item`, and add its open descriptor to `descriptors`."""
-        if not item.is_verified:
+        if not self._store.unsynced.is_served(item.file, item.content):
             _check_digest(item.file, len(item.content), blake3(item.content).digest())
         descriptor = create_file(path := _create_staging_path(self._store))
         try:
@@ -217,7 +249,7 @@ class WholeFileWriter:
         if contents := {
             item.file: ChunkData(verified.block_digests, item.content)
             for item, verified in installed
-            if item.is_forwarded
+            if item.is_forwarded and not self._store.unsynced.is_served(item.file, item.content)
         }:
             self._store.forwarding_cache.add_files(contents)
 
