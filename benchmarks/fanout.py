@@ -85,7 +85,7 @@ class FanoutRun:
         self.batches: list[CommittedBatch] = []
         self.commit_times: dict[str, float] = {}
         self.cpu_times: list[float] = []
-        """Of all gateway processes, from each commit until its last delivery."""
+        """Of all gateway processes, from each commit or preview until its last delivery."""
 
     def create_batch(self, alert_count: int, detector_count: int = 189, age_s: float = 0.0) -> CommittedBatch:
         index = len(self.batches)
@@ -136,6 +136,9 @@ class FanoutRun:
             batches = list(map(self.create_batch, counts))
             await asyncio.sleep(self.options.interval_s)
             start_cpu_s, _ = measure_processes(self.pids)
+            if self.options.preview_s:
+                self.harness.send_preview(batches[0])
+                await asyncio.sleep(self.options.preview_s)
             for batch in batches:
                 self.commit_batch(batch)
             if self.is_failover:
@@ -230,6 +233,7 @@ def main() -> None:
     parser.add_argument("--interval-s", type=float, default=1.5, help="idle time before each image")
     parser.add_argument("--duration-s", type=int, default=15, help="of the cases with small batches")
     parser.add_argument("--history", type=int, default=1000, help="batches to replay")
+    parser.add_argument("--preview-s", type=float, default=0, help="time from a preview to its commit")
     parser.add_argument("--nats", action="store_true", help="then send the same payloads with nats-server")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()

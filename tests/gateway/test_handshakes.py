@@ -9,17 +9,24 @@ from collections import Counter
 from datetime import timedelta
 from unittest.mock import Mock
 
+import aiohttp
 import pytest
 import uvloop
+from msgspec.structs import replace
 
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.deployment import authority
-from polaris_relay.deployment.certificates import issue_certificates
+from polaris_relay.deployment.certificates import create_credentials, issue_certificates
 from polaris_relay.gateway import handshakes
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway_api.stream import STATUS_PATH
 from polaris_relay.security.client_hello import PRE_SHARED_KEY, find_extension
-from polaris_relay.security.credentials import create_client_context, create_server_context
+from polaris_relay.security.credentials import (
+    create_client_context,
+    create_server_context,
+    get_certificate_path,
+    get_key_path,
+)
 from tests.gateway.session import list_processes
 from tests.polling import wait_until
 
@@ -153,3 +160,14 @@ async def test_workers_are_replaced_after_the_fork_server_has_died(gateway):
         os.kill(pid, signal.SIGKILL)
     await wait_until(lambda: len(set(gateway.list_worker_pids()).difference(worker_pids)) == 2)
     await gateway.commit_image("after-fork-server-restart")
+
+
+async def test_client_certificate_of_another_authority_is_refused(gateway, tmp_path):
+    config = gateway.harness.config
+    other = replace(config, settings=replace(config.settings, credentials_directory=str(tmp_path)))
+    create_credentials(other)
+    context = ssl.create_default_context(cafile=gateway.ca_path)
+    context.load_cert_chain(get_certificate_path(other, "monitor"), get_key_path(other, "monitor"))
+    with pytest.raises(aiohttp.ClientConnectionError):
+        await gateway.http.get("/metrics", ssl=context)
+    assert await gateway.fetch_counters()

@@ -188,6 +188,34 @@ async def test_equal_subscriptions_are_evaluated_once_for_all_workers_and_batche
     assert len(calls) == 2
 
 
+@pytest.mark.parametrize(("difference", "expected_count"), [(None, 1), ("site", 2), ("alerts", 2)])
+@use_virtual_time
+async def test_preview_is_encoded_and_only_the_committed_batch_is_sent(
+    config, difference, expected_count, monkeypatch
+):
+    calls, select_alerts = [], AlertSelector.select_alerts
+    monkeypatch.setattr(
+        AlertSelector, "select_alerts", lambda *items: calls.append(1) or select_alerts(*items)
+    )
+    monkeypatch.setattr(time, "time", lambda: 1.8e9)
+    gateway = Gateway(config)
+    reader = await gateway.open_stream("snr > 20")
+    batch = create_random_batch("0", 1500, int(difference == "alerts"), 2)
+    preview = ServedBatch.from_batch(
+        create_committed_batch(batch, SequenceNumber(1, 0), 1.8e9), time.monotonic()
+    )
+    preview = replace(preview, processing_site="base" if difference == "site" else "main")
+    await gateway.workers[0].apply_update(None, [], preview)
+    await asyncio.sleep(5)
+    assert (reader.deliveries, len(calls)) == ([], 1)
+    await gateway.add_batch(1500)
+    await asyncio.sleep(0.001)
+    (batch,) = map(AlertBatch.from_delivery, reader.deliveries)
+    assert (batch.processing_site, batch.batch_digest) == ("main", gateway.served[preview.sequence].digest)
+    assert batch.alerts == [alert for alert in list_alerts(gateway.batches["0"]) if alert.snr > 20]
+    assert len(calls) == expected_count
+
+
 @pytest.mark.parametrize("cause", ["revoked", "expired"])
 @use_virtual_time
 async def test_group_sends_nothing_to_a_token_that_has_ended(config, cause, monkeypatch):

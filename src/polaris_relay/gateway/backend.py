@@ -21,6 +21,7 @@ from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.gateway_messages import AlertPosition, GatewayStatus
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Priority
+from polaris_relay.protocol.publication_messages import ResultPreview
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.query_process import QueryAddress, QueryProcess, send_query
 from polaris_relay.security.tokens import TokenClaims
@@ -55,11 +56,15 @@ class GatewayBackend:
         self.processes = ProcessTotals()
         self.cutouts = CutoutFetcher(config, node_name, send)
         self.queries = QueryProcess("polaris_relay.node.gateway_queries", config, node_name)
+        self.on_preview: Callable[[ServedBatch], None] = lambda preview: None
         self._limiter = TokenLimiter()
         self._streams: dict[tuple[int, int], TokenClaims] = {}
         """By worker process ID and stream ID."""
 
     def handle_message(self, envelope: Envelope) -> None:
+        if isinstance(envelope.message, ResultPreview):
+            self.on_preview(ServedBatch.from_batch(envelope.message.batch, time.monotonic()))
+            return
         self.replica.add_event(envelope)
         self.revocations.handle_message(envelope)
         self.cutouts.handle_message(envelope)

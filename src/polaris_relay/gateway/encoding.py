@@ -1,5 +1,6 @@
 """Encodes a batch once for each format, and assembles the bytes of each stream from that."""
 
+import copy
 import operator
 import zlib
 from collections.abc import Callable, Hashable, Iterator
@@ -123,7 +124,6 @@ class EncodedBatch:
         self.batch = decode_record(served.data, Batch)
         self.alert_count = self.batch.alert_count
         self.is_large = self.alert_count > MAX_SMALL_BATCH_ALERTS
-        self.identity = served.sequence, served.digest, served.processing_site, served.publication_time
         self.empty_payloads: dict[Hashable, bytes] = {}
         """By everything that distinguishes two payloads without alerts and warnings."""
         self._templates: dict[tuple[StreamSchema, bool, bool], BatchTemplate] = {}
@@ -131,6 +131,12 @@ class EncodedBatch:
         self.size_bytes += 2 * sum(len(part.data) for result in self.batch.results for part in result.columns)
         self._alert_encodings: dict[int | None, _AlertEncodings] = {}
         """By schema version, and None for JSON."""
+
+    def copy_encodings(self, served: ServedBatch) -> "EncodedBatch":
+        """Return the batch `served`, which has this one's `data`, with the alerts encoded so far."""
+        batch = copy.copy(self)
+        batch.served, batch.empty_payloads, batch._templates = served, {}, {}
+        return batch
 
     @cached_property
     def columns(self) -> AlertColumns:
@@ -332,12 +338,16 @@ class AvroFormat:
             len(selected.indexes), digest, chunks, _list_warnings(selected), blocks, is_columnar=is_columnar
         )
         if (size := sum(map(len, parts))) > _MAX_UNSLICED_BYTES:
-            return frame_block((yield from self._compress_in_steps(parts)))
+            plane_bytes = min(len(selected.indexes), BLOCK_ROW_COUNT) if is_columnar else None
+            return frame_block((yield from self._compress_in_steps(parts, plane_bytes)))
         if self.codec is Codec.ZSTANDARD and (is_columnar or size <= _MAX_FAST_BYTES):
             return frame_block(_fast_compressor.compress(b"".join(parts)))
         return encode_block(b"".join(parts), self.codec)
 
-    def _compress_in_steps(self, chunks: list[bytes]) -> Steps[bytes]:
+    def _compress_in_steps(self, chunks: list[bytes], plane_bytes: int | None) -> Steps[bytes]:
+        """A byte plane that is a Zstandard block of its own gets its own entropy code, which saves 6%."""
+        plane_bytes = plane_bytes if self.codec is Codec.ZSTANDARD else None
+        step_bytes = max(plane_bytes, _MAX_FAST_BYTES // 2) if plane_bytes else _DEFLATE_STEP_BYTES
         compressor = (
             zstandard.ZstdCompressor(level=1, write_checksum=True).compressobj(sum(map(len, chunks)))
             if self.codec is Codec.ZSTANDARD
@@ -345,9 +355,11 @@ class AvroFormat:
         )
         parts = []
         for chunk in chunks:
-            for offset in range(0, len(chunk), _DEFLATE_STEP_BYTES):
+            for offset in range(0, len(chunk), step_bytes):
                 yield
-                parts.append(compressor.compress(chunk[offset : offset + _DEFLATE_STEP_BYTES]))
+                parts.append(compressor.compress(chunk[offset : offset + step_bytes]))
+                if plane_bytes and len(chunk) > step_bytes:
+                    parts.append(compressor.flush(zstandard.COMPRESSOBJ_FLUSH_BLOCK))
         return b"".join((*parts, compressor.flush()))
 
     def encode_event(self, event: ControlEvent) -> bytes:

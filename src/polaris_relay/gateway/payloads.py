@@ -41,7 +41,7 @@ class BatchList:
         self.batches = batches
         self.late_flags = late_flags
         self.warnings = warnings
-        identities = [batch.identity for batch in batches]
+        identities = [batch.served.identity for batch in batches]
         self.digest = blake3(msgspec.msgpack.encode((identities, late_flags, warnings))).digest()
 
     @cached_property
@@ -61,7 +61,7 @@ class BatchList:
 
 class PayloadEncoder:
     def __init__(self, shared_cache: SharedCache) -> None:
-        self._shared_cache = shared_cache
+        self.shared_cache = shared_cache
         self._payloads = LRUCache[PayloadKey, bytes](
             PAYLOAD_CACHE_BYTES, lambda payload: min(len(payload), PAYLOAD_CACHE_BYTES)
         )
@@ -96,7 +96,7 @@ class PayloadEncoder:
     ) -> Steps[list[bytes]]:
         """No worker waits for another: each encodes what it does not find in the shared cache."""
         key = _create_key(batches, stream_format, selector)
-        if (data := self._shared_cache.get_value(key)) is not None:
+        if (data := self.shared_cache.get_value(key)) is not None:
             return _decode_payloads(data)
         payloads = []
         selections = yield from batches.select_alerts(selector)
@@ -110,7 +110,7 @@ class PayloadEncoder:
                 payload = yield from stream_format.encode_batch(batch, selected, is_late)
                 batch.empty_payloads[variant] = payload
             payloads.append(batch.empty_payloads[variant])
-        self._shared_cache.store_value(key, msgspec.msgpack.encode(payloads))
+        self.shared_cache.store_value(key, msgspec.msgpack.encode(payloads))
         return payloads
 
 

@@ -14,7 +14,8 @@ _CAPACITY_BYTES = 32 * 1024**2
 _SLOT_COUNT = 2**16
 _SLOT = struct.Struct("<IIQ")
 """The offset, size and checksum of an entry."""
-_END_OFFSET = struct.Struct("<I")
+_END_OFFSET = struct.Struct("<Q")
+"""It grows without bound, and wraps onto the entries."""
 _SLOTS_START = _SLOT.size
 _ENTRIES_START = _SLOTS_START + _SLOT_COUNT * _SLOT.size
 
@@ -23,8 +24,14 @@ class SharedCache:
     """Processes that are forked after the construction share the content. The oldest values are replaced."""
 
     def __init__(self, capacity_bytes: int = _CAPACITY_BYTES) -> None:
-        self._capacity_bytes = capacity_bytes
+        self.capacity_bytes = capacity_bytes
         self._memory = mmap.mmap(-1, _ENTRIES_START + capacity_bytes)
+
+    @property
+    def written_bytes(self) -> int:
+        """An entry is replaced when this has grown by `capacity_bytes`."""
+        offset: int = _END_OFFSET.unpack_from(self._memory)[0]
+        return offset
 
     def get_value(self, key: bytes) -> bytes | None:
         offset, size, checksum = _SLOT.unpack_from(self._memory, _locate_slot(key))
@@ -36,11 +43,13 @@ class SharedCache:
 
     def store_value(self, key: bytes, value: bytes) -> None:
         """All keys must have the same length. A value above half the capacity is not stored."""
-        if (size := len(key) + len(value)) > self._capacity_bytes // 2:
+        if (size := len(key) + len(value)) > self.capacity_bytes // 2:
             return
-        (offset,) = _END_OFFSET.unpack_from(self._memory)
-        offset = offset if offset + size <= self._capacity_bytes else 0
-        _END_OFFSET.pack_into(self._memory, 0, offset + size)
+        end_offset = self.written_bytes
+        if (remaining_bytes := -end_offset % self.capacity_bytes) < size:
+            end_offset += remaining_bytes
+        _END_OFFSET.pack_into(self._memory, 0, end_offset + size)
+        offset = end_offset % self.capacity_bytes
         start = _ENTRIES_START + offset + len(key)
         self._memory[start - len(key) : start] = key
         self._memory[start : start + len(value)] = value

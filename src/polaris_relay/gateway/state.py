@@ -43,6 +43,12 @@ class ServedBatch(msgspec.Struct, frozen=True):
         return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic())
 
     @property
+    def identity(self) -> tuple[object, ...]:
+        """Every value on which the batch's bytes in a stream depend."""
+        labels = self.reference_id, self.pipeline_id, self.field, self.instrument, self.processing_site
+        return self.digest, *labels, self.publication_time, self.readout_time
+
+    @property
     def age_s(self) -> float:
         return time.monotonic() - self.readout_monotonic
 
@@ -112,6 +118,9 @@ def explain_incompleteness(is_current: bool, missing_count: int) -> str | None:
 
 class UpdateReceiver(Protocol):
     async def apply_update(
-        self, state: GatewayState | None, fresh_batches: list[ServedBatch]
+        self, state: GatewayState | None, fresh_batches: list[ServedBatch], preview: ServedBatch | None = None
     ) -> dict[str, int]:
-        """Adopt `state` (None if unchanged), and return the counter increments since the previous call."""
+        """Adopt `state` (None if unchanged), and return the counter increments since the previous call.
+
+        `preview` is a batch that may be committed soon. It can be encoded, and must not be sent.
+        """

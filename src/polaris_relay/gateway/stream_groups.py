@@ -11,6 +11,8 @@ Invariants:
   wait. The intervals are the same in every worker, so the workers share the encodings of a round.
 - A group delays the others by at most _INLINE_ENCODING_S and one step. The rest of its encoding, and all of
   it if every member is beyond its budget, runs in the scheduler on the members' accounts.
+- Only a round writes, and only held batches enter a round. A preview merely fills the caches, in time that
+  no round needs.
 - Whatever is not plain delivery, such as a replay, a blocked write or an error, releases the member, which
   then sends by itself until it can join again.
 """
@@ -20,7 +22,7 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterator
 from typing import TYPE_CHECKING, NamedTuple, Protocol
 
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
@@ -40,6 +42,8 @@ if TYPE_CHECKING:
 
 _MAX_ROUND_ALERTS = 16_384
 _INLINE_ENCODING_S = 0.001
+_PREPARATION_S = 0.005
+"""For one group. An encoding that takes longer is abandoned until the commit."""
 _ITERATION_S = 0.01
 """The time for which deliveries follow each other before the event loop serves its sockets."""
 
@@ -111,6 +115,12 @@ class _Transmission(NamedTuple):
     remaining_members: list[Member]
 
 
+def _rotate_groups(groups: list[StreamGroup]) -> list[StreamGroup]:
+    """Workers that begin at different groups find more of each other's encodings."""
+    start = random.randint(0, len(groups))
+    return groups[start:] + groups[:start]
+
+
 class StreamGroups:
     def __init__(self, worker: "WorkerState") -> None:
         self._worker = worker
@@ -118,6 +128,8 @@ class StreamGroups:
         self._changed_cohorts: set[_Cohort] = set()
         self._deliveries: deque[_Delivery] = deque()
         self._transmissions: deque[_Transmission] = deque()
+        self._preparation: Iterator[bool] = iter(())
+        """Yields True after each step."""
         self._tasks = TaskSet(is_essential=True)
         self._timer: asyncio.TimerHandle | None = None
 
@@ -149,6 +161,31 @@ class StreamGroups:
         self._changed_cohorts.update(self._cohorts.values())
         self._schedule_iteration()
 
+    def prepare_batch(self, preview: EncodedBatch) -> None:
+        """Encode `preview` for the present groups, until the shared cache is nearly full of it."""
+        cache = self._worker.payloads.shared_cache
+        self._preparation = self._encode_preview(preview, cache.written_bytes + cache.capacity_bytes * 3 // 4)
+        self._schedule_iteration()
+
+    def cancel_preparation(self) -> None:
+        self._preparation = iter(())
+
+    def _encode_preview(self, preview: EncodedBatch, max_written_bytes: int) -> Iterator[bool]:
+        encoder, batches = self._worker.payloads, BatchList([preview], [False])
+        cohorts = [
+            item
+            for item in self._cohorts.values()
+            if preview.is_selected(item.cursor.value, item.instruments)
+        ]
+        for group in _rotate_groups([group for cohort in cohorts for group in cohort.groups.values()]):
+            if encoder.shared_cache.written_bytes > max_written_bytes:
+                return
+            if (payer := group.find_payer(now := time.monotonic())) is not None:
+                steps = encoder.encode_payloads(batches, group.stream_format, group.selector)
+                Computation(steps).run_until(now + _PREPARATION_S)
+                payer.budget.charge_time(time.monotonic() - now, now)
+            yield True
+
     def _add_group(self, group: StreamGroup, cursor: InternedCursor, due_time: float) -> None:
         if not group.members:
             return
@@ -176,20 +213,17 @@ class StreamGroups:
     @exit_on_error
     def _run_iteration(self) -> None:
         deadline = time.monotonic() + _ITERATION_S
-        try:
-            while (now := time.monotonic()) < deadline:
-                if self._transmissions:
-                    self._write_members(now, deadline)
-                elif self._deliveries:
-                    self._encode_delivery(self._deliveries.popleft(), now)
-                elif self._changed_cohorts:
-                    self._plan_round(self._changed_cohorts.pop(), now)
-                else:
-                    break
-        finally:
-            self._worker.scheduler.is_delivering = False
-            if self._transmissions or self._deliveries or self._changed_cohorts:
-                self._schedule_iteration()
+        while (now := time.monotonic()) < deadline:
+            if self._transmissions:
+                self._write_members(now, deadline)
+            elif self._deliveries:
+                self._encode_delivery(self._deliveries.popleft(), now)
+            elif self._changed_cohorts:
+                self._plan_round(self._changed_cohorts.pop(), now)
+            elif not next(self._preparation, False):
+                self._worker.scheduler.is_delivering = False
+                return
+        asyncio.get_running_loop().call_soon(self._run_iteration)
 
     def _plan_round(self, cohort: _Cohort, now: float) -> None:
         worker = self._worker
@@ -278,8 +312,7 @@ class StreamGroups:
         )
         has_backlog = len(batches) < len(worker.cursors.get_backlog(cohort.cursor).fresh)
         due_time = -math.inf if has_backlog else (now // GROUP_INTERVAL_S + 1) * GROUP_INTERVAL_S
-        start = random.randrange(len(groups))  # Workers that begin at different groups share more encodings.
-        for group in groups[start:] + groups[:start]:
+        for group in _rotate_groups(groups):
             group.cohort = None
             self._deliveries.append(_Delivery(group, current_round, due_time))
 

@@ -96,15 +96,22 @@ class WorkerState:
         self._reported_is_current = False
         self._delivery_delays_s = deque([0.0], maxlen=2)
         """The longest delay since each of the last two fresh batches arrived."""
+        self._preview: EncodedBatch | None = None
         self._batches = LoadingCache[SequenceNumber, EncodedBatch](
             BATCH_CACHE_BYTES, lambda batch: batch.size_bytes
         )
 
     async def apply_update(
-        self, state: GatewayState | None, fresh_batches: list[ServedBatch]
+        self, state: GatewayState | None, fresh_batches: list[ServedBatch], preview: ServedBatch | None = None
     ) -> dict[str, int]:
+        if preview is not None and preview.sequence not in (state or self.state).held:
+            self._preview = self._create_batch(preview)
+            self.groups.prepare_batch(self._preview)
         for batch in fresh_batches:
-            encoded = self._batches.values[batch.sequence] = EncodedBatch(batch)
+            encoded = self._batches.values[batch.sequence] = self._create_batch(batch)
+            if self._preview is not None and self._preview.served.sequence == batch.sequence:
+                self._preview = None
+                self.groups.cancel_preparation()
             added_delay_s = 0.0 if encoded.is_large else GROUP_INTERVAL_S
             self.announcer.add_batch(encoded, self.get_remaining_s(encoded), added_delay_s)
             if encoded.is_large:
@@ -121,6 +128,11 @@ class WorkerState:
         counters = dict(self.counters)
         self.counters.clear()
         return counters
+
+    def _create_batch(self, served: ServedBatch) -> EncodedBatch:
+        if self._preview is not None and self._preview.served.digest == served.digest:
+            return self._preview.copy_encodings(served)
+        return EncodedBatch(served)
 
     def _set_state(self, state: GatewayState) -> None:
         previous, self.state = self.state, state

@@ -5,6 +5,7 @@ import contextlib
 import socket
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -14,7 +15,7 @@ from polaris_relay.custody.senders import filter_senders
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.peer_gateways import STATUS_INTERVAL_S
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory
-from polaris_relay.gateway.state import GatewayState
+from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.model.errors import ConfigError, RetryableError
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
 from polaris_relay.node.watchdog import monitor_progress
@@ -46,6 +47,7 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
         for index in range(node.worker_count or get_core_count()):
             listener = stack.enter_context(_create_listener(node, reuse_port=True))
             supervisors.append(WorkerSupervisor(config, fork_server, index, backend, listener))
+        backend.on_preview = partial(_publish_preview, supervisors)
         await backend.replica.open()
         stack.push_async_callback(backend.replica.close)
         stack.callback(backend.queries.close)
@@ -64,6 +66,11 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
                     )
         except* ConfigError as errors:
             raise errors.exceptions[0] from None
+
+
+def _publish_preview(supervisors: list[WorkerSupervisor], preview: ServedBatch) -> None:
+    for supervisor in supervisors:
+        supervisor.publish_preview(preview)
 
 
 def _validate_token_keys(key_ids: list[str], revoked_ids: frozenset[str]) -> None:

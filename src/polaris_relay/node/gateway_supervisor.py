@@ -39,6 +39,7 @@ class WorkerSupervisor:
         self._listener = listener
         self._state = GatewayState()
         self._fresh_batches: list[ServedBatch] = []
+        self._preview: ServedBatch | None = None
         self._is_update_due = asyncio.Event()
         self._reply_time = -math.inf
         self.has_started = False
@@ -53,6 +54,10 @@ class WorkerSupervisor:
         excess_bytes = sum(len(batch.data) for batch in self._fresh_batches[:-1]) - _MAX_QUEUED_BYTES
         while excess_bytes > 0:
             excess_bytes -= len(self._fresh_batches.pop(0).data)
+        self._is_update_due.set()
+
+    def publish_preview(self, preview: ServedBatch) -> None:
+        self._preview = preview
         self._is_update_due.set()
 
     async def supervise_worker(self) -> None:
@@ -84,8 +89,9 @@ class WorkerSupervisor:
         while True:
             self._is_update_due.clear()
             state, batches, self._fresh_batches = self._state, self._fresh_batches, []
+            preview, self._preview = self._preview, None
             update = channel.call_method(
-                UpdateReceiver.apply_update, None if state is sent_state else state, batches
+                UpdateReceiver.apply_update, None if state is sent_state else state, batches, preview
             )
             timeout_s = (
                 _START_TIMEOUT_S if sent_state is None else self._config.settings.watchdog_timeout_s / 3

@@ -22,8 +22,8 @@ from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.identifiers import NodeRole
-from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox
-from polaris_relay.protocol.publication_messages import BatchAdvertisement
+from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox, Priority
+from polaris_relay.protocol.publication_messages import BatchAdvertisement, ResultPreview
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.security.credentials import get_ca_path
@@ -64,6 +64,10 @@ class _MockLedger:
         self._replicator.add_batch(batch, None if age_s is None else now - age_s, now)
         self._replicator.take_new_batches()
         self._flush_outbox()
+
+    def send_preview(self, batch: CommittedBatch) -> None:
+        for name in self._config.list_nodes(self._config.nodes[self._name].site, NodeRole.GATEWAY):
+            self._mesh.send(name, ResultPreview(batch), Priority.ALERT)
 
     def _handle_message(self, envelope: Envelope) -> None:
         self._revocations.handle_message(envelope)
@@ -151,6 +155,10 @@ class GatewayHarness:
         """`age_s` is the monotonic time since readout, or None if the ledger has lost it."""
         for ledger in self._ledgers:
             ledger.commit_batch(batch, age_s)
+
+    def send_preview(self, batch: CommittedBatch) -> None:
+        for ledger in self._ledgers:
+            ledger.send_preview(batch)
 
     async def wait_until_ready(self) -> None:
         context = ssl.create_default_context(cafile=get_ca_path(self.config))
