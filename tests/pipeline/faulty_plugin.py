@@ -34,6 +34,7 @@ def detect_changes(science, reference, parameters):
     is_faulty |= science.hdu_index >= parameters.get(
         "first_faulty_hdu", 9999
     ) and not science.header.get_text("HEALTHY")
+    is_faulty |= science.path.name.startswith(parameters.get("faulty_detector", "/"))
     match parameters["fault"] if is_faulty else None:
         case "kill":
             os.kill(os.getpid(), signal.SIGKILL)

@@ -1,5 +1,6 @@
 """Builds frames and runs jobs on them in the test process."""
 
+import os
 from pathlib import Path
 
 import numpy as np
@@ -13,6 +14,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.pipeline.jobs import Job, Reply
 from polaris_relay.pipeline.worker import run_job
+from tests.storage.samples import flip_bit
 
 READOUT_TIME = 1_800_000_000.0
 SIDE = 256
@@ -90,3 +92,10 @@ def assert_detections_match(detections: np.ndarray, sources, tolerance_pixels: f
         distances = np.hypot(detections["x"] - x, detections["y"] - y)
         assert distances.min() <= tolerance_pixels, (x, y, distances.min())
         assert np.sign(detections["psfFlux"][distances.argmin()]) == np.sign(flux)
+
+
+def flip_bit_silently(path):
+    """Damage the middle of a file and keep its modification time, as bit rot does."""
+    status = path.stat()
+    flip_bit(path, status.st_size // 2)
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))

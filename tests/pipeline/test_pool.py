@@ -24,11 +24,12 @@ from polaris_relay.pipeline.pool import (
     CorruptInputError,
     WorkerPool,
 )
+from polaris_relay.pipeline.processes import WorkerProcess
 from polaris_relay.pipeline.registry import ENTRY_POINT_GROUP, list_pipeline_ids
 from polaris_relay.testbed.site_pipeline import SITE_PIPELINE_ID, install_site_pipeline, register_pipelines
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
-from tests.pipeline.frames import create_task
+from tests.pipeline.frames import create_task, flip_bit_silently
 from tests.polling import wait_until
 from tests.storage.samples import flip_bit
 
@@ -60,8 +61,8 @@ def pairs(tmp_path, exposure):
 
 
 @contextlib.asynccontextmanager
-async def start_pool(worker_count=1, parameters=None):
-    pool = WorkerPool(worker_count, parameters or {})
+async def start_pool(worker_count=1, parameters=None, **options):
+    pool = WorkerPool(worker_count, parameters or {}, **options)
     await pool.start()
     try:
         yield pool
@@ -184,6 +185,57 @@ async def test_queued_tasks_run_in_order_and_cancelled_ones_do_not_run(tmp_path,
     worker_niceness = np.frombuffer(results[0].detections, DETECTION_FIELDS)["psfFlux"][0] - 100
     assert worker_niceness == os.nice(0)
     assert not any(map(is_running, calls[0][:2]))
+
+
+@pytest.mark.parametrize("fault", ["kill", "hang", "raise", "refuse"])
+async def test_fault_in_a_shared_call_is_charged_to_its_own_detector(tmp_path, pairs, fault):
+    log_path = tmp_path / "calls"
+    parameters = {"log_path": str(log_path), "fault": fault, "faulty_detector": "D002", "timeout_s": 1.2}
+    async with start_pool(1, {"logging": parameters}) as pool:
+        await run_pair(pool, pairs[0], "logging")
+        results = await asyncio.gather(*(run_pair(pool, pair, "logging") for pair in pairs))
+    assert [result.detector[:4] for result in results if result.status is not DetectorStatus.OK] == ["D002"]
+    attempt_count = sum(call[2].startswith("D002") for call in read_calls(log_path))
+    assert attempt_count == (1 if fault == "refuse" else MAX_ATTEMPTS)
+
+
+async def test_job_that_hangs_delays_no_other_job_of_its_call(tmp_path, pairs):
+    log_path = tmp_path / "calls"
+    parameters = {"log_path": str(log_path), "fault": "hang", "faulty_detector": "D001", "timeout_s": 500}
+    async with start_pool(2, {"logging": parameters}) as pool:
+        tasks = [run_pair(pool, pair, "logging") for pair in pairs]
+        await asyncio.wait_for(asyncio.gather(tasks[0], *tasks[2:]), 120)
+        assert not tasks[1].done()
+
+
+async def test_small_jobs_share_calls(monkeypatch, pairs):
+    job_counts, run_jobs = [], WorkerProcess.run_jobs
+
+    def record_call(worker, jobs, *limits):
+        job_counts.append(len(jobs))
+        return run_jobs(worker, jobs, *limits)
+
+    monkeypatch.setattr(WorkerProcess, "run_jobs", record_call)
+    async with start_pool() as pool:
+        await asyncio.gather(*(run_pair(pool, pair) for pair in pairs))
+    assert job_counts[0] == len(pairs)
+
+
+@pytest.mark.parametrize("is_prepared", [False, True], ids=["recurring", "prepared"])
+async def test_cached_reference_is_not_read_again(pairs, is_prepared):
+    task, reference = create_task(*pairs[0]), pairs[0][1]
+    async with start_pool() as pool:
+        expected = await run_pair(pool, pairs[0])
+    async with start_pool(reference_cache_bytes=10**7) as pool:
+        await pool.compute_cutouts(task, *pairs[0], [], (0, 0))
+        if is_prepared:
+            pool.prepare_reference(task.reference, reference, None)
+            await asyncio.sleep(0)
+            await run_pair(pool, pairs[1])
+        for _ in range(0 if is_prepared else 2):
+            assert await run_pair(pool, pairs[0]) == expected
+        flip_bit_silently(reference)
+        assert await pool.run_task(task, *pairs[0], (0, 0)) == expected
 
 
 async def test_transient_faults_are_retried_and_persistent_ones_fail_the_detector(tmp_path, pairs):

@@ -106,6 +106,8 @@ class NodeConfig(_Table, frozen=True):
     worker_count: PositiveInt | None = None
     """Pipeline workers of a relay, or stream workers of a gateway. Defaults to the core count, which the
     relays of one host divide."""
+    reference_cache_gb: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """Memory for the decoded references of a relay's workers. See `compute_reference_cache_bytes`."""
     capacity_gb: PositiveFloat | None = None
     """Limit on a relay's stored files. Defaults to the size of the file system."""
     draining: bool = False

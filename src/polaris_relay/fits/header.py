@@ -8,7 +8,7 @@ import functools
 import math
 import mmap
 import re
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 from polaris_relay.model.errors import InvalidInputError
 
@@ -81,11 +81,21 @@ class Header:
         """Return a header with the same cards and another `parent`."""
         return Header(self.cards, parent, self.repeated_cards)
 
+    def copy(self) -> "Header":
+        """Return a header that shares no mutable state with this one."""
+        repeated_cards = {keyword: cards.copy() for keyword, cards in self.repeated_cards.items()}
+        return Header(self.cards.copy(), self.parent and self.parent.copy(), repeated_cards)
+
     def list_cards(self, keyword: str) -> list[str]:
         """Return every card of `keyword` in the nearest header that has one."""
         if keyword in self.cards:
             return [self.cards[keyword], *self.repeated_cards.get(keyword, ())]
         return self.parent.list_cards(keyword) if self.parent else []
+
+    def has_any_card(self, keywords: Collection[str]) -> bool:
+        return not self.cards.keys().isdisjoint(keywords) or bool(
+            self.parent and self.parent.has_any_card(keywords)
+        )
 
     def get_text(self, keyword: str) -> str | None:
         """Return the value without quotes and comment, or None if it is absent or empty."""
@@ -95,7 +105,9 @@ class Header:
 
     def describe_repetition(self, keyword: str) -> str | None:
         """Return a problem if `keyword` is repeated with another text or number."""
-        texts = [text for card in self.list_cards(keyword) if (text := _split_card(card)[0])]
+        if len(cards := self.list_cards(keyword)) < 2:
+            return None
+        texts = [text for card in cards if (text := _split_card(card)[0])]
         values = {text.upper() if (number := parse_number(text)) is None else number for text in texts}
         return (
             f"{keyword} is repeated with different values: {', '.join(texts):.80}"
@@ -123,7 +135,11 @@ class Header:
 
         Raises CardError if the value is not a number, or if a repeated card gives another one.
         """
-        texts = [text for card in self.list_cards(keyword) if (text := _split_card(card)[0])]
+        if not (cards := self.list_cards(keyword)):
+            return None
+        if len(cards) == 1 and (number := parse_number(_split_card(cards[0])[0])) is not None:
+            return number
+        texts = [text for card in cards if (text := _split_card(card)[0])]
         numbers = [parse_number(text) for text in texts]
         if None in numbers:
             raise CardError(f"{keyword}={texts[numbers.index(None)]!r:.60} is not a number")
@@ -141,7 +157,7 @@ class Header:
         text = self.get_text(keyword)
         if text is None and default is not None:
             return default
-        number = self.get_number(keyword)
+        number = None if text is None else parse_number(text)
         if number is None or number < 0 or not number.is_integer():
             raise InvalidInputError(f"invalid FITS header: {keyword}={text!r} is not a non-negative integer")
         return int(number)

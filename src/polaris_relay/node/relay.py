@@ -15,7 +15,7 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.placement import Placement
 from polaris_relay.node.data_mount import check_data_directory
 from polaris_relay.pipeline.pool import WorkerPool
-from polaris_relay.runtime.host import count_pipeline_workers
+from polaris_relay.runtime.host import compute_reference_cache_bytes, count_pipeline_workers
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.file_store import FileStore
 
@@ -31,7 +31,8 @@ async def run_relay(config: ClusterConfig, node_name: str) -> None:
             worker_count = count_pipeline_workers(config, node_name)
             if config.sites[node.site].role is SiteRole.PRIMARY or config.settings.standby_mode == "hot":
                 hot_worker_count = worker_count
-            pool = WorkerPool(worker_count, config.pipelines, config.get_keywords)
+            cache_bytes = compute_reference_cache_bytes(config, node_name)
+            pool = WorkerPool(worker_count, config.pipelines, config.get_keywords, cache_bytes)
             await pool.start()
             stack.push_async_callback(pool.close)
         import_task = asyncio.create_task(

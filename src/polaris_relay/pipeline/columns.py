@@ -20,6 +20,7 @@ _IMAGE_SHAPES = {
 }
 """The fields that describe the image, and are no columns."""
 _MAX_UNSEARCHED_BOXES = 16
+_ALL_FLAGS = sum(AlertFlag)
 _NULLABLE_NAMES = ("reference_distance", "reference_flux", "limiting_flux")
 _POSITIVE_NAMES = ("flux_scale", "typical_flux_scale", "limiting_flux")
 _NON_NEGATIVE_NAMES = ("flux_scale_error", "reference_distance", "limiting_host_fraction")
@@ -39,28 +40,35 @@ def _convert_values(name: str, values: Any) -> NDArray[np.float64]:
         array = np.asarray(values, np.float64)
     except (TypeError, ValueError) as error:
         raise InvalidInputError(f"the pipeline returned {name} that is not numeric: {error}") from error
-    return np.where(np.ma.getmask(values) | ~np.isfinite(array.astype(np.float32)), np.nan, array)
+    is_valid = np.isfinite(array.astype(np.float32))
+    if (mask := np.ma.getmask(values)) is not np.ma.nomask:
+        is_valid = is_valid & ~mask
+    return np.where(is_valid, array, np.nan)
+
+
+def _has_any(flags: NDArray[np.bool_]) -> bool:
+    """For a short array, this takes a fifth of the time of `flags.any()`."""
+    return bool(np.count_nonzero(flags))
 
 
 def _check_ranges(values: Columns) -> None:
-    if np.any(np.abs(values.get("reliability", 0) - 0.5) > 0.5):
+    if "reliability" in values and _has_any(np.abs(values["reliability"] - 0.5) > 0.5):
         raise InvalidInputError("the pipeline returned a reliability outside 0 to 1")
     for name in _POSITIVE_NAMES:
-        if np.any(values.get(name, 1) <= 0):
+        if name in values and _has_any(values[name] <= 0):
             raise InvalidInputError(f"the pipeline returned {name} <= 0")
     for name in _NON_NEGATIVE_NAMES:
-        if np.any(values.get(name, 0) < 0):
+        if name in values and _has_any(values[name] < 0):
             raise InvalidInputError(f"the pipeline returned {name} < 0")
-    if not np.isin(values.get("flags", 0), np.arange(sum(AlertFlag) + 1)).all():
+    if "flags" in values and _has_any(values["flags"].astype(np.int64) & _ALL_FLAGS != values["flags"]):
         raise InvalidInputError("the pipeline returned flags that are no combination of AlertFlag")
     if ("reference_x" in values) != ("reference_y" in values):
         raise InvalidInputError("the pipeline returned only one of reference_x and reference_y")
 
 
 def _convert_boxes(values: Any) -> NDArray[np.float64]:
-    boxes = _convert_values("unsearched_boxes", [] if values is None else values)
-    if boxes.size == 0:
-        return boxes.reshape(0, 4)
+    if values is None or (boxes := _convert_values("unsearched_boxes", values)).size == 0:
+        return np.empty((0, 4))
     if (
         boxes.shape[1:] != (4,)
         or len(boxes) > _MAX_UNSEARCHED_BOXES
@@ -93,7 +101,7 @@ def validate_detections(detections: Detections, declaration: Declaration) -> Val
     x, y, flux, flux_error = (columns[name].astype(np.float32) for name in ("x", "y", "flux", "flux_error"))
     snr = values["snr"] = columns["snr"] = np.where(flux_error > 0, np.abs(flux) / flux_error, np.nan)
     for name, value in values.items():
-        if name not in _NULLABLE_NAMES and not np.isfinite(value).all():
+        if name not in _NULLABLE_NAMES and _has_any(~np.isfinite(value)):
             raise InvalidInputError(
                 f"the pipeline returned a value that is masked or not finite, or flux_error <= 0: {name=}"
             )

@@ -47,6 +47,7 @@ _COLUMN_TYPES = {
     ),
 }
 _ROW_FIELDS = [*DETECTION_FIELDS, *_COLUMN_TYPES.items(), ("extension_index", "<i4")]
+_ROW_TYPE, _DETECTION_TYPE = np.dtype(_ROW_FIELDS), np.dtype(DETECTION_FIELDS)
 _REFERENCE_FIELDS = (
     "reference_x",
     "reference_y",
@@ -73,7 +74,8 @@ def _get_declaration(pipeline: Pipeline) -> Declaration:
 
 
 def _create_rows(pipeline: Pipeline, row_count: int) -> Rows:
-    return np.zeros(row_count, [*_ROW_FIELDS, *list_row_fields(_get_declaration(pipeline))])
+    extra_fields = list_row_fields(_get_declaration(pipeline))
+    return np.zeros(row_count, [*_ROW_FIELDS, *extra_fields] if extra_fields else _ROW_TYPE)
 
 
 def _call_pipeline(
@@ -347,7 +349,7 @@ def run_pipeline(
     columns = [
         Column(name, dtype, rows[name].tobytes())
         for name, dtype in _COLUMN_TYPES.items()
-        if not np.isnan(rows[name]).all()
+        if len(rows) and np.count_nonzero(np.isnan(rows[name])) < len(rows)
     ]
     return DetectorResult(
         detector=files.task.detector,
@@ -355,7 +357,7 @@ def run_pipeline(
         reason=f"kept the {len(rows)} most significant of {total_count} detections" if is_truncated else None,
         midpoint_mjd_tai=time.midpoint_mjd_tai,
         band=band,
-        detections=rows[[name for name, _ in DETECTION_FIELDS]].astype(DETECTION_FIELDS).tobytes(),
+        detections=np.ndarray(len(rows), _DETECTION_TYPE, rows, strides=rows.strides).tobytes(),
         extension_counts=counts,
         extension_names=names,
         columns=(*columns, *time_columns, *extra_columns),

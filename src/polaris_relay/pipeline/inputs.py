@@ -3,33 +3,43 @@
 import dataclasses
 import errno
 import io
+import math
 import mmap
 import os
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cached_property, partial
 from pathlib import Path
-from typing import BinaryIO, cast
+from typing import BinaryIO, NoReturn, cast
 
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from polaris_relay.fits.header import CardError
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.batch import Footprint
-from polaris_relay.model.errors import InvalidInputError, RetryableError
+from polaris_relay.model.errors import InvalidInputError, InvariantError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.extensions import list_extension_names, pair_by_label
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
 from polaris_relay.pipeline.fits.footprints import find_stated_corners
-from polaris_relay.pipeline.fits.reader import FitsFile, Hdu
+from polaris_relay.pipeline.fits.reader import Content, FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
 from polaris_relay.pipeline.masks import MaskDoubts, mask_non_sky_pixels
 from polaris_relay.pipeline.private_copies import PrivateCopy
+from polaris_relay.pipeline.reference_cache import (
+    PreparedReference,
+    ReferenceCache,
+    measure_image_bytes,
+    read_file_version,
+)
 from polaris_relay.plugin.interface import Image
 
 _MAP_FLAGS = mmap.MAP_SHARED | getattr(mmap, "MAP_POPULATE", 0)
+
+FilePath = str | os.PathLike[str]
 
 
 class NoReferenceExtensionError(InvalidInputError):
@@ -76,44 +86,107 @@ def _verify_digest(file: FileKey, data: bytes | mmap.mmap) -> None:
         raise CorruptInputError(file)
 
 
-def _verify_readable(file: FileKey, stream: BinaryIO) -> None:
-    """A mapping outlasts a failure of its file system, which the relay must learn of."""
+def _verify_again(file: FileKey, descriptor: int, data: bytes | mmap.mmap) -> None:
+    """The mapping follows the stored file, so bit rot during the job must discard its result or error."""
     try:
-        os.pread(stream.fileno(), 1, 0)
+        os.pread(descriptor, 1, 0)  # A mapping outlasts a failure of its file system.
     except OSError as error:
         raise CorruptInputError(file) from error
+    _verify_digest(file, data)
 
 
-def _open_verified(
-    file: FileKey, path: Path, keywords: KeywordMap, stack: ExitStack, copy_path: str | None = None
-) -> FitsFile:
+def _raise_error(error: Exception) -> NoReturn:
+    raise error
+
+
+def _map_verified(file: FileKey, path: FilePath, stack: ExitStack, copy_path: str | None = None) -> Content:
     try:
-        source = Path(copy_path or path)
-        stream = stack.enter_context(source.open("rb"))
-        is_empty = os.fstat(stream.fileno()).st_size == 0
-        data = b"" if is_empty else mmap.mmap(stream.fileno(), 0, _MAP_FLAGS, mmap.PROT_READ)
+        descriptor = os.open(copy_path or path, os.O_RDONLY)
+        stack.callback(os.close, descriptor)
+        is_empty = os.fstat(descriptor).st_size == 0
+        data = b"" if is_empty else mmap.mmap(descriptor, 0, _MAP_FLAGS, mmap.PROT_READ)
     except OSError as error:
         if error.errno in (errno.ENOMEM, errno.EMFILE, errno.ENFILE):
             raise RetryableError(f"cannot open {file}: {error}") from error
         raise CorruptInputError(file) from error
     if copy_path is None:
         _verify_digest(file, data)
-        # The mapping follows the stored file, so bit rot during the job must discard its result or error.
-        stack.callback(_verify_digest, file, data)
-        stack.callback(_verify_readable, file, stream)
+        stack.callback(_verify_again, file, descriptor, data)
+    return cast(BinaryIO, _MappedStream(data)), data
+
+
+def _open_verified(
+    file: FileKey, path: FilePath, keywords: KeywordMap, stack: ExitStack, copy_path: str | None = None
+) -> FitsFile:
+    stream, data = _map_verified(file, path, stack, copy_path)
     with _name_file_in_errors(file):
-        return FitsFile(
-            PrivateCopy(file.name, data, stack), cast(BinaryIO, _MappedStream(data)), data, keywords
-        )
+        return FitsFile(PrivateCopy(file.name, lambda: data, stack), stream, data, keywords)
 
 
-def _read_image(key: FileKey, file: FitsFile, hdu: Hdu, doubts: list[MaskDoubts] | None = None) -> Image:
+def _reopen_lazily(key: FileKey, file: FitsFile, path: FilePath, stack: ExitStack) -> FitsFile:
+    def map_file() -> Content:
+        try:
+            return _map_verified(key, path, stack)
+        except PolarisError as error:
+            stack.callback(_raise_error, error)  # A pipeline or astropy may catch it.
+            raise
+
+    return file.reopen(PrivateCopy(key.name, lambda: map_file()[1], stack), map_file)
+
+
+def _refuse_read() -> NoReturn:
+    raise InvariantError("a cached reference was read outside a job")
+
+
+@contextmanager
+def _open_reference(
+    key: FileKey, path: FilePath, keywords: KeywordMap, cache: ReferenceCache | None, is_kept: bool
+) -> Iterator[PreparedReference]:
+    """If `is_kept`, the reference enters `cache` after its last verification."""
+    version = read_file_version(path) if cache else None
+    with ExitStack() as stack:
+        if cache and (reference := cache.take_entry(key.digest, version, keywords)):
+            reference.file = _reopen_lazily(key, reference.file, path, stack)
+        else:
+            reference = PreparedReference(_open_verified(key, path, keywords, stack), version)
+        reference.free_bytes = cache.free_bytes - reference.measure_bytes() if cache and is_kept else None
+        yield reference
+    if cache and is_kept:
+        reference.file = reference.file.reopen(Path(), _refuse_read)
+        cache.add_entry(key.digest, reference)
+
+
+def _decode_image(key: FileKey, file: FitsFile, hdu: Hdu) -> tuple[Image, MaskDoubts]:
     with _name_file_in_errors(key):
         image = file.read_image(hdu)
-    warning, regions = mask_non_sky_pixels(image, file.read_quantization_errors(hdu, image.pixels))
-    if doubts is not None:
-        doubts.append(MaskDoubts(warning and f"{_describe_file(key)}: {warning}", regions))
-    return dataclasses.replace(image, compute_sky_positions=partial(compute_sky_positions, file, hdu))
+    return image, mask_non_sky_pixels(image, file.read_quantization_errors(hdu, image.pixels))
+
+
+def _prepare_image(key: FileKey, reference: PreparedReference, hdu: Hdu) -> bool:
+    """Decode `hdu` into `reference.images` if it fits. Return whether it stays there after this job."""
+    if reference.free_bytes is None:
+        return False
+    size_bytes = measure_image_bytes(math.prod(hdu.axes))
+    if hdu.index not in reference.images and size_bytes <= reference.free_bytes:
+        image, doubts = _decode_image(key, reference.file, hdu)
+        reference.images[hdu.index] = dataclasses.replace(image, file=Path()), doubts
+        reference.free_bytes -= size_bytes
+    return hdu.index in reference.images
+
+
+def _read_reference_image(key: FileKey, reference: PreparedReference, hdu: Hdu) -> tuple[Image, MaskDoubts]:
+    if not _prepare_image(key, reference, hdu):
+        return reference.images.pop(hdu.index, None) or _decode_image(key, reference.file, hdu)
+    image, doubts = reference.images[hdu.index]
+    image = dataclasses.replace(image, pixels=image.pixels.copy())
+    return image, MaskDoubts(doubts.warning, doubts.lossy_regions.bind_pixels(image.pixels))
+
+
+def _expose_image(image: Image, file: FitsFile, hdu: Hdu) -> Image:
+    """Return `image` for a pipeline, which may modify its header like its pixels."""
+    locate_pixels = partial(compute_sky_positions, file, hdu)
+    header = image.header.copy()
+    return Image(image.pixels, image.saturation, header, file.path, hdu.index, locate_pixels, image.gain)
 
 
 def _is_constant(image: Image) -> bool:
@@ -158,7 +231,8 @@ def _pair_extensions(science: FitsFile, reference: FitsFile) -> Sequence[Hdu | N
 class FilePair:
     """An extension index counts the science file's `science_hdus`."""
 
-    def __init__(self, task: DetectorTask, science: FitsFile, reference: FitsFile) -> None:
+    def __init__(self, task: DetectorTask, science: FitsFile, prepared: PreparedReference) -> None:
+        self._prepared, reference = prepared, prepared.file
         self.task, self.science, self.reference = task, science, reference
         self.extension_count = len(science.science_hdus)
         self.extension_names = list_extension_names(science.science_hdus)
@@ -220,9 +294,8 @@ class FilePair:
 
         The doubts about the two masks are appended to `doubts`.
         """
-        science, reference = self.get_file_images(extension_index)
-        science_image = _read_image(self.task.science, *science, doubts)
-        reference_image = _read_image(self.task.reference, *reference, doubts)
+        (_, hdu), (_, reference_hdu) = self.get_file_images(extension_index)
+        science_image, reference_image = self._read_pair(hdu, reference_hdu, doubts)
         if self.is_mosaic and _is_constant(reference_image) and not self._is_reference_blank:
             raise NoReferenceExtensionError(
                 f"this extension of reference {self.task.reference.name} is dead: every pixel is "
@@ -239,9 +312,19 @@ class FilePair:
             return self.read_images(self.science.science_hdus.index(hdus[number]))
         if (reference_hdu := _pair_by_number(self.science, self.reference, hdus[number])) is None:
             raise NoReferenceExtensionError(f"the reference has no image for extension_index={number}")
-        return (
-            _read_image(self.task.science, self.science, hdus[number]),
-            _read_image(self.task.reference, self.reference, reference_hdu),
+        return self._read_pair(hdus[number], reference_hdu, None)
+
+    def _read_pair(
+        self, hdu: Hdu, reference_hdu: Hdu, doubts: list[MaskDoubts] | None
+    ) -> tuple[Image, Image]:
+        keys = self.task.science, self.task.reference
+        science, science_doubts = _decode_image(keys[0], self.science, hdu)
+        reference, reference_doubts = _read_reference_image(keys[1], self._prepared, reference_hdu)
+        if doubts is not None:
+            for key, (warning, regions) in zip(keys, (science_doubts, reference_doubts), strict=True):
+                doubts.append(MaskDoubts(warning and f"{_describe_file(key)}: {warning}", regions))
+        return _expose_image(science, self.science, hdu), _expose_image(
+            reference, self.reference, reference_hdu
         )
 
     @cached_property
@@ -255,10 +338,12 @@ class FilePair:
 @contextmanager
 def open_file_pair(
     task: DetectorTask,
-    science_path: Path,
-    reference_path: Path,
+    science_path: FilePath,
+    reference_path: FilePath,
     keywords: KeywordMap = COMMON_KEYWORDS,
     science_copy_path: str | None = None,
+    cache: ReferenceCache | None = None,
+    keeps_reference: bool = False,
 ) -> Iterator[FilePair]:
     """Raises InvalidInputError for unusable content, and CorruptInputError for an absent or altered file.
 
@@ -266,13 +351,25 @@ def open_file_pair(
     """
     with ExitStack() as stack:
         science = _open_verified(task.science, science_path, keywords, stack, science_copy_path)
-        yield FilePair(task, science, _open_verified(task.reference, reference_path, keywords, stack))
+        with _open_reference(task.reference, reference_path, keywords, cache, keeps_reference) as reference:
+            yield FilePair(task, science, reference)
+
+
+def prepare_reference(key: FileKey, path: FilePath, keywords: KeywordMap, cache: ReferenceCache) -> None:
+    """Add to `cache` the extensions of a reference that fit. Raises like `open_file_pair`."""
+    if cache.free_bytes < key.size:
+        return
+    with _open_reference(key, path, keywords, cache, is_kept=True) as reference:
+        for hdu in reference.file.science_hdus:
+            if _prepare_image(key, reference, hdu):
+                with suppress(CardError):
+                    reference.file.read_wcs(hdu)
 
 
 def read_stated_footprints(
     task: DetectorTask,
-    science_path: Path,
-    reference_path: Path,
+    science_path: FilePath,
+    reference_path: FilePath,
     keywords: KeywordMap,
     science_copy_path: str | None,
 ) -> tuple[Footprint, ...]:

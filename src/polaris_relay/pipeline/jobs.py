@@ -1,8 +1,13 @@
 """Messages between a relay and its worker processes: length-prefixed MessagePack on a socket pair.
 
-A worker sends one reply for each job. An integer from the relay is a number of bytes to prefault, and has no
-reply. A map has the ID of a pipeline to import and its parameters to validate, and has a reply.
-Before each extension of a mosaic, a worker sends the index of that extension.
+A call is a list of jobs, which the worker answers with one list of replies. That list may be shorter: a call
+ends after MAX_CALL_DURATION_S, a failure, a mosaic, or a job that leaves processes. Before each job but the
+first, the worker writes one byte to its progress pipe. The relay does not poll that pipe, and counts the
+bytes to find the job that crashed or hung. Before each extension of a mosaic, the worker sends its index.
+
+A map has the ID of a pipeline to import and its parameters to validate, and is answered like one job.
+An integer is a number of bytes to prefault, and bytes are the digest of a reference to remove from the
+cache. Neither has a reply.
 """
 
 import enum
@@ -19,6 +24,10 @@ from polaris_relay.model.supplements import Comparison
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 
 FRAME_LENGTH = struct.Struct("<I")
+MAX_CALL_DURATION_S = 0.04
+"""A worker starts no further job of a call after this time, which bounds the delay of a finished result."""
+REFERENCE_TTL_S = 120.0
+"""A cached reference expires this long after its last use. Above the cadence of a camera."""
 
 ImportRequest = dict[str, dict[str, bool | int | float | str]]
 
@@ -47,10 +56,16 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     """Compares the pixels of the two files, and runs no pipeline."""
     is_footprint_only: bool = False
     """The detector has failed or has no reference, so the reply has only `footprints`."""
+    is_preparation: bool = False
+    """Adds the reference to the worker's cache. The science file is not read."""
+    keeps_reference: bool = False
+    """The reference recurs, so the worker caches it. Otherwise the job consumes a cached one."""
 
     @property
     def runs_pipeline(self) -> bool:
-        return self.cutout_positions is None and not (self.is_comparison or self.is_footprint_only)
+        return self.cutout_positions is None and not (
+            self.is_comparison or self.is_footprint_only or self.is_preparation
+        )
 
 
 class FailureKind(enum.Enum):
@@ -78,7 +93,7 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     """Whether processes of the job may still run. The replacement of the worker kills them."""
 
 
-def encode_frame(message: Job | Reply | int | ImportRequest) -> bytearray:
+def encode_frame(message: list[Job] | list[Reply] | int | bytes | ImportRequest) -> bytearray:
     frame = bytearray()
     msgspec.msgpack.Encoder().encode_into(message, frame, FRAME_LENGTH.size)
     FRAME_LENGTH.pack_into(frame, 0, len(frame) - FRAME_LENGTH.size)

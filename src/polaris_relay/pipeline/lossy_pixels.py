@@ -5,6 +5,7 @@ which is uniform and lower. Such pixels are searched, unless they are far from t
 See journal/decisions/lossy-input.md.
 """
 
+import copy
 import itertools
 from collections.abc import Callable, Iterable
 
@@ -189,8 +190,16 @@ class LossyRegions:
 
     def __init__(self, shape: tuple[int, ...]) -> None:
         self._cells = _create_cells(shape)
-        self._decompressed: tuple[Pixels, float, Callable[[], bool]] | None = None
+        self._decompressed: tuple[Pixels, float, Callable[[Pixels], bool]] | None = None
         """Pixels with an unknown step, their noise and `has_noise`. A pipeline may overwrite the pixels."""
+
+    def bind_pixels(self, pixels: Pixels) -> "LossyRegions":
+        """Return these regions for `pixels`, which is a copy of their image."""
+        if self._decompressed is None:
+            return self
+        regions = copy.copy(self)
+        regions._decompressed = pixels, *self._decompressed[1:]
+        return regions
 
     def add_pixels(self, is_doubtful: Mask) -> None:
         rows, columns = np.nonzero(is_doubtful)
@@ -205,7 +214,7 @@ class LossyRegions:
         return bool(self._cells.any())
 
     def add_dithered_regions(
-        self, pixels: Pixels, errors: Pixels | None, has_noise: Callable[[], bool]
+        self, pixels: Pixels, errors: Pixels | None, has_noise: Callable[[Pixels], bool]
     ) -> None:
         """Add the unmasked pixels that may be padding, and mask those that are.
 
@@ -214,7 +223,7 @@ class LossyRegions:
         noise = _measure_sky_noise(pixels)
         self._decompressed = (pixels, noise, has_noise) if errors is None else None
         with np.errstate(all="ignore"):
-            if noise and (cells := _flag_dither(pixels, noise, errors)).any() and has_noise():
+            if noise and (cells := _flag_dither(pixels, noise, errors)).any() and has_noise(pixels):
                 if errors is None:
                     _mask_dither(pixels, noise, cells)
                     cells = _flag_dither(pixels, noise, errors, coarse_margin=1)
@@ -227,7 +236,7 @@ class LossyRegions:
             (pixels, noise, has_noise), side = self._decompressed, _ALERT_WINDOW_PIXELS
             corners = np.column_stack([y, x]).clip(0, pixels.shape).round().astype(np.intp) - side // 2
             is_flagged = _flag_coarse_dither(pixels, corners, side, side, _MAX_COARSE_SIGMA * noise)
-            is_flagged &= is_flagged.any() and has_noise()
+            is_flagged &= is_flagged.any() and has_noise(pixels)
         if not (len(x) and self):
             return is_flagged
         rows, columns = (

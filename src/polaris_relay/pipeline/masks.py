@@ -161,6 +161,10 @@ def _sample_noise(triples: Pixels) -> Pixels | None:
     return np.asarray(center[is_varying]) if np.count_nonzero(is_varying) >= _MIN_MINIMUM_COUNT else None
 
 
+def _has_noise(pixels: Pixels) -> bool:
+    return _sample_noise(_sample_triples(pixels)) is not None
+
+
 def _is_low_count_sky(triples: Pixels, errors: Pixels, value: float) -> bool:
     """Return whether `value` surrounds noise that comes in units above the quantization step."""
     is_disjoint = np.abs(triples[::2] - triples[1]) > DISJOINT_ERROR_FACTOR * (errors[::2] + errors[1])
@@ -263,7 +267,5 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
     regions.add_boxes(searched)
     # Only floating-point pixels are ever quantized.
     if (header.get_number("ZBITPIX") or header.get_number("BITPIX") or -32) < 0:
-        regions.add_dithered_regions(
-            pixels, quantization_errors, lambda: _sample_noise(_sample_triples(pixels)) is not None
-        )
+        regions.add_dithered_regions(pixels, quantization_errors, _has_noise)
     return MaskDoubts(describe_masked_boxes(masked) if masked else None, regions)

@@ -1,29 +1,35 @@
 """The pool of pipeline workers of one relay. This module does not import numpy.
 
 Invariants:
-- A worker is idle or runs exactly one job. No worker is idle while a job is queued.
-- Queued jobs start in ascending order, then in order of arrival. A running job is never preempted.
+- A worker is idle or runs exactly one call. No worker is idle while a job is queued.
+- Queued jobs start in ascending order, then in order of arrival. Within one image, a worker prefers the jobs
+  whose references it has cached. References are prepared only while no job is queued.
+- Small jobs share a call. Only the job that was running is charged with a crash or a timeout, and the others
+  return to the queue. A running job is never preempted.
 - A FAILED result is caused by the files or the pipeline. A fault of this relay (a corrupt copy, a missing
   plug-in, a worker that cannot start) raises an exception instead, so that it never enters a batch.
 """
 
 import asyncio
-import heapq
+import bisect
+import contextlib
 import itertools
 import logging
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, NamedTuple
 
 import msgspec
+from cachetools import TTLCache
 
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.batch import DetectorResult, DetectorStatus, describe_failed_attempt
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
-from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.identifiers import FileKey
+from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.model.supplements import Comparison
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
-from polaris_relay.pipeline.jobs import CorruptInputError, FailureKind, Job, Reply
+from polaris_relay.pipeline.jobs import REFERENCE_TTL_S, CorruptInputError, FailureKind, Job, Reply
 from polaris_relay.pipeline.processes import WorkerProcess, create_fork_server
 from polaris_relay.pipeline.registry import list_pipeline_ids
 from polaris_relay.runtime.tasks import TaskSet
@@ -48,8 +54,22 @@ _MEMORY_PER_FILE_BYTE = 8.5
 """Four float32 images and smaller arrays, for a file of 16 bits a pixel."""
 _MIN_PREFAULT_BYTES = 16 * 1024**2
 _MAX_PREFAULT_BYTES = 320 * 1024**2
+_MAX_CALL_JOBS = 64
+_MAX_CALL_BYTES = 2_000_000
+"""Of the science files of a call with several jobs."""
+_REQUEUE_DELAY_S = 1.0
+"""After this time, the running job of a call may hang, so the others return to the queue."""
+_MAX_TRACKED_REFERENCES = 8192
 
 Order = tuple[int, float]
+
+
+class _QueuedJob(NamedTuple):
+    order: Order
+    arrival_index: int
+    job: Job
+    future: asyncio.Future[Reply]
+
 
 logger = logging.getLogger(__name__)
 
@@ -60,7 +80,9 @@ class WorkerPool:
         worker_count: int,
         parameters_by_pipeline_id: Mapping[str, "Parameters"],
         get_keywords: Callable[[str | None], KeywordMap] = lambda _instrument: COMMON_KEYWORDS,
+        reference_cache_bytes: int = 0,
     ) -> None:
+        """The workers have equal shares of `reference_cache_bytes`."""
         self._get_keywords = get_keywords
         self._parameters = {name: dict(table) for name, table in parameters_by_pipeline_id.items()}
         self._timeouts_s = {
@@ -68,11 +90,18 @@ class WorkerPool:
             for name, table in self._parameters.items()
             if TIMEOUT_PARAMETER in table
         }
-        self._fork_server = create_fork_server()
+        self._fork_server = create_fork_server(reference_cache_bytes // max(worker_count, 1))
+        self._has_cache = reference_cache_bytes > 0
         self._workers = [WorkerProcess(self._fork_server, index) for index in range(worker_count)]
         self._idle_workers: list[WorkerProcess] = []
         """A stack: under light load, the same few workers stay in the processor's caches."""
-        self._queue: list[tuple[Order, int, Job, asyncio.Future[Reply]]] = []
+        self._queue: list[_QueuedJob] = []
+        """Sorted."""
+        self._preparations: TTLCache[bytes, Job] = TTLCache(_MAX_TRACKED_REFERENCES, REFERENCE_TTL_S)
+        """By digest of the reference, those that no worker has started."""
+        self._used_references: TTLCache[bytes, bool] = TTLCache(_MAX_TRACKED_REFERENCES, REFERENCE_TTL_S)
+        self._holders: TTLCache[bytes, WorkerProcess] = TTLCache(_MAX_TRACKED_REFERENCES, REFERENCE_TTL_S)
+        """By digest, the last worker that was told to cache a reference. Only speed depends on this."""
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
         self._pipeline_ids = list_pipeline_ids()
@@ -133,6 +162,15 @@ class WorkerPool:
             if worker.request_prefault(size_bytes):
                 return
 
+    def prepare_reference(self, reference: FileKey, path: Path, instrument: str | None) -> None:
+        """Have an idle worker verify, decode and mask `reference`, which a job is expected to need."""
+        is_known = reference.digest in self._holders or reference.digest in self._used_references
+        if self._has_cache and not self._is_closed and not is_known:
+            task = DetectorTask(reference, reference, "", "", Exposure(0))
+            job = Job(task, "", str(path), keywords=self._get_keywords(instrument), is_preparation=True)
+            self._preparations[reference.digest] = job
+            self._wake_worker(job)
+
     async def run_task(
         self,
         task: DetectorTask,
@@ -154,7 +192,11 @@ class WorkerPool:
             keywords=self._get_keywords(task.exposure.instrument),
             science_copy_path=str(science_copy_path) if science_copy_path else None,
             is_footprint_only=task.is_footprint_only,
+            keeps_reference=task.reference.digest in self._used_references,
         )
+        if self._has_cache:
+            self._used_references[task.reference.digest] = True
+            self._preparations.pop(task.reference.digest, None)
         reply = await self._submit_job(job, order)
         status = DetectorStatus.NO_REFERENCE if task.is_footprint_only else DetectorStatus.FAILED
         return reply.result or DetectorResult(
@@ -201,9 +243,7 @@ class WorkerPool:
         if self._is_closed:
             raise RetryableError("the worker pool is closed")
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._queue, (order, next(self._arrival_counter), job, future))
-        if self._idle_workers:
-            self._tasks.start_task(self._drain_queue(self._idle_workers.pop()))
+        self._queue_jobs([_QueuedJob(order, next(self._arrival_counter), job, future)])
         reply = await future
         if job.runs_pipeline:
             is_unavailable = reply.failure is FailureKind.UNAVAILABLE
@@ -213,6 +253,17 @@ class WorkerPool:
         if reply.failure is FailureKind.UNAVAILABLE:
             raise RetryableError(reply.reason)
         return reply
+
+    def _queue_jobs(self, entries: list[_QueuedJob]) -> None:
+        for entry in entries:
+            bisect.insort(self._queue, entry)
+            self._wake_worker(entry.job)
+
+    def _wake_worker(self, job: Job) -> None:
+        if self._idle_workers:
+            holder = self._holders.get(job.task.reference.digest)
+            index = self._idle_workers.index(holder) if holder in self._idle_workers else -1
+            self._tasks.start_task(self._drain_queue(self._idle_workers.pop(index)))
 
     def _record_error(self, pipeline_id: str, error: str | None) -> None:
         if error is None:
@@ -243,37 +294,124 @@ class WorkerPool:
         await self._drain_queue(worker)
 
     async def _drain_queue(self, worker: WorkerProcess) -> None:
-        while self._queue:
-            *_, job, future = heapq.heappop(self._queue)
-            if future.cancelled():
-                continue
-            try:
-                reply = await _add_footprints(worker, job, await self._run_with_retries(worker, job))
-            except RetryableError as error:
-                reply = Reply(failure=FailureKind.UNAVAILABLE, reason=str(error))
-            except BaseException:
-                future.cancel()
-                raise
-            if not future.cancelled():
-                future.set_result(reply)
-        self._idle_workers.append(worker)
+        while True:
+            if entries := self._take_jobs(worker):
+                try:
+                    await self._run_call(worker, entries)
+                except BaseException:
+                    for entry in entries:
+                        entry.future.cancel()
+                    raise
+            elif digest := next(iter(self._preparations), None):
+                if job := self._preparations.pop(digest, None):
+                    self._holders[digest] = worker
+                    with contextlib.suppress(RetryableError):  # The job that needs it reports any failure.
+                        await worker.run_jobs([job], self._get_timeout_s(job), 0)
+            else:
+                return self._idle_workers.append(worker)
 
-    async def _run_with_retries(self, worker: WorkerProcess, job: Job) -> Reply:
-        """After MAX_ATTEMPTS, each crash inside an extension fails that extension, and the rest run again."""
-        file = job.task.science
-        default_timeout_s = _BASE_TIMEOUT_S + file.size // _BYTES_PER_EXTRA_SECOND
-        timeout_s = self._timeouts_s.get(job.task.pipeline_id, default_timeout_s)
-        attempt = 0
-        while (reply := await _run_attempt(worker, job, timeout_s)).failure is FailureKind.CRASH:
+    def _take_jobs(self, worker: WorkerProcess) -> list[_QueuedJob]:
+        """Remove the jobs of the next call of `worker` from the queue: at most an equal share."""
+        while self._queue and self._queue[0].future.done():
+            del self._queue[0]
+        if not self._queue:
+            return []
+        first = self._queue[0].job
+        if not first.runs_pipeline:
+            return [self._queue.pop(0)]
+        candidates = [
+            entry
+            for entry in itertools.takewhile(
+                lambda entry: (
+                    entry.job.runs_pipeline and entry.job.task.pipeline_id == first.task.pipeline_id
+                ),
+                self._queue[:_MAX_CALL_JOBS],
+            )
+            if not entry.future.done()
+        ]
+        if len(self._workers) > 1:
+            candidates.sort(
+                key=lambda entry: (
+                    entry.job.task.image_key != first.task.image_key
+                    or self._holders.get(entry.job.task.reference.digest) is not worker
+                ),
+            )
+        entries: list[_QueuedJob] = []
+        size_bytes = 0
+        for entry in candidates[: -(-len(self._queue) // len(self._workers))]:
+            if (size_bytes := size_bytes + entry.job.task.science.size) > _MAX_CALL_BYTES and entries:
+                break
+            entries.append(entry)
+            del self._queue[bisect.bisect_left(self._queue, entry[:2])]
+            self._assign_reference(entry.job, worker)
+        return entries
+
+    def _assign_reference(self, job: Job, worker: WorkerProcess) -> None:
+        digest = job.task.reference.digest
+        if job.keeps_reference:
+            self._holders[digest] = worker
+        elif (holder := self._holders.pop(digest, None)) and holder is not worker:
+            holder.remove_reference(digest)
+
+    async def _run_call(self, worker: WorkerProcess, entries: list[_QueuedJob]) -> None:
+        """Each of `entries` gets its reply or returns to the queue, where a finished one is skipped."""
+        jobs, unqueued = [entry.job for entry in entries], entries.copy()
+
+        def requeue_jobs(running: _QueuedJob | None = None) -> None:
+            self._queue_jobs([entry for entry in unqueued if not (entry is running or entry.future.done())])
+            unqueued[:] = [entry for entry in unqueued if entry is running]
+
+        timer = None
+        if len(jobs) > 1:
+            timer = asyncio.get_running_loop().call_later(
+                _REQUEUE_DELAY_S, lambda: requeue_jobs(entries[worker.read_job_index()])
+            )
+        timeout_s = self._get_timeout_s(jobs[0])
+        try:
+            replies = await worker.run_jobs(jobs, timeout_s, timeout_s / 2)
+        except RetryableError as error:
+            replies = {0: Reply(failure=FailureKind.UNAVAILABLE, reason=str(error))}
+        finally:
+            if timer:
+                timer.cancel()
+        for index, reply in replies.items():
+            entry = entries[index]
+            if reply.failure and not entry.future.done():
+                # It is the last reply. The other jobs must not wait for the further attempts.
+                requeue_jobs(running=entry)
+                self._queue[:] = [other for other in self._queue if other is not entry]
+                try:
+                    reply = await _add_footprints(
+                        worker, entry.job, await self._retry_job(worker, entry.job, reply)
+                    )
+                except RetryableError as error:
+                    reply = Reply(failure=FailureKind.UNAVAILABLE, reason=str(error))
+            if not entry.future.done():
+                entry.future.set_result(reply)
+        requeue_jobs()
+
+    def _get_timeout_s(self, job: Job) -> float:
+        default_timeout_s = _BASE_TIMEOUT_S + job.task.science.size // _BYTES_PER_EXTRA_SECOND
+        return self._timeouts_s.get(job.task.pipeline_id, default_timeout_s)
+
+    async def _retry_job(self, worker: WorkerProcess, job: Job, reply: Reply) -> Reply:
+        """Continue from the `reply` of the first run.
+
+        After MAX_ATTEMPTS, each crash inside an extension fails that extension, and the rest run again.
+        """
+        file, timeout_s, attempt = job.task.science, self._get_timeout_s(job), 0
+        while (
+            reply := await _repeat_starved_run(worker, job, timeout_s, reply)
+        ).failure is FailureKind.CRASH:
             attempt = min(attempt + 1, MAX_ATTEMPTS)
             reason = f"{describe_failed_attempt(attempt, MAX_ATTEMPTS)} on {file.name}: {reply.reason}"
             logger.warning("pipeline %s", reason, extra={"image_id": file.object_key.object_id})
-            if attempt < MAX_ATTEMPTS:
-                continue
-            if reply.extension_index is None or len(job.failed_extensions) == MAX_CRASHED_EXTENSIONS:
-                return Reply(failure=FailureKind.CRASH, reason=reason)
-            failed_extensions = job.failed_extensions | {reply.extension_index: reason}
-            job = msgspec.structs.replace(job, failed_extensions=failed_extensions)
+            if attempt == MAX_ATTEMPTS:
+                if reply.extension_index is None or len(job.failed_extensions) == MAX_CRASHED_EXTENSIONS:
+                    return Reply(failure=FailureKind.CRASH, reason=reason)
+                failed_extensions = job.failed_extensions | {reply.extension_index: reason}
+                job = msgspec.structs.replace(job, failed_extensions=failed_extensions)
+            reply = (await worker.run_jobs([job], timeout_s, timeout_s / 2))[0]
         return reply
 
 
@@ -284,19 +422,22 @@ async def _add_footprints(worker: WorkerProcess, job: Job, reply: Reply) -> Repl
         FailureKind.CRASH,
     ):
         return reply
-    located = await worker.run_job(msgspec.structs.replace(job, is_footprint_only=True), _BASE_TIMEOUT_S, 0)
-    return msgspec.structs.replace(reply, footprints=located.footprints)
+    located = await worker.run_jobs(
+        [msgspec.structs.replace(job, is_footprint_only=True)], _BASE_TIMEOUT_S, 0
+    )
+    return msgspec.structs.replace(reply, footprints=located[0].footprints)
 
 
-async def _run_attempt(worker: WorkerProcess, job: Job, timeout_s: float) -> Reply:
+async def _repeat_starved_run(worker: WorkerProcess, job: Job, timeout_s: float, reply: Reply) -> Reply:
     """Repeat a starved run with twice the timeout, so that an overloaded host fails no detector."""
-    min_cpu_s = timeout_s / 2
-    for run_index in range(_MAX_STARVED_RUNS):
-        reply = await worker.run_job(job, timeout_s * 2**run_index, min_cpu_s)
+    for run_index in range(1, _MAX_STARVED_RUNS):
         if reply.failure is not FailureKind.STARVED:
-            return reply
+            break
         image_id = job.task.science.object_key.object_id
         logger.warning("pipeline worker starved: %s", reply.reason, extra={"image_id": image_id})
+        reply = (await worker.run_jobs([job], timeout_s * 2**run_index, timeout_s / 2))[0]
+    if reply.failure is not FailureKind.STARVED:
+        return reply
     reason = f"{reply.reason}; the worker was stopped or blocked in {_MAX_STARVED_RUNS} runs"
     return msgspec.structs.replace(reply, failure=FailureKind.CRASH, reason=reason)
 

@@ -10,6 +10,7 @@ import mmap
 import os
 import shutil
 import tempfile
+from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -24,10 +25,10 @@ class PrivateCopyError(RetryableError):
 
 
 class PrivateCopy(os.PathLike[str]):
-    """The path of a file with `name` and `data`. It is written on first use, and deleted with `stack`."""
+    """The path of a file `name` with `read_data()`. It is written on first use, and deleted with `stack`."""
 
-    def __init__(self, name: str, data: bytes | mmap.mmap, stack: ExitStack) -> None:
-        self._name, self._data, self._stack = name, data, stack
+    def __init__(self, name: str, read_data: Callable[[], bytes | mmap.mmap], stack: ExitStack) -> None:
+        self._name, self._read_data, self._stack = name, read_data, stack
         self._path: Path | None = None
 
     def __fspath__(self) -> str:
@@ -36,7 +37,7 @@ class PrivateCopy(os.PathLike[str]):
                 directory = Path(tempfile.mkdtemp(prefix=_PREFIX))
                 self._stack.callback(shutil.rmtree, directory, ignore_errors=True)
                 fcntl.flock(self._stack.enter_context(open_descriptor(directory)), fcntl.LOCK_EX)
-                (directory / self._name).write_bytes(self._data)
+                (directory / self._name).write_bytes(self._read_data())
             except OSError as error:
                 raise PrivateCopyError(
                     f"cannot copy {self._name} to TMPDIR for the pipeline: {error}"

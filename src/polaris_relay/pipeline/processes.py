@@ -2,14 +2,24 @@
 
 import asyncio
 import contextlib
+import io
 import logging
+import os
 import time
 from pathlib import Path
 
 import msgspec
 
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.pipeline.jobs import FRAME_LENGTH, FailureKind, ImportRequest, Job, Reply, encode_frame
+from polaris_relay.pipeline.jobs import (
+    FRAME_LENGTH,
+    MAX_CALL_DURATION_S,
+    FailureKind,
+    ImportRequest,
+    Job,
+    Reply,
+    encode_frame,
+)
 from polaris_relay.runtime.fork_server import ForkServer
 
 _PREFAULT_INTERVAL_S = 60.0
@@ -28,11 +38,14 @@ _WORKER_ENVIRONMENT = {
 }
 
 logger = logging.getLogger(__name__)
-_reply_decoder: msgspec.msgpack.Decoder[Reply | int] = msgspec.msgpack.Decoder(Reply | int)
+_reply_decoder: msgspec.msgpack.Decoder[list[Reply] | int] = msgspec.msgpack.Decoder(list[Reply] | int)
 
 
-def create_fork_server() -> ForkServer:
-    return ForkServer("polaris_relay.pipeline.fork_server", "the pipeline workers", _WORKER_ENVIRONMENT)
+def create_fork_server(cache_budget_bytes: int) -> ForkServer:
+    """`cache_budget_bytes` limits the references that each worker keeps."""
+    return ForkServer(
+        "polaris_relay.pipeline.fork_server", "the pipeline workers", _WORKER_ENVIRONMENT, cache_budget_bytes
+    )
 
 
 async def _read_frame(reader: asyncio.StreamReader) -> bytes:
@@ -64,6 +77,8 @@ class WorkerProcess:
     def __init__(self, fork_server: ForkServer, index: int) -> None:
         self._fork_server, self._index = fork_server, index
         self._process_id = 0
+        self._job_index, self._job_count = 0, 1
+        self._progress_pipe: io.FileIO | None = None
         self._imported_ids: set[str] = set()
         self._next_prefault_time = 0.0
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
@@ -73,7 +88,14 @@ class WorkerProcess:
         if self._streams is not None and not self._streams[0].at_eof():
             return self._streams
         self.disconnect()
-        connection, self._process_id = await self._fork_server.fork_worker(self._index)
+        try:
+            read_descriptor, write_descriptor = os.pipe()
+        except OSError as error:
+            raise RetryableError(f"cannot create the progress pipe of a worker: {error}") from error
+        os.set_blocking(read_descriptor, False)
+        self._progress_pipe = io.FileIO(read_descriptor)
+        with io.FileIO(write_descriptor, "w"):
+            connection, self._process_id = await self._fork_server.fork_worker(self._index, write_descriptor)
         self._streams = await asyncio.open_unix_connection(sock=connection, limit=_READ_BUFFER_BYTES)
         return self._streams
 
@@ -81,6 +103,9 @@ class WorkerProcess:
         if self._streams is not None:
             self._streams[1].close()
             self._streams = None
+        if self._progress_pipe is not None:
+            self._progress_pipe.close()
+            self._progress_pipe = None
         self._imported_ids.clear()
         self._next_prefault_time = 0.0
 
@@ -93,12 +118,17 @@ class WorkerProcess:
         self._streams[1].write(encode_frame(size_bytes))
         return True
 
+    def remove_reference(self, digest: bytes) -> None:
+        """Have the worker remove a reference from its cache, after its current call."""
+        if self._streams is not None and not self._streams[1].is_closing():
+            self._streams[1].write(encode_frame(digest))
+
     async def import_pipeline(
         self, pipeline_id: str, parameters: dict[str, bool | int | float | str]
     ) -> Reply:
         """No file causes the failure of an import, so even a crash or a timeout is UNAVAILABLE."""
         for _ in range(_MAX_IMPORT_ATTEMPTS):
-            reply = await self._send_request({pipeline_id: parameters}, _IMPORT_TIMEOUT_S, min_cpu_s=0)
+            reply = (await self._send_request({pipeline_id: parameters}, _IMPORT_TIMEOUT_S, min_cpu_s=0))[0]
             if reply.failure is None:
                 self._imported_ids.add(pipeline_id)
             if reply.failure is not FailureKind.CRASH:
@@ -106,25 +136,36 @@ class WorkerProcess:
         reason = f"cannot import pipeline {pipeline_id!r}: {reply.reason}"
         return Reply(failure=FailureKind.UNAVAILABLE, reason=reason)
 
-    async def run_job(self, job: Job, timeout_s: float, min_cpu_s: float) -> Reply:
-        """A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps.
+    async def run_jobs(self, jobs: list[Job], timeout_s: float, min_cpu_s: float) -> dict[int, Reply]:
+        """Run `jobs`, which have one pipeline. Return at least one reply by index, and at most one failure.
 
+        A worker that got less than `min_cpu_s` within `timeout_s` is STARVED, unless it sleeps.
         Both limits start again with each extension of a mosaic, and exclude the import of the pipeline.
         """
+        self._job_index, self._job_count = 0, 1
         await self.connect()
-        if job.runs_pipeline and job.task.pipeline_id not in self._imported_ids:
-            reply = await self.import_pipeline(job.task.pipeline_id, job.parameters)
+        if jobs[0].runs_pipeline and jobs[0].task.pipeline_id not in self._imported_ids:
+            reply = await self.import_pipeline(jobs[0].task.pipeline_id, jobs[0].parameters)
             if reply.failure:
-                return reply
-        return await self._send_request(job, timeout_s, min_cpu_s)
+                return {0: reply}
+        return await self._send_request(jobs, timeout_s, min_cpu_s)
 
-    async def _send_request(self, job: Job | ImportRequest, timeout_s: float, min_cpu_s: float) -> Reply:
+    def read_job_index(self) -> int:
+        """Return the index of the last job that the current call has started."""
+        if self._progress_pipe is not None and self._job_count > 1:
+            self._job_index += len(self._progress_pipe.read(io.DEFAULT_BUFFER_SIZE) or b"")
+        return min(self._job_index, self._job_count - 1)
+
+    async def _send_request(
+        self, request: list[Job] | ImportRequest, timeout_s: float, min_cpu_s: float
+    ) -> dict[int, Reply]:
         reader, writer = await self.connect()
+        self._job_index, self._job_count = 0, len(request)
         start_cpu_s = _read_cpu_s(self._process_id)
         failure, extension_index = FailureKind.CRASH, None
         try:
-            async with asyncio.timeout(timeout_s) as timeout:
-                writer.write(encode_frame(job))
+            async with asyncio.timeout(timeout_s + MAX_CALL_DURATION_S * (len(request) > 1)) as timeout:
+                writer.write(encode_frame(request))
                 while isinstance(message := _reply_decoder.decode(await _read_frame(reader)), int):
                     extension_index = message
                     start_cpu_s = _read_cpu_s(self._process_id)
@@ -138,13 +179,16 @@ class WorkerProcess:
         except msgspec.DecodeError as error:
             reason = f"invalid reply from the worker process: {error}"
         else:
+            self.read_job_index()  # This empties the pipe for the next call.
             # A replacement repeats the pipeline's import, so an exception alone does not cause one.
-            if message.has_leftover_processes:
+            if message[-1].has_leftover_processes:
                 logger.warning("replacing a worker whose job left processes: process_id=%d", self._process_id)
                 await self._replace_process()
-            return msgspec.structs.replace(message, extension_index=extension_index)
+            message[-1] = msgspec.structs.replace(message[-1], extension_index=extension_index)
+            return dict(enumerate(message))
+        job_index = self.read_job_index()
         await self._replace_process()
-        return Reply(failure=failure, reason=reason, extension_index=extension_index)
+        return {job_index: Reply(failure=failure, reason=reason, extension_index=extension_index)}
 
     async def _replace_process(self) -> None:
         """Kill the worker and its descendants. If no new one starts, the next job tries again."""

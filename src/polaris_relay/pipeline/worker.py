@@ -5,10 +5,11 @@ import ctypes
 import functools
 import logging
 import mmap
+import os
 import select
 import socket
+import time
 from collections.abc import Callable
-from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -17,9 +18,11 @@ from polaris_relay.model.errors import ConfigError, InvalidInputError, Retryable
 from polaris_relay.pipeline.comparison import compare_files
 from polaris_relay.pipeline.cutouts import compute_cutouts
 from polaris_relay.pipeline.detection import MAX_REASON_LENGTH, run_pipeline
-from polaris_relay.pipeline.inputs import open_file_pair, read_stated_footprints
+from polaris_relay.pipeline.inputs import open_file_pair, prepare_reference, read_stated_footprints
 from polaris_relay.pipeline.jobs import (
     FRAME_LENGTH,
+    MAX_CALL_DURATION_S,
+    REFERENCE_TTL_S,
     CorruptInputError,
     FailureKind,
     ImportRequest,
@@ -28,14 +31,12 @@ from polaris_relay.pipeline.jobs import (
     encode_frame,
 )
 from polaris_relay.pipeline.private_copies import delete_abandoned_copies
+from polaris_relay.pipeline.reference_cache import ReferenceCache
 from polaris_relay.pipeline.registry import load_pipeline
 from polaris_relay.runtime.fork_server import reap_children
 
-_IDLE_TIMEOUT_S = 120.0
-"""Above the cadence, so that a worker keeps its buffers only while images are arriving."""
-
 logger = logging.getLogger(__name__)
-_request_decoder = msgspec.msgpack.Decoder(Job | int | ImportRequest)
+_request_decoder = msgspec.msgpack.Decoder(list[Job] | int | bytes | ImportRequest)
 _get_pipeline = functools.cache(load_pipeline)
 
 
@@ -43,17 +44,18 @@ def _describe_failure(failure: FailureKind, reason: str) -> Reply:
     return Reply(failure=failure, reason=reason[:MAX_REASON_LENGTH])
 
 
-def run_job(job: Job, report_extension: Callable[[int], None] | None = None) -> Reply:
+@np.errstate(all="ignore")
+def run_job(
+    job: Job, report_extension: Callable[[int], None] | None = None, cache: ReferenceCache | None = None
+) -> Reply:
     try:
-        paths = Path(job.science_path), Path(job.reference_path)
+        inputs = job.task, job.science_path, job.reference_path, job.keywords, job.science_copy_path
         if job.is_footprint_only:
-            with np.errstate(all="ignore"):
-                footprints = read_stated_footprints(job.task, *paths, job.keywords, job.science_copy_path)
-            return Reply(footprints=footprints)
-        with (
-            open_file_pair(job.task, *paths, job.keywords, job.science_copy_path) as files,
-            np.errstate(all="ignore"),
-        ):
+            return Reply(footprints=read_stated_footprints(*inputs))
+        if job.is_preparation and cache:
+            prepare_reference(job.task.reference, job.reference_path, job.keywords, cache)
+            return Reply()
+        with open_file_pair(*inputs, cache if job.runs_pipeline else None, job.keeps_reference) as files:
             if job.is_comparison:
                 return Reply(comparison=compare_files(files))
             if job.cutout_positions is not None:
@@ -90,28 +92,58 @@ def _prefault_heap(size_bytes: int) -> None:
         np.empty(size_bytes, np.uint8)[:: mmap.PAGESIZE] = 0
 
 
-def _release_memory_if_idle(connection: socket.socket) -> None:
-    has_job = select.select([connection], [], [], _IDLE_TIMEOUT_S)[0]
-    if not has_job and hasattr(libc := ctypes.CDLL(None), "malloc_trim"):
-        libc.malloc_trim(0)
+def _release_memory_if_idle(connection: socket.socket, cache: ReferenceCache) -> None:
+    """A worker keeps its buffers and references only while images are arriving."""
+    if not select.select([connection], [], [], REFERENCE_TTL_S)[0]:
+        cache.clear()
+        if hasattr(libc := ctypes.CDLL(None), "malloc_trim"):
+            libc.malloc_trim(0)
 
 
-def serve_jobs(connection: socket.socket) -> None:
-    """Reply to the jobs on `connection` until the relay closes it."""
+def _run_call(
+    jobs: list[Job],
+    connection: socket.socket,
+    progress_descriptor: int,
+    cache: ReferenceCache,
+    import_process_ids: set[int],
+) -> list[Reply]:
+    replies: list[Reply] = []
+    end_time = time.monotonic() + MAX_CALL_DURATION_S
+
+    def report_extension(index: int) -> None:
+        nonlocal end_time
+        end_time = 0.0  # The relay attributes the index to the last job that has started.
+        connection.sendall(encode_frame(index))
+
+    for job in jobs:
+        if replies:
+            os.write(progress_descriptor, b"\0")
+        reply = run_job(job, report_extension, cache)
+        # After an exception, a process that the import has started may still work on the job.
+        if reap_children() - (set() if reply.failure is FailureKind.CRASH else import_process_ids):
+            reply = msgspec.structs.replace(reply, has_leftover_processes=True)
+        replies.append(reply)
+        if reply.failure or reply.has_leftover_processes or time.monotonic() > end_time:
+            break
+    return replies
+
+
+def serve_jobs(cache_budget_bytes: int, connection: socket.socket, progress_descriptor: int) -> None:
+    """Reply to the calls on `connection` until the relay closes it."""
     delete_abandoned_copies()
+    cache = ReferenceCache(cache_budget_bytes)
     import_process_ids: set[int] = set()
     # Reads are unbuffered, because `select` would not see a job that was read along with a prefault request.
     while prefix := connection.recv(FRAME_LENGTH.size, socket.MSG_WAITALL):
         request = _request_decoder.decode(connection.recv(FRAME_LENGTH.unpack(prefix)[0], socket.MSG_WAITALL))
-        if isinstance(request, Job):
-            reply = run_job(request, lambda index: connection.sendall(encode_frame(index)))
-            # After an exception, a process that the import has started may still work on the job.
-            spared_ids = set() if reply.failure is FailureKind.CRASH else import_process_ids
-            reply = msgspec.structs.replace(reply, has_leftover_processes=bool(reap_children() - spared_ids))
-            connection.sendall(encode_frame(reply))
+        if isinstance(request, list):
+            replies = _run_call(request, connection, progress_descriptor, cache, import_process_ids)
+            connection.sendall(encode_frame(replies))
         elif isinstance(request, dict):
-            connection.sendall(encode_frame(_import_pipeline(request)))
+            connection.sendall(encode_frame([_import_pipeline(request)]))
             import_process_ids = reap_children()
+        elif isinstance(request, bytes):
+            cache.remove_entry(request)
         else:
             _prefault_heap(request)
-        _release_memory_if_idle(connection)
+        _release_memory_if_idle(connection, cache)

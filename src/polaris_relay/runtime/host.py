@@ -1,5 +1,6 @@
-"""The processor cores and file descriptors that this process may use."""
+"""The processor cores, memory and file descriptors that this process may use."""
 
+import contextlib
 import functools
 import logging
 import math
@@ -11,6 +12,9 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import NodeRole
 
 OPEN_FILE_LIMIT = 1_048_576
+_CACHE_MEMORY_SHARE = 1 / 8
+_MAX_CACHE_BYTES_PER_WORKER = 1e9
+_CONTAINER_LIMIT_PATH = Path("/sys/fs/cgroup/memory.max")
 
 logger = logging.getLogger(__name__)
 
@@ -31,6 +35,24 @@ def count_pipeline_workers(config: ClusterConfig, relay_name: str) -> int:
     node = config.nodes[relay_name]
     hosts = [config.nodes[name].host for name in config.list_nodes(node.site, NodeRole.RELAY)]
     return node.worker_count or math.ceil(get_core_count() / hosts.count(node.host))
+
+
+def _read_memory_bytes() -> int:
+    memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+    with contextlib.suppress(OSError, ValueError):  # Only a container has the file, which may say "max".
+        return min(memory_bytes, int(_CONTAINER_LIMIT_PATH.read_text()))
+    return memory_bytes
+
+
+def compute_reference_cache_bytes(config: ClusterConfig, relay_name: str) -> int:
+    """By default, the processing relays of a host divide an eighth of its memory, up to 1 GB a worker."""
+    node = config.nodes[relay_name]
+    if node.reference_cache_gb is not None:
+        return int(min(node.reference_cache_gb * 1e9, _read_memory_bytes()))
+    relays = [name for site in config.processing_sites for name in config.list_nodes(site, NodeRole.RELAY)]
+    relay_count = sum(config.nodes[name].host == node.host for name in relays)
+    max_bytes = _MAX_CACHE_BYTES_PER_WORKER * count_pipeline_workers(config, relay_name)
+    return int(min(_CACHE_MEMORY_SHARE * _read_memory_bytes() / relay_count, max_bytes))
 
 
 def raise_open_file_limit() -> None:

@@ -26,7 +26,7 @@ _OTHER_GAIN_UNIT_PATTERN = re.compile(r"\b(adu|dn|count)s?\s*(/|per)\s*e|\b(db|i
 
 
 def _read_detector_gain(header: Header) -> float | None:
-    for group in _KEYWORD_GROUPS:
+    for group in filter(header.has_any_card, _KEYWORD_GROUPS):
         gains = {name: gain for name in group if (gain := header.get_checked_number(name)) is not None}
         if gains:
             lowest, highest = min(gains.values()), max(gains.values())

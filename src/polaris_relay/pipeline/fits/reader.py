@@ -4,10 +4,12 @@ Sizes are checked against the file and the limits before anything is allocated. 
 rows, which cameras and fpack write, go to fits.rice. Every other encoding goes to astropy.
 """
 
+import copy
 import io
 import math
 import mmap
 import os
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 from typing import Any, BinaryIO
@@ -32,6 +34,9 @@ MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
 _SCALING_KEYWORDS = ("BZERO", "BSCALE")
 _COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
+
+Content = tuple[BinaryIO, bytes | mmap.mmap]
+"""A file as a stream, and the same bytes as a buffer."""
 
 
 @dataclass(frozen=True)
@@ -186,12 +191,9 @@ class FitsFile:
         data: bytes | mmap.mmap,
         keywords: KeywordMap = COMMON_KEYWORDS,
     ) -> None:
-        if is_compressed(data[:8]):
-            data = _decompress_file(stream)
-            stream = io.BytesIO(data)
-        self._path, self._stream, self._data = path, stream, data
-        self.keywords = keywords
-        self.hdus = _list_hdus(data)
+        self.path, self.keywords = path, keywords
+        self._open_content: Callable[[], Content] = lambda: (stream, data)
+        self.hdus = _list_hdus(self._content[1])
         self._wcs_by_index: dict[int, CelestialWcs] = {}
         self._summaries: dict[int, PixelSummary] = {}
         self.numbered_hdus = list_numbered_hdus(self.hdus)
@@ -200,11 +202,27 @@ class FitsFile:
         selected, self.skip_reasons = select_science_hdus(self)
         self.science_hdus = sorted(selected, key=lambda hdu: self.numbers[hdu.index])
 
+    def reopen(self, path: os.PathLike[str], open_content: Callable[[], Content]) -> "FitsFile":
+        """Return a file with these headers and WCS, which calls `open_content` only if it needs the bytes."""
+        file = copy.copy(self)
+        file.path, file._open_content = path, open_content
+        for name in ("_content", "astropy_hdus"):
+            vars(file).pop(name, None)
+        return file
+
+    @cached_property
+    def _content(self) -> Content:
+        stream, data = self._open_content()
+        if is_compressed(data[:8]):
+            data = _decompress_file(stream)
+            stream = io.BytesIO(data)
+        return stream, data
+
     @cached_property
     def astropy_hdus(self) -> Any:
         """The HDUList, in which pixels are unscaled and a compressed image is still a table."""
         return fits.open(
-            self._stream,
+            self._content[0],
             memmap=False,
             do_not_scale_image_data=True,
             ignore_missing_simple=True,
@@ -243,7 +261,7 @@ class FitsFile:
         pixels = self._decode_rice(hdu) if _has_integer_rice_rows(hdu) else self._decode_with_astropy(hdu)
         header = self.get_header(hdu)
         saturation, gain = _get_saturation(hdu, header), read_gain(header, self.keywords)
-        return Image(pixels.reshape(height, width), saturation, header, self._path, hdu.index, gain=gain)
+        return Image(pixels.reshape(height, width), saturation, header, self.path, hdu.index, gain=gain)
 
     def read_quantization_errors(self, hdu: Hdu, pixels: Pixels) -> Pixels | None:
         """Return the largest error of lossy compression in each of the `pixels` that `read_image` gave."""
@@ -292,19 +310,19 @@ class FitsFile:
         return pixels
 
     def _decode_rice(self, hdu: Hdu) -> Pixels:
-        header = hdu.header
+        header, data = hdu.header, self._content[1]
         width, height = hdu.axes[:2]
         tile_rows, tile_count = min(header.get_count("ZTILE2", 1), height), header.get_count("NAXIS2")
         if tile_rows == 0 or tile_count != -(-height // tile_rows) or hdu.data_bytes < 8 * tile_count:
             raise InvalidInputError(
                 f"cannot decode HDU {hdu.index}: {tile_count} tiles of {tile_rows} rows for {height} rows"
             )
-        table = np.frombuffer(self._data, ">u4", 2 * tile_count, hdu.data_offset)
+        table = np.frombuffer(data, ">u4", 2 * tile_count, hdu.data_offset)
         descriptors = table.astype(np.int64).reshape(tile_count, 2)
         heap_bytes = hdu.data_bytes - table.nbytes
         if descriptors.sum(axis=1).max() > heap_bytes:
             raise InvalidInputError(f"cannot decode HDU {hdu.index}: a tile ends past PCOUNT={heap_bytes}")
-        heap = np.frombuffer(self._data, np.uint8)[hdu.data_offset + table.nbytes :]
+        heap = np.frombuffer(data, np.uint8)[hdu.data_offset + table.nbytes :]
         if heap.size < heap_bytes + rice.PADDING_BYTES:
             heap = np.frombuffer(heap.tobytes() + bytes(rice.PADDING_BYTES), np.uint8)
         pixels = np.empty(width * height, np.float32)

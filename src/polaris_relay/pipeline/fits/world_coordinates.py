@@ -8,7 +8,7 @@ needs a default for its reference point or scale is refused.
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 from typing import Any
 
 import numpy as np
@@ -113,20 +113,27 @@ def _read_axis_types(header: Header) -> tuple[list[str], int, str]:
     raise CardError(f"{cards} do not name a celestial projection")
 
 
+@lru_cache(maxsize=4096)
+def _classify_keyword(keyword: str) -> tuple[str, str | None]:
+    """Return `keyword` without leading zeros in its indexes, and its group of _KEYWORD_PATTERN, if any."""
+    padded = _PADDED_KEYWORD_PATTERN.fullmatch(keyword)
+    standard_keyword = padded.expand(r"\1\2_\3") if padded else keyword
+    match = _KEYWORD_PATTERN.fullmatch(standard_keyword)
+    return standard_keyword, match.lastgroup if match else None
+
+
 def _read_cards(header: Header, has_sip: bool) -> tuple[dict[str, CardValue], list[str], bool]:
     """Return the numeric WCS cards, the distortion cards that hold text, and whether all are linear."""
     numbers: dict[str, CardValue] = {}
     verbatim_cards: list[str] = []
     is_linear = True
     for keyword in {**header.parent.cards, **header.cards} if header.parent else header.cards:
-        padded = _PADDED_KEYWORD_PATTERN.fullmatch(keyword)
-        standard_keyword = padded.expand(r"\1\2_\3") if padded else keyword
-        match = _KEYWORD_PATTERN.fullmatch(standard_keyword)
+        standard_keyword, group = _classify_keyword(keyword)
         # CTYPE decides whether SIP applies: a resampled image often keeps the coefficients of its source.
-        if match is None or (match.lastgroup == "sip" and not has_sip):
+        if group is None or (group == "sip" and not has_sip):
             continue
-        is_linear &= match.lastgroup == "linear"
-        if match.lastgroup == "verbatim":
+        is_linear &= group == "linear"
+        if group == "verbatim":
             verbatim_cards += header.list_cards(keyword)
         elif (number := header.get_checked_number(keyword)) is None:
             raise CardError(f"{keyword} has no value")

@@ -23,6 +23,7 @@ _UNDEFINED_KEYWORDS = ("ZEROPT", "ZEROPNT", "ZP", "ZPT", "ZPMAG", "MAG_ZP", "ZP_
 _FLUX_KEYWORDS = ("BUNIT", "FLUXMAG0", "PHOTFLAM")
 _NOMINAL_KEYWORD = "MAGZPT"
 """Like _UNDEFINED_KEYWORDS, and often for an airmass of 1, so it is read only without another card."""
+_ALL_KEYWORDS = (*_PIXEL_KEYWORDS, *_UNDEFINED_KEYWORDS, *_FLUX_KEYWORDS, _NOMINAL_KEYWORD)
 _MAX_ZERO_POINT = 50
 _MAX_DISAGREEMENT = 0.05
 _AB_MAGNITUDE_OF_JANSKY = 8.9
@@ -117,6 +118,8 @@ def _read_card(header: Header, keyword: str, keywords: KeywordMap) -> list[float
 def read_zero_point(header: Header, keywords: KeywordMap) -> float | None:
     """Return the zero point, or None without one. Raises CardError for an invalid or ambiguous one."""
     mapped = list_keywords(keywords.zero_point)
+    if not (mapped or header.has_any_card(_ALL_KEYWORDS)):
+        return None
     candidates = {
         keyword: values
         for keyword in mapped or (*_PIXEL_KEYWORDS, *_UNDEFINED_KEYWORDS, *_FLUX_KEYWORDS)
