@@ -34,8 +34,9 @@ _WORKER_ENVIRONMENT = {
     "MKL_NUM_THREADS": "1",
     # glibc would return each freed array to the kernel and fault its pages in again for the next file.
     "MALLOC_MMAP_MAX_": "0",
-    "MALLOC_TRIM_THRESHOLD_": str(512 * 1024**2),
 }
+_MAX_FREE_BYTES = 512 * 1024**2
+"""glibc keeps this much freed memory, and that of the consumed references."""
 
 logger = logging.getLogger(__name__)
 _reply_decoder: msgspec.msgpack.Decoder[list[Reply] | int] = msgspec.msgpack.Decoder(list[Reply] | int)
@@ -43,8 +44,9 @@ _reply_decoder: msgspec.msgpack.Decoder[list[Reply] | int] = msgspec.msgpack.Dec
 
 def create_fork_server(cache_budget_bytes: int) -> ForkServer:
     """`cache_budget_bytes` limits the references that each worker keeps."""
+    environment = _WORKER_ENVIRONMENT | {"MALLOC_TRIM_THRESHOLD_": str(_MAX_FREE_BYTES + cache_budget_bytes)}
     return ForkServer(
-        "polaris_relay.pipeline.fork_server", "the pipeline workers", _WORKER_ENVIRONMENT, cache_budget_bytes
+        "polaris_relay.pipeline.fork_server", "the pipeline workers", environment, cache_budget_bytes
     )
 
 
