@@ -2,6 +2,7 @@
 
     catalog    idle CPU, link traffic, alert latency, status and restart times; the primary link is down
     catch-up   drain rate at main and archive after an outage, while observing continues
+    small      with a backlog of small images: alert latency while the ocean is cut, restarts, catch-up rate
     files      ingest and replication time of one image, through Python and the command line
 
 Every mode reports peak memory, and checks the alerts or the stored bytes. Linux only. Examples:
@@ -9,6 +10,7 @@ Every mode reports peak memory, and checks the alerts or the stored bytes. Linux
     python benchmarks/scale.py catalog --history 3650000 --backlog 4000 --directory /dev/shm
     python benchmarks/scale.py catalog --backlog 200 --subscribers 5000 --workers 6 --directory /dev/shm
     python benchmarks/scale.py catch-up --backlog 200 --directory /dev/shm
+    python benchmarks/scale.py small --backlog 3200000 --directory /dev/shm
     python benchmarks/scale.py files --file-count 20000 --file-kb 1
 """
 
@@ -16,6 +18,7 @@ import argparse
 import asyncio
 import contextlib
 import filecmp
+import itertools
 import math
 import os
 import sys
@@ -25,7 +28,7 @@ from collections.abc import Callable, Collection
 from pathlib import Path
 
 from scale_camera import TIMEOUT_S, Camera
-from scale_stores import Dataset, create_sequences, write_stores
+from scale_stores import COMPLETE_BACKLOG_COUNT, Dataset, create_sequences, write_stores
 from scale_usage import report_usage
 
 from polaris_relay.client.ingest import AsyncIngestClient
@@ -37,6 +40,7 @@ from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.network.conditions import LinkChange
 
 PRIMARY_LINK = "base-main-primary"
+OCEAN_LINKS = (PRIMARY_LINK, "base-main-backup", "base-archive")
 RESTARTED_NODES = (
     "summit-ledger",
     "base-ledger",
@@ -99,8 +103,8 @@ def create_cluster(
         history=create_sequences(arguments.history, range(arguments.epochs)),
         backlog=create_sequences(arguments.backlog, range(arguments.epochs, arguments.epochs + 1)),
         history_paths=history_paths,
-        backlog_paths=camera.exposures[0].paths,
-        is_backlog_announced=arguments.mode == "catalog",
+        backlog_paths=history_paths if arguments.mode == "small" else camera.exposures[0].paths,
+        is_backlog_announced=arguments.mode != "catch-up",
     )
     options = ClusterOptions(worker_count=arguments.workers)
     if dataset.history or dataset.backlog:
@@ -162,6 +166,35 @@ async def measure_catch_up(directory: Path, arguments: argparse.Namespace) -> No
         check_copies(cluster, site, set(map(str, dataset.backlog)), dataset.backlog_paths)
 
 
+async def measure_small_backlog(directory: Path, arguments: argparse.Namespace) -> None:
+    camera = Camera(directory, exposure_count=2)
+    cluster, dataset = create_cluster(directory, camera, arguments)
+
+    async def count_held_images() -> int:
+        return (await wait_for_status(cluster, "archive", lambda status: True)).held_count
+
+    async with cluster:
+        async with report_usage(cluster, "catch-up"):
+            start_time, start_count = time.monotonic(), await count_held_images()
+            image_count = min(arguments.backlog, COMPLETE_BACKLOG_COUNT // 4)
+            await wait_for_images(cluster, "archive", len(dataset.history) + image_count)
+            rate = (await count_held_images() - start_count) / (time.monotonic() - start_time)
+            print(f"catch_up_images_per_s={rate:.0f}")
+        for link in OCEAN_LINKS:
+            await cluster.change_link(link, LinkChange(state="down"))
+        await camera.add_reference(cluster)
+        await camera.report_latency(cluster, "ocean-cut", arguments)
+        status = await wait_for_status(cluster, "main", lambda status: True)
+        print(f"main: image_count={status.image_count} backlog_count={status.backlog_count}")
+        for link in OCEAN_LINKS:
+            await cluster.change_link(link, LinkChange(state="up"))
+        print("status_command_s:", *[f"{await time_command(cluster, 'status'):.2f}" for _ in range(3)])
+        print("restart_s:", *[f"{name}={await time_restart(cluster, name):.1f}" for name in RESTARTED_NODES])
+    oldest_ids = set(map(str, itertools.islice(dataset.backlog, image_count // 2)))
+    for site in ("main", "archive"):
+        check_copies(cluster, site, oldest_ids, dataset.backlog_paths)
+
+
 def write_random_files(directory: Path, file_count: int, file_kb: int) -> list[Path]:
     directory.mkdir()
     paths = [directory / f"D{index:05}.fits" for index in range(file_count)]
@@ -200,12 +233,19 @@ async def measure_files(directory: Path, arguments: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    modes = {"catalog": measure_catalog, "catch-up": measure_catch_up, "files": measure_files}
+    modes = {
+        "catalog": measure_catalog,
+        "catch-up": measure_catch_up,
+        "small": measure_small_backlog,
+        "files": measure_files,
+    }
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("mode", choices=modes)
     parser.add_argument("--history", type=int, default=0, help="images that every site holds")
     parser.add_argument("--epochs", type=int, default=1000, help="summit restarts during the history")
-    parser.add_argument("--backlog", type=int, default=0, help="60 MB images that main and archive lack")
+    parser.add_argument(
+        "--backlog", type=int, default=0, help="images (60 MB unless small) that main and archive lack"
+    )
     parser.add_argument("--images", type=int, default=8, help="new images of each latency measurement")
     parser.add_argument("--healthy", action="store_true", help="also time alerts before the primary is cut")
     parser.add_argument("--subscribers", type=int, default=1, help="the first is at base, the second at main")

@@ -4,7 +4,8 @@ History: every store has one row for each image. The oldest and newest images ha
 manifest and a batch, because the scrubber, the start-up audit and status requests read those. The rows
 between them have their own keys and a copy of another row's record, and a short run never reads them.
 
-Backlog: complete images at summit and base, whose files are hard links to one frame.
+Backlog: images at summit and base, whose files are hard links to one frame. Of a backlog of more than
+COMPLETE_BACKLOG_COUNT, only the oldest, which are fetched first, and the newest are complete.
 """
 
 import contextlib
@@ -18,6 +19,8 @@ from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.placement import Placement
 from polaris_relay.ledger.durable_sets import DurableSets
@@ -26,10 +29,13 @@ from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey, Object
 from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.records import encode_record
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet, create_epoch
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet, create_epoch
 from polaris_relay.model.shares import ShareClaims
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.runtime.local_files import compute_file_key
+from polaris_relay.search.index import DIRECTORY_NAME
+from polaris_relay.search.index_files import write_index_file
+from polaris_relay.search.tables import create_table
 from polaris_relay.storage.batch_files import get_batch_path
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
@@ -37,9 +43,10 @@ from polaris_relay.storage.files.file_index import FileIndex, IndexEntry, Object
 from polaris_relay.storage.files.layout import StoreLayout
 
 BACKLOG_SITES = ("summit", "base")
-OLDEST_COMPLETE_COUNT = 4000
-"""The scrubber reads at most 10 objects a second, so this covers a run of 400 s."""
+OLDEST_COMPLETE_COUNT = 10_000
+"""The scrubber reads at most 25 objects a second, so this covers a run of 400 s."""
 NEWEST_COMPLETE_COUNT = 200
+COMPLETE_BACKLOG_COUNT = 12_000
 HISTORY_START_TIME = 1_700_000_000
 EPOCH_INTERVAL_S = 40_000
 PROCESS_COUNT = 6
@@ -64,9 +71,14 @@ class Dataset:
         return self.history | self.backlog if self.is_backlog_announced else self.get_held(site)
 
     def get_filler(self) -> SequenceSet:
-        oldest = islice(self.history, OLDEST_COMPLETE_COUNT)
-        newest = islice(reversed(self.history), NEWEST_COMPLETE_COUNT)
-        return self.history - SequenceSet.from_numbers([*oldest, *newest])
+        filler = self.history | self.backlog
+        for sequences, count in (
+            (self.history, OLDEST_COMPLETE_COUNT),
+            (self.backlog, COMPLETE_BACKLOG_COUNT),
+        ):
+            newest = islice(reversed(sequences), NEWEST_COMPLETE_COUNT)
+            filler -= SequenceSet.from_numbers([*islice(sequences, count), *newest])
+        return filler
 
     def get_paths(self, sequence: SequenceNumber) -> list[Path]:
         return self.backlog_paths if sequence in self.backlog else self.history_paths
@@ -97,7 +109,7 @@ def write_stores(config: ClusterConfig, directory: Path, dataset: Dataset) -> No
     writers = {
         NodeRole.LEDGER: (_write_catalog, _write_batches),
         NodeRole.RELAY: (_write_files,),
-        NodeRole.GATEWAY: (_write_batches,),
+        NodeRole.GATEWAY: (_write_batches, _write_search_index),
     }
     with ProcessPoolExecutor(PROCESS_COUNT) as executor:
         futures = []
@@ -118,9 +130,10 @@ def _write_record(path: Path, value: object) -> None:
     path.write_bytes(encode_record(value))
 
 
-def _insert_filler(database: sqlite3.Connection, statement: str, dataset: Dataset, value: object) -> None:
+def _insert_filler(database: sqlite3.Connection, statement: str, filler: SequenceSet, value: object) -> None:
     record = encode_record(value)
-    for epoch, counters in dataset.get_filler().epochs.items():
+    database.executescript("PRAGMA journal_mode=OFF; PRAGMA cache_size=-200000")
+    for epoch, counters in filler.epochs.items():
         for start, stop in counters.ranges:
             parameters = {"epoch": epoch, "start": start, "stop": stop, "time": _get_epoch_time(epoch)}
             database.execute(_COUNTERS + statement, parameters | {"record": record})
@@ -141,12 +154,14 @@ def _write_catalog(config: ClusterConfig, name: str, directory: Path, dataset: D
         for manifest in dataset.create_manifests(dataset.get_known(site)):
             catalog.put_manifest(manifest)
         sets = DurableSets(catalog)
-        sets.manifests = sets.images = dataset.get_known(site)
+        sets.manifests = sets.images = sets.examined = dataset.get_known(site)
+        sets.examined_for_owed_alerts = sets.second_copy_admitted = sets.manifests
         sets.write_changes()
         catalog.commit()
     with contextlib.closing(sqlite3.connect(directory / "catalog.sqlite")) as database, database:
         columns = f":epoch, n, 'image', {_IMAGE_ID}, {_TIME}, NULL, NULL, 1, {first.total_bytes}, 0, :record"
-        _insert_filler(database, f"INSERT INTO manifests SELECT {columns} FROM c", dataset, first)
+        statement = f"INSERT INTO manifests SELECT {columns}, NULL, NULL, 0, 0 FROM c"
+        _insert_filler(database, statement, dataset.get_filler() & dataset.get_known(site), first)
 
 
 def _write_batches(config: ClusterConfig, name: str, directory: Path, dataset: Dataset) -> None:
@@ -155,7 +170,7 @@ def _write_batches(config: ClusterConfig, name: str, directory: Path, dataset: D
     with contextlib.closing(sqlite3.connect(directory / "batches.sqlite")) as database, database:
         statement = f"INSERT INTO batches SELECT :epoch, n, {_IMAGE_ID}, {_TIME}, :record FROM c"
         header = BatchHeader.from_batch(_create_batch(_create_first_manifest(dataset)))
-        _insert_filler(database, statement, dataset, header)
+        _insert_filler(database, statement, dataset.get_filler() & known, header)
         for batch in map(_create_batch, dataset.create_manifests(known)):
             header, sequence = BatchHeader.from_batch(batch), batch.manifest.sequence
             _write_record(get_batch_path(directory, sequence), batch)
@@ -170,23 +185,42 @@ def _write_batches(config: ClusterConfig, name: str, directory: Path, dataset: D
         database.execute("REPLACE INTO sequence_sets VALUES (0, ?)", (encode_record((known, known)),))
 
 
+def _write_search_index(config: ClusterConfig, name: str, directory: Path, dataset: Dataset) -> None:
+    """The batches have no alerts. Without this file, a gateway would read each one."""
+    (directory / DIRECTORY_NAME).mkdir()
+    schema = create_table(_create_batch(_create_first_manifest(dataset))).schema
+    known = dataset.get_known(config.nodes[name].site)
+    write_index_file(directory / DIRECTORY_NAME, schema, known, [])
+
+
 def _write_files(config: ClusterConfig, name: str, directory: Path, dataset: Dataset) -> None:
     site, layout, placement = config.nodes[name].site, StoreLayout(directory), Placement(config)
     mtimes = {path.name: path.stat().st_mtime_ns for path in dataset.history_paths + dataset.backlog_paths}
 
     def create_row(manifest: ImageManifest) -> ObjectRow:
-        files = [entry.file for entry in manifest.entries if name in placement.list_owners(site, entry)]
+        _, shares = placement.assign_shares(site, manifest, relays, (), manifest.sequence in duplicated)
+        files = [manifest.entries[index].file for index in shares.get(name, ())]
         entries = {f.name: IndexEntry(f.name, f.size, f.digest, False, mtimes[f.name]) for f in files}
         return ObjectRow(manifest.object_key, entries, SequenceSet.from_numbers([manifest.sequence]))
 
     FileIndex(layout).close()
     held, used_bytes = dataset.get_held(site), 0
     relays = tuple(placement.list_relays(site))
-    rule, shares = placement.assign_shares(site, _create_first_manifest(dataset), relays, ())
-    claims = ShareClaims(by_rule={rule: held}) if name in shares else ShareClaims(empty=held)
+    duplicated = {"archive": dataset.history, "summit": dataset.backlog}.get(site, EMPTY_SEQUENCES)
+    claims = ShareClaims()
+    for sequences, has_second_copy in ((held - duplicated, False), (duplicated, True)):
+        rule, shares = placement.assign_shares(
+            site, _create_first_manifest(dataset), relays, (), has_second_copy
+        )
+        if name not in shares:
+            claims = replace(claims, empty=claims.empty | sequences)
+        elif sequences:
+            claims = replace(claims, by_rule=claims.by_rule | {rule: sequences})
     with contextlib.closing(sqlite3.connect(layout.catalog_path)) as database, database:
         statement = f"INSERT INTO objects SELECT 'image/' || {_IMAGE_ID}, :record FROM c"
-        _insert_filler(database, statement, dataset, create_row(_create_first_manifest(dataset)))
+        _insert_filler(
+            database, statement, dataset.get_filler() & held, create_row(_create_first_manifest(dataset))
+        )
         for manifest in dataset.create_manifests(held):
             row, object_directory = create_row(manifest), layout.get_object_directory(manifest.object_key)
             object_directory.mkdir(parents=True)

@@ -234,6 +234,8 @@ class LedgerCore:
         self._reconciled_inputs: object = None
         self._news_inputs: object = None
         self._topology: object = None
+        self._unsaved, self._merge_time = EMPTY_SEQUENCES, now
+        """Saved manifests whose object is not, and when they are checked again."""
         self.commit_latencies: list[tuple[float, float]] = []
         """Seconds from readout to commit, and the deadline. The driver drains this list into its metrics."""
 
@@ -413,7 +415,8 @@ class LedgerCore:
             if event.stage == "committed":
                 self.images.record_batch(key)
                 self._record_committed_manifest(key)
-                self.contents.examine_object(key)
+                if not self._has_only_committed_manifest(key):
+                    self.contents.examine_object(key)
                 if self.ingest is not None:
                     self.ingest.waits.handle_change(key)
                 self._announce_batch(key)
@@ -450,7 +453,14 @@ class LedgerCore:
             self._resolve_image(image, now)
         if saved := inventories.find_saved(timeline.pending["saved"]) - self.contents.incomplete:
             merged = saved - self.contents.single_manifests
-            saved -= SequenceSet.from_numbers(itertools.filterfalse(self._is_object_saved, merged))
+            if now >= self._merge_time:
+                self._merge_time, self._unsaved = (
+                    get_next_period_time(now, self.context.period_s),
+                    EMPTY_SEQUENCES,
+                )
+            unsaved = itertools.filterfalse(self._is_object_saved, merged - self._unsaved)
+            self._unsaved |= SequenceSet.from_numbers(unsaved)
+            saved -= self._unsaved
             timeline.record_pending_stage("saved", saved, now)
 
     def _is_object_saved(self, sequence: SequenceNumber) -> bool:
@@ -461,6 +471,11 @@ class LedgerCore:
 
     def _find_extended_manifests(self) -> SequenceSet:
         return self.ingest.find_extended_manifests() if self.ingest else EMPTY_SEQUENCES
+
+    def _has_only_committed_manifest(self, key: ObjectKey) -> bool:
+        sequence = self.batches.find_sequence(key.object_id)
+        is_single = sequence is not None and self.contents.has_single_complete_manifest(sequence)
+        return is_single and self.manifests.list_sequences(key) == [sequence]
 
     def _record_committed_manifest(self, key: ObjectKey) -> None:
         sequence = self.batches.find_sequence(key.object_id)

@@ -19,6 +19,7 @@ after a pause deletes nothing on old evidence.
 import itertools
 import logging
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
@@ -138,7 +139,7 @@ class Evictor:
     def has_pending_work(self) -> bool:
         return bool(self._pending_releases or self._unqueried)
 
-    def handle_tick(self, now: float, *, has_second_copies: bool) -> None:
+    def handle_tick(self, now: float, *, has_second_copies: Callable[[], bool]) -> None:
         """No round starts while the site `has_second_copies` that it can release instead."""
         if now >= self._next_record_time:
             self._record_absent_images(now)
@@ -149,7 +150,9 @@ class Evictor:
                 break
             release = self._pending_releases.popleft()
             self._share_queries.start_query(release.manifest, partial(self._release_image, release))
-        if has_second_copies and not self._round:
+        is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
+        is_short = is_evicting and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE) > 0
+        if is_short and not self._round and has_second_copies():
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
             self._finish_round(self._round, now)
@@ -159,12 +162,7 @@ class Evictor:
             return
         if self._round:
             self._finish_round(self._round, now)
-        is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
-        if (
-            is_evicting
-            and not self._withdrawn
-            and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE)
-        ):
+        if is_short and not self._withdrawn:
             self._start_round(now)
 
     def handle_reply(self, site: str, reply: VerificationReply, now: float) -> None:

@@ -32,6 +32,7 @@ from polaris_relay.storage.batch_store import BatchStore
 
 CREDIT_TIMEOUT_S = 60.0
 """An open image returns its credit this long after it, or the last image that was opened before it, moved."""
+_MAX_OPEN_SAMPLE_S = 10.0
 _DRAIN_WINDOW_S = 30.0
 _MIN_DRAIN_S = 5.0
 _MAX_START_DEADLINE_SHARE = 2 / 3
@@ -68,6 +69,7 @@ class ImageTracker:
         self._input_counts: Counter[SequenceNumber] = Counter()
         self._required: SequenceSet | None = EMPTY_SEQUENCES
         self._opened = EMPTY_SEQUENCES
+        self._absent_sites: list[str] = []
         self._queue: FairQueue[SequenceNumber] = FairQueue(context.config)
         self._queue_entries: dict[SequenceNumber, _QueueEntry] = {}
         self._queue_deadlines: list[tuple[float, SequenceNumber]] = []
@@ -80,6 +82,8 @@ class ImageTracker:
         """The images without a batch that are within their deadline, whether they are FRESH or QUEUED."""
         self.fresh_manifests: dict[SequenceNumber, BatchManifest] = {}
         """Those of the FRESH images."""
+        self.mean_open_s = 0.0
+        """The time from credit to batch of the recent images."""
         self.batch_time = -math.inf
         """When an image last got its batch."""
         self.open_images: dict[SequenceNumber, OpenImage] = {}
@@ -268,6 +272,8 @@ class ImageTracker:
 
     def _expire_open_images(self, now: float) -> None:
         finished_order, self._finished_order = self._finished_order, math.inf
+        replicas, sites = self._context.replicas, self._context.config.processing_sites
+        self._absent_sites = [site for site in sites if not replicas.has_majority(site)]
         for sequence, image in list(self.open_images.items()):
             if (credit := self._credits.get(sequence)) and credit.order > finished_order:
                 credit.progress_time = now
@@ -282,9 +288,8 @@ class ImageTracker:
 
     def _awaits_absent_site(self, manifest: BatchManifest) -> bool:
         """An image from before a summit restart may wait without limit, and must not delay new ones."""
-        replicas, sites = self._context.replicas, self._context.config.processing_sites
-        absent_sites = (site for site in sites if not replicas.has_majority(site))
-        return any(replicas.is_summit_awaiting(site, manifest.incarnations or ()) for site in absent_sites)
+        is_awaiting = self._context.replicas.is_summit_awaiting
+        return any(is_awaiting(site, manifest.incarnations or ()) for site in self._absent_sites)
 
     def _open_image(self, manifest: BatchManifest, state: ImageState, now: float) -> OpenImage:
         sequence, window = (
@@ -303,6 +308,7 @@ class ImageTracker:
         if credit := self._credits.get(sequence):
             self._finished_order = min(self._finished_order, credit.order)
             image = self.open_images[sequence]
+            self.mean_open_s += (min(now - image.open_time, _MAX_OPEN_SAMPLE_S) - self.mean_open_s) / 16
             deadline_s = self._context.config.get_deadline_s(image.manifest.exposure.instrument)
             for window in (self._fresh_window, self._late_window):
                 window.record_batch(sequence, (now - image.open_time) / deadline_s)

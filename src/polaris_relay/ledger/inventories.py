@@ -234,9 +234,10 @@ class InventoryExchange:
 
     def publish_inventory(self, inventory: Inventory, recipients: list[str], now: float) -> None:
         """Send `inventory` to `recipients` if it has changed, else a heartbeat when one is due."""
+        if is_due := now >= self._heartbeat_time:
+            self.expiry_time = -math.inf  # Otherwise an outdated one would wake the ledger.
         self.update_reachability(now)
         self._recipients, self._inventory = recipients, inventory
-        is_due = now >= self._heartbeat_time
         self._heartbeat_time = get_next_period_time(now, HEARTBEAT_INTERVAL_S)
         has_changed = inventory != self._sent_inventory and (is_due or now >= self._next_update_time)
         if has_changed:

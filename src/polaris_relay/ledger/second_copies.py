@@ -28,10 +28,10 @@ from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Urgency
-from polaris_relay.protocol.flow_control import estimate_load
+from polaris_relay.protocol.flow_control import MIN_LOAD, estimate_load
 from polaris_relay.protocol.timers import get_next_period_time
 
-PLAN_INTERVAL_S = 0.5
+PLAN_INTERVAL_S, _PASSIVE_PLAN_INTERVAL_S = 0.5, 2.0
 PLAN_DELAY_S = 5.0
 """A site lists a copy as planned for this long before it starts, so that a preceding site can take it."""
 COPY_TIMEOUT_S = 40.0
@@ -143,7 +143,10 @@ class SecondCopyPlanner:
         """`stalled` are objects whose files cannot be copied or released at present."""
         if now < self._next_plan_time:
             return
-        self._next_plan_time, self._stalled = get_next_period_time(now, PLAN_INTERVAL_S), stalled
+        # Only the plan of the active replica is carried out.
+        is_deferred = bool(self._images.fresh) and not self._context.replicas.is_active
+        interval_s = _PASSIVE_PLAN_INTERVAL_S if is_deferred else PLAN_INTERVAL_S
+        self._next_plan_time, self._stalled = get_next_period_time(now, interval_s), stalled
         self._sets.second_copy_admitted = self._manifests.sequences - self._before_upgrade
         self._update_candidates(now)
         if is_gap := self._detect_gap(now):
@@ -219,14 +222,17 @@ class SecondCopyPlanner:
             (old - self._before_upgrade, COPY_LIMIT, Urgency.REFILL, OLD_WINDOW_OBJECTS),
             (old & self._before_upgrade, UPGRADE_LIMIT, Urgency.REFILL, OLD_WINDOW_OBJECTS),
         ):
-            candidates -= self._stalled
+            if not (candidates := candidates - self._stalled):
+                continue
             # A copy that has started is finished, although its own files have reduced the free space.
             started = SequenceSet.from_numbers(sequence for sequence in previous if sequence in candidates)
-            due = inventories.group_by_copy_count(candidates - started - delayed)
+            ready = candidates - started - delayed
+            due = inventories.group_by_copy_count(ready) if ready else []
             ordered = itertools.chain(started, *map(reversed, due), candidates & (delayed - started))
             spare_bytes, fitting = self._compute_spare_bytes(limit), EMPTY_SEQUENCES
             free_share = float(window_size)
-            for manifest in filter(None, map(self._manifests.get_manifest, ordered)):
+            window = itertools.islice(ordered, round(window_size / MIN_LOAD))
+            for manifest in filter(None, map(self._manifests.get_manifest, window)):
                 sequence = manifest.sequence
                 if sequence not in started and added_bytes + manifest.total_bytes > spare_bytes:
                     break

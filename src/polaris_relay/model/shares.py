@@ -86,6 +86,16 @@ class ShareClaims(msgspec.Struct, frozen=True, omit_defaults=True):
     def confirmed(self) -> SequenceSet:
         return join_sequences([*self.by_rule.values(), self.empty, SequenceSet.from_numbers(self.itemized)])
 
+    def includes(self, other: "ShareClaims") -> bool:
+        """Whether these claims withdraw nothing that `other` claims, and have the same evictions."""
+        return (
+            self.evicted == other.evicted
+            and other.itemized.items() <= self.itemized.items()
+            and not any(
+                held - self.by_rule.get(rule, EMPTY_SEQUENCES) for rule, held in other.by_rule.items()
+            )
+        )
+
     def has_share(self, sequence: SequenceNumber) -> bool:
         return sequence in self.itemized or sequence in self.empty or bool(self.list_rules(sequence))
 

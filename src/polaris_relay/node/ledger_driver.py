@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import queue
 import random
 import threading
@@ -12,7 +13,7 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.step import commit_step
 from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
@@ -30,14 +31,14 @@ from polaris_relay.storage.reserve import SpaceReserve
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.05
-MAX_EVENTS_PER_STEP = 512
-_BACKLOG_INTERVALS_S = (0.025, 0.1)
-_QUEUE_INTERVALS_S = (0.08, 0.2)
-"""The least time between steps, and between ticks. With a backlog, events accumulate to share their cost.
+MAX_EVENTS_PER_STEP = 2048
+_MIN_STEP_INTERVAL_S, _MAX_STEP_INTERVAL_S = 0.02, 0.15
+_STEP_INTERVAL_SHARE = 1 / 30
+"""With a backlog, events accumulate for this share of the time that an image is open, to share a step.
 
-Once images wait for credits, their latency depends on the throughput alone. Cameras wait for the summit's
-steps, so it never uses the longer times.
+About ten steps lie on an image's path, so that adds a sixth to its latency, whatever the load.
 """
+_MIN_TICK_INTERVAL_S, _MAX_TICK_INTERVAL_S = 0.1, 0.25
 _CONDITION_TIME_SHARE = 0.05
 """The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
 _MAX_UNLIMITED_CONDITIONS = 8
@@ -182,8 +183,19 @@ class LedgerDriver:
     def _choose_intervals(self) -> tuple[float, float]:
         if not self._core.is_draining_backlog:
             return 0.0, TICK_INTERVAL_S
-        has_queue = self._core.ingest is None and self._core.images.window_load >= 1
-        return _QUEUE_INTERVALS_S if has_queue else _BACKLOG_INTERVALS_S
+        context = self._core.context
+        # No batch waits for an archive, and only a failover waits for the other replicas of the primary site.
+        is_passive = context.role is SiteRole.ARCHIVE or (
+            context.role is SiteRole.PRIMARY
+            and not context.replicas.is_active
+            and context.replicas.has_majority(context.config.get_site(SiteRole.STANDBY))
+        )
+        interval_s = math.inf if is_passive else _STEP_INTERVAL_SHARE * self._core.images.mean_open_s
+        step_interval_s = min(max(interval_s, _MIN_STEP_INTERVAL_S), _MAX_STEP_INTERVAL_S)
+        return (
+            step_interval_s,
+            _MAX_TICK_INTERVAL_S if step_interval_s > _MIN_TICK_INTERVAL_S / 2 else _MIN_TICK_INTERVAL_S,
+        )
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         events: list[Event] = []

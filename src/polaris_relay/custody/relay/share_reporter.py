@@ -40,6 +40,8 @@ from polaris_relay.protocol.network import Outbox
 from polaris_relay.protocol.timers import get_next_period_time
 
 REPORT_INTERVAL_S = 0.5
+_CHANGE_INTERVAL_S = 2.0
+"""Further new claims wait for the periodic report, because the ledger that asked has them already."""
 CONFIRMATION_TIMEOUT_S = 20.0
 """A repeated query is ignored for this long while its first confirmation runs."""
 RELEASE_TIMEOUT_S = 120.0
@@ -104,7 +106,7 @@ class ShareReporter:
         self._broadcast_claims = NO_CLAIMS
         self._claiming_ledgers: dict[str, None] = {}
         self._is_source = config.sites[self._site].role is SiteRole.SOURCE
-        self._next_report_time = 0.0
+        self._next_report_time = self._next_change_time = 0.0
         self._retry_times: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
         """By query ID, the time from which a repeated query starts another confirmation."""
         self._latest_queries: FIFOCache[ObjectKey, _Query] = FIFOCache(MAX_TRACKED_QUERIES)
@@ -117,7 +119,11 @@ class ShareReporter:
         self._broadcast_report(now)
 
     def handle_tick(self, now: float) -> None:
-        if now >= self._next_report_time or self._store.claims != self._broadcast_claims:
+        claims, previous = self._store.claims, self._broadcast_claims
+        if now >= self._next_report_time:
+            self._broadcast_report(now)
+        elif claims != previous and (now >= self._next_change_time or not claims.includes(previous)):
+            self._next_change_time = now + (0.0 if self._is_source else _CHANGE_INTERVAL_S)
             self._broadcast_report(now)
 
     def handle_report_request(self, ledger: str, request: ReportRequest) -> None:

@@ -141,10 +141,13 @@ class PinResolver:
         self._checked_references = references
         if is_retry_due:
             self._retry_time = now + _RETRY_INTERVAL_S
+        if (
+            not (has_changed or is_retry_due)
+            or self._context.site not in self._context.config.processing_sites
+        ):
+            return []
         return [
-            image
-            for image in (self._images.open_images.values() if has_changed or is_retry_due else ())
-            if has_changed or self._needs_retry(image)
+            image for image in self._images.open_images.values() if has_changed or self._needs_retry(image)
         ]
 
     def explain_wait(self, sequence: SequenceNumber) -> str | None:

@@ -69,7 +69,7 @@ logger = logging.getLogger(__name__)
 
 _SCAN_INTERVAL_S = 0.5
 _MANIFESTS_PER_SCAN = 8
-_SUMMARIES_PER_SCAN = 32
+_SUMMARIES_PER_SCAN = 128
 _PRIMARY_DELAY_S = 2.0
 """The standby site seals first, so that two sites rarely seal the same supplementary image."""
 
