@@ -19,6 +19,7 @@ from tests.storage.samples import SampleFile
 
 def start_driver(monkeypatch, store):
     """Return the message handler of a base relay, and its tasks."""
+    store.take_unlisted_files.return_value = {}
     mesh_class, tasks = Mock(**{"return_value.get_counters.return_value": {}}), TaskSet()
     monkeypatch.setattr(relay_driver, "Mesh", mesh_class)
     monkeypatch.setattr(relay_driver, "RevocationSet", Mock())
@@ -64,6 +65,22 @@ async def test_lookup_is_ordered_by_readout_only_within_the_deadline(monkeypatch
     order = store.get_custody.call_args.kwargs["order"]
     assert sent_time - expected_age_s <= order <= time.monotonic() - expected_age_s
     await tasks.close()
+
+
+async def test_only_a_relay_with_pending_work_ticks_between_its_reports(monkeypatch):
+    core = Mock(has_pending_work=False, **{"take_instructions.return_value": []})
+    core.list_pending_peers.return_value = []
+    monkeypatch.setattr(relay_driver, "time", Mock(**{"monotonic.return_value": 100.0}))
+    monkeypatch.setattr(relay_driver.RelayDriver, "_create_telemetry", Mock())
+    driver, _ = create_driver(monkeypatch, core)
+    ticks = asyncio.create_task(driver._run_ticks())
+    await asyncio.sleep(0)
+    assert (core.handle_tick.call_count, driver._tick_time) == (1, 100.5)
+    core.has_pending_work = True
+    driver.handle_chunk_lost("main-relay-0", Mock())
+    await asyncio.sleep(0)
+    assert driver._tick_time == pytest.approx(100.1)
+    ticks.cancel()
 
 
 def create_driver(monkeypatch, core):

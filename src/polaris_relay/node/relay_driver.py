@@ -23,6 +23,7 @@ from polaris_relay.custody.relay.instructions import (
     RunTask,
     VerifyFile,
 )
+from polaris_relay.custody.relay.share_reporter import REPORT_INTERVAL_S
 from polaris_relay.custody.senders import filter_senders
 from polaris_relay.model.api import DiskHistory, NodeStatus
 from polaris_relay.model.batch import DetectorResult
@@ -59,8 +60,9 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.1
-TELEMETRY_INTERVAL_S = 0.5
-"""Also the interval of the ticks while the core has no pending work."""
+"""While the core has no pending work, it gets only the ticks at which it sends its report."""
+_IDLE_TELEMETRY_INTERVAL_S = 2.0
+"""After any other event than a tick, telemetry goes with the next report."""
 _ARCHIVING_LOOKUP_DELAY_S = 30.0
 """A queued look-up for archiving lets those pass that arrive up to this much later."""
 _FILE_MESSAGE_INTERVAL_S = 0.02
@@ -111,14 +113,19 @@ class RelayDriver:
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
         self.revocations = RevocationSet(config, node_name, self.mesh.send)
-        self._has_output = asyncio.Event()
-        self._has_pending_work = asyncio.Event()
-        self._defers_file_messages = False
+        self._loop = asyncio.get_running_loop()
+        self._dispatch: asyncio.Handle | None = None
+        self._deferred_dispatch: asyncio.TimerHandle | None = None
+        self._tick: asyncio.TimerHandle | None = None
+        """None unless the driver is running."""
+        self._tick_time = self._previous_tick_time = self._cpu_wait_s = 0.0
+        self._telemetry_time = self._file_message_time = 0.0
+        self._announced_priorities: dict[str, Priority | None] = {}
+        """By peer, the pending class that the mesh knows. It asks again whenever it has capacity."""
         self._unfinished_lookups: dict[Hashable, set[FileKey]] = defaultdict(set)
 
     def start(self) -> None:
-        for loop in (self._dispatch_outputs, self._send_ticks):
-            self._tasks.create_task(loop())
+        self._tasks.create_task(self._run_ticks())
 
     def is_ready(self) -> bool:
         return bool(self.mesh.view.live_peers) and (self._pool is None or self._pool.is_ready)
@@ -136,26 +143,28 @@ class RelayDriver:
     ) -> None:
         self._core.handle_file_ingested(file, forwarding, urgency, readout, time.monotonic())
         self._pause_object_store(urgency)
-        self._has_output.set()
+        self._request_dispatch()
 
     @exit_on_error
     def forward_upload(
         self, file: FileKey, blocks: RangeSet, forwarding: Forwarding, urgency: Urgency, readout: float
     ) -> None:
         self._core.forward_upload(file, blocks, forwarding, urgency, readout, time.monotonic())
-        self._has_output.set()
+        self._request_dispatch()
 
     @exit_on_error
     def send_to_ledgers(self, message: Message) -> None:
         self._core.send_to_ledgers(message)
-        self._has_output.set()
+        self._request_dispatch()
 
     @exit_on_error
     def get_pending_priority(self, peer: str) -> Priority | None:
-        return self._core.get_pending_priority(peer)
+        priority = self._announced_priorities[peer] = self._core.get_pending_priority(peer)
+        return priority
 
     @exit_on_error
     def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
+        self._announced_priorities[peer] = None
         return self._core.take_chunk(peer, max_bytes, priority, time.monotonic())
 
     async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
@@ -168,7 +177,7 @@ class RelayDriver:
     @exit_on_error
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         self._core.handle_chunk_lost(peer, chunk)
-        self._has_output.set()
+        self._request_dispatch()
 
     async def receive_chunks(self, peer: str, writes: list[ChunkWrite], sent_time: float) -> None:
         """Only the first chunk of a frame can have more than one block."""
@@ -179,9 +188,7 @@ class RelayDriver:
         with self._store.serve_from_memory(first, data) as is_served:
             if is_served:
                 self._forward_chunk(peer, first, sent_time)
-                if (
-                    first.size == first.file.size
-                ):  # Otherwise its write may complete the file, and start a run.
+                if first.size == first.file.size:  # The write of a part may still start a run.
                     chunks[0] = replace(first, forwarding=None)
             custodies = await self._store.write_chunks(writes, is_copy=peer in self._site_relays)
         self._handle_chunks_stored(peer, chunks, custodies, sent_time)
@@ -190,7 +197,7 @@ class RelayDriver:
     def _forward_chunk(self, peer: str, chunk: Chunk, sent_time: float) -> None:
         custody = FileCustody(chunk.file, chunk.blocks, is_durable=False)
         self._core.forward_chunk(peer, chunk, custody, sent_time, time.monotonic())
-        self._has_output.set()
+        self._request_dispatch()
 
     @exit_on_error
     def _handle_chunks_stored(
@@ -200,7 +207,7 @@ class RelayDriver:
         for chunk, custody in zip(chunks, custodies, strict=True):
             self._core.handle_chunk_stored(peer, chunk, custody, sent_time, now)
         self._pause_object_store(chunks[0].urgency)
-        self._has_output.set()
+        self._request_dispatch()
 
     def _pause_object_store(self, urgency: Urgency) -> None:
         if self.object_store is not None and urgency is Urgency.FRESH:
@@ -209,7 +216,7 @@ class RelayDriver:
     @exit_on_error
     def _handle_message(self, envelope: Envelope) -> None:
         self._core.handle_message(envelope, time.monotonic())
-        self._has_output.set()
+        self._request_dispatch()
         self.revocations.handle_message(envelope)
         if self.uploads is not None:
             self.uploads.handle_message(envelope)
@@ -224,30 +231,40 @@ class RelayDriver:
     @exit_on_error
     def _handle_view(self, view: NetworkView) -> None:
         self._core.handle_view(view, time.monotonic())
-        self._has_output.set()
+        self._announced_priorities.clear()
+        self._request_dispatch()
 
-    async def _send_ticks(self) -> None:
-        due_time = previous_time = telemetry_time = time.monotonic()
-        cpu_wait_s = read_cpu_wait_s()
-        while True:
-            now, previous_wait_s, cpu_wait_s = time.monotonic(), cpu_wait_s, read_cpu_wait_s()
-            tick_count = max(round((due_time - previous_time) / TICK_INTERVAL_S), 1)
-            self._core.handle_tick(now, max(now - due_time, (cpu_wait_s - previous_wait_s) / tick_count))
-            if due_time >= telemetry_time:
-                self._core.send_to_ledgers(self._create_telemetry())
-                telemetry_time = get_next_period_time(max(now, due_time), TELEMETRY_INTERVAL_S)
-            self._has_output.set()
-            previous_time = max(now, due_time)
-            due_time = min(get_next_period_time(previous_time, TICK_INTERVAL_S), telemetry_time)
-            if not self._core.has_pending_work:
-                self._has_pending_work.clear()
-                timer = asyncio.get_running_loop().call_later(
-                    telemetry_time - time.monotonic(), self._has_pending_work.set
-                )
-                await self._has_pending_work.wait()
-                timer.cancel()
-                due_time = min(get_next_period_time(time.monotonic(), TICK_INTERVAL_S), telemetry_time)
-            await asyncio.sleep(due_time - time.monotonic())
+    async def _run_ticks(self) -> None:
+        """Timers and callbacks do the work, because each step of a task is another iteration of the loop."""
+        self._tick_time, self._cpu_wait_s = time.monotonic(), read_cpu_wait_s()
+        try:
+            self._handle_tick()
+            await asyncio.Event().wait()
+        finally:
+            if self._tick is not None:
+                self._tick.cancel()
+            self._tick = None
+
+    @exit_on_error
+    def _handle_tick(self) -> None:
+        now = max(time.monotonic(), self._tick_time)  # A timer can be a millisecond early.
+        previous_wait_s, self._cpu_wait_s = self._cpu_wait_s, read_cpu_wait_s()
+        interval_count = max(round((self._tick_time - self._previous_tick_time) / TICK_INTERVAL_S), 1)
+        cpu_wait_s = (self._cpu_wait_s - previous_wait_s) / interval_count
+        self._core.handle_tick(now, lag_s=max(now - self._tick_time, cpu_wait_s))
+        if now >= self._telemetry_time:
+            self._telemetry_time = get_next_period_time(now, _IDLE_TELEMETRY_INTERVAL_S)
+            self._core.send_to_ledgers(self._create_telemetry())
+        self._previous_tick_time = now
+        self._schedule_tick(get_next_period_time(now, REPORT_INTERVAL_S))
+        self._announced_priorities.clear()
+        self._dispatch_outputs()
+
+    def _schedule_tick(self, tick_time: float) -> None:
+        if self._tick is not None:
+            self._tick.cancel()
+        self._tick_time = tick_time
+        self._tick = self._loop.call_later(tick_time - time.monotonic(), self._handle_tick)
 
     def _create_telemetry(self) -> RelayTelemetry:
         counters = Counter(self._store.counters)
@@ -255,31 +272,42 @@ class RelayDriver:
         errors = self._pool.get_errors() if self._pool else {}
         return RelayTelemetry(self.mesh.get_link_statuses(), dict(counters), errors, self._disk_history)
 
-    async def _dispatch_outputs(self) -> None:
-        """Runs once per event loop iteration at most, which coalesces the signals of a group commit."""
-        while await self._has_output.wait():
-            self._has_output.clear()
-            for instruction in self._core.take_instructions(
-                time.monotonic(), defers_file_messages=self._defers_file_messages
-            ):
-                self._tasks.create_task(self._run_instruction(instruction))
-            for outgoing in self._outbox.take_messages():
-                self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
-                if not isinstance(outgoing.message, RelayReport | RelayTelemetry):
-                    self._defer_file_messages()
-            for peer in self._core.list_pending_peers():
+    def _request_dispatch(self) -> None:
+        """One dispatch follows all events of a loop iteration, which coalesces their messages."""
+        if self._dispatch is None:
+            self._dispatch = self._loop.call_soon(self._dispatch_events)
+
+    def _dispatch_events(self) -> None:
+        self._dispatch = None
+        report_time = get_next_period_time(self._previous_tick_time, REPORT_INTERVAL_S)
+        self._telemetry_time = min(self._telemetry_time, report_time)
+        self._dispatch_outputs()
+
+    @exit_on_error
+    def _dispatch_outputs(self) -> None:
+        if self._tick is None:
+            return
+        now, core = time.monotonic(), self._core
+        is_deferring = now < self._file_message_time
+        for instruction in core.take_instructions(now, defers_file_messages=is_deferring):
+            self._tasks.create_task(self._run_instruction(instruction))
+        for outgoing in self._outbox.take_messages():
+            self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+            if not (is_deferring or isinstance(outgoing.message, RelayReport | RelayTelemetry)):
+                self._file_message_time = now + _FILE_MESSAGE_INTERVAL_S
+        if is_deferring and self._deferred_dispatch is None:
+            self._deferred_dispatch = self._loop.call_later(self._file_message_time - now, self._end_deferral)
+        for peer in core.list_pending_peers():
+            if (priority := core.get_pending_priority(peer)) is not self._announced_priorities.get(peer):
+                self._announced_priorities[peer] = priority
                 self.mesh.notify_chunks(peer)
-            if not self._has_pending_work.is_set() and self._core.has_pending_work:
-                self._has_pending_work.set()
+        tick_time = get_next_period_time(max(now, self._previous_tick_time), TICK_INTERVAL_S)
+        if tick_time < self._tick_time - TICK_INTERVAL_S / 2 and core.has_pending_work:
+            self._schedule_tick(tick_time)
 
-    def _defer_file_messages(self) -> None:
-        if not self._defers_file_messages:
-            self._defers_file_messages = True
-            asyncio.get_running_loop().call_later(_FILE_MESSAGE_INTERVAL_S, self._resume_file_messages)
-
-    def _resume_file_messages(self) -> None:
-        self._defers_file_messages = False
-        self._has_output.set()
+    def _end_deferral(self) -> None:
+        self._deferred_dispatch, self._file_message_time = None, 0.0
+        self._dispatch_outputs()
 
     async def _run_instruction(self, instruction: Instruction) -> None:
         try:
@@ -302,7 +330,7 @@ class RelayDriver:
                     self._pause_object_store(instruction.urgency)
         except (PolarisError, OSError) as error:
             logger.warning("%s failed: %s", type(instruction).__name__, error)
-        self._has_output.set()
+        self._request_dispatch()
 
     async def _confirm_share(self, instruction: ConfirmShare) -> Share:
         """Return an error as a fault, so that the ledger's query ends and can name it."""

@@ -237,7 +237,7 @@ class RelayCore:
         return self._sender.has_downstream_sites
 
     def list_pending_peers(self) -> list[str]:
-        return [peer for peer in self._sender.queues if self.get_pending_priority(peer) is not None]
+        return [peer for peer, queue in self._sender.queues.items() if queue.has_sendable_transfer]
 
     def take_chunk(self, peer: str, max_bytes: int, priority: Priority, now: float) -> Chunk | None:
         queue = self._sender.queues.get(peer)

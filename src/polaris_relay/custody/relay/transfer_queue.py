@@ -134,6 +134,10 @@ class TransferQueue:
     def has_transfers(self) -> bool:
         return bool(self._transfers)
 
+    @property
+    def has_sendable_transfer(self) -> bool:
+        return bool(self._transfers) and self._get_next_transfer() is not None
+
     def get_transfer(self, file: FileKey) -> FileTransfer | None:
         return self._transfers.get(file.object_key, {}).get(file)
 
