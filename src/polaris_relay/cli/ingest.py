@@ -12,9 +12,6 @@ from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.watch.heartbeat import forget_watcher
-from polaris_relay.client.watch.inspection import WatchOptions
-from polaris_relay.client.watch.saved_notices import SavedFile, SavedNotices
-from polaris_relay.client.watch.watcher import watch_directory
 from polaris_relay.config.file import load_config
 from polaris_relay.health.problems import format_count
 from polaris_relay.model.api import Milestone, ObjectStatus
@@ -171,6 +168,11 @@ def ingest_image(
         asyncio.run(forget_watcher(load_config(config_path), retired_watcher))
         return
     if watched_directory is not None:
+        # These imports would delay every image of a camera that runs this command for each.
+        from polaris_relay.client.watch.inspection import WatchOptions
+        from polaris_relay.client.watch.saved_notices import SavedFile, SavedNotices
+        from polaris_relay.client.watch.watcher import watch_directory
+
         if paths or image_id or readout_time or timeout_s is not None or wait is not Milestone.HELD:
             raise typer.BadParameter(
                 "--watch excludes PATH, --image-id, --readout-time, --wait and --timeout"
@@ -215,24 +217,22 @@ def ingest_image(
     if not paths or image_id is None:
         raise typer.BadParameter("expected PATH... with --image-id ID, or --watch DIRECTORY")
     readout_unix_time = None if readout_time is None else parse_time(readout_time, "--readout-time")
-    with (
-        IngestClient(load_config(config_path), journal_directory) as client,
-        show_progress(image_id) as update,
-    ):
-        status = client.ingest_image(
-            paths,
-            image_id,
-            reference_id=reference_id,
-            readout_time=readout_unix_time,
-            field=field,
-            band=band,
-            is_calibration=is_calibration,
-            instrument=instrument,
-            archive_only=archive_only,
-            submission_id=submission_id,
-            wait=wait,
-            resubmit=resubmit,
-            timeout_s=timeout_s,
-            on_progress=update,
-        )
-    print_submission(status, as_json)
+    with IngestClient(load_config(config_path), journal_directory) as client:
+        with show_progress(image_id) as update:
+            status = client.ingest_image(
+                paths,
+                image_id,
+                reference_id=reference_id,
+                readout_time=readout_unix_time,
+                field=field,
+                band=band,
+                is_calibration=is_calibration,
+                instrument=instrument,
+                archive_only=archive_only,
+                submission_id=submission_id,
+                wait=wait,
+                resubmit=resubmit,
+                timeout_s=timeout_s,
+                on_progress=update,
+            )
+        print_submission(status, as_json)  # Closing the client can take as long as the image's next hop.

@@ -163,11 +163,13 @@ class ConnectionPool:
                 connections.pop().close()
 
     async def upload_files(
-        self, node_name: str, files: Sequence[TicketedFile], timeout_s: float
+        self, node_name: str, files: Sequence[TicketedFile], timeout_s: float, *, hashes_first: bool = False
     ) -> list[PolarisError | None]:
         """Return each file's error, or None if it is durable. `timeout_s` limits each socket operation."""
         return await self._use_connection(
-            node_name, lambda connection: connection.upload_files(files, timeout_s), is_upload=True
+            node_name,
+            lambda connection: connection.upload_files(files, timeout_s, hashes_first),
+            is_upload=True,
         )
 
     async def send_request(self, node_name: str, request: Request) -> bytes:

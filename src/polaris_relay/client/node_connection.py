@@ -97,10 +97,17 @@ class Connection(http.client.HTTPConnection):
         self._stream.set_timeout(timeout_s)
         return self._stream
 
-    def upload_files(self, files: Sequence[TicketedFile], timeout_s: float) -> list[PolarisError | None]:
-        """Return the relay's error for each file, or None if it is durable."""
+    def upload_files(
+        self, files: Sequence[TicketedFile], timeout_s: float, hashes_first: bool
+    ) -> list[PolarisError | None]:
+        """Return the relay's error for each file, or None if it is durable.
+
+        With `hashes_first`, a file of several parts is read twice, and the relay forwards each part at once.
+        """
         stream = self.open_stream(UPLOAD_STREAM_PATH, timeout_s)
         if sum(file.size for _, file in files) > UPLOAD_PART_BYTES:
+            for _, file in files if hashes_first else ():
+                file.compute_digest()
             replies = [_send_file(stream, ticket, file) for ticket, file in files]
         else:
             replies = _send_batch(stream, files)

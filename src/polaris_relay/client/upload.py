@@ -378,7 +378,11 @@ class FileUploader:
     async def _send_batch(self, relay_name: str, batch: list[Upload]) -> list[PolarisError | None]:
         files = [(upload.ticket, self._files[upload.name]) for upload in batch]
         timeout_s = _STALL_TIMEOUT_S + sum(file.size for _, file in files) / _MIN_SYNC_BYTES_PER_S
-        task = asyncio.create_task(self._connections.upload_files(relay_name, files, timeout_s))
+        # With more files, the forwarding of one overlaps the upload of the next.
+        hashes_first = len(self._files) <= MAX_UPLOADS_PER_RELAY
+        task = asyncio.create_task(
+            self._connections.upload_files(relay_name, files, timeout_s, hashes_first=hashes_first)
+        )
         later_relays = batch[0].relays[batch[0].relays.index(relay_name) + 1 :]
         substitute = next((name for name in later_relays if name not in self._relay_errors), None)
         return await self._connections.wait_while_healthy(

@@ -66,7 +66,7 @@ class Milestones:
 
         A batch excludes that, unless the image was resubmitted to a summit that did not know it.
         """
-        if not self._is_fetching_manifests():
+        if not self.is_fetching_manifests():
             return False
         if not isinstance(manifest := self._manifests.get_manifest(sequence), ImageManifest):
             return False
@@ -75,7 +75,7 @@ class Milestones:
 
     def take_snapshot(self) -> CustodySnapshot:
         """Applies `is_unconfirmed` to whole sets. `single_manifests` excludes resubmissions."""
-        unconfirmed = self._images.without_local_batch if self._is_fetching_manifests() else EMPTY_SEQUENCES
+        unconfirmed = self._images.without_local_batch if self.is_fetching_manifests() else EMPTY_SEQUENCES
         single_manifests = self._contents.single_manifests - self._find_extended()
         return CustodySnapshot(self.get_site_copies(), single_manifests, unconfirmed)
 
@@ -92,7 +92,7 @@ class Milestones:
         receipts = (item.receipts if item else EMPTY_SEQUENCES for item in self.get_site_copies().values())
         return [*receipts, self._holdings.receipts, self._context.sets.distributed]
 
-    def _is_fetching_manifests(self) -> bool:
+    def is_fetching_manifests(self) -> bool:
         return self._context.role is SiteRole.SOURCE and bool(self._offers.find_unknown_manifests())
 
     def _is_distributed(self, sequence: SequenceNumber) -> bool:

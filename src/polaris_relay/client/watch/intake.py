@@ -23,11 +23,14 @@ from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, read_fits_header
 
 MAX_BYTES_PER_SCAN = 512 * 1024**2
 """A new file waits for the next scan while these are hashed."""
-_MAX_FILES_PER_SCAN = 512
+_MIN_FILES_PER_SCAN, _MAX_FILES_PER_SCAN = 16, 512
+"""The limit doubles while files remain, so that the first uploads overlap the inspection of the others."""
 _MAX_SAMPLES_PER_SCAN = 2048
 _RECHECK_SHARE = 8
 """Files that resemble saved ones get this fraction of the limits, and only when no other file is ready."""
 _HASH_THREAD_COUNT = 4
+_MIN_THREADED_FILE_BYTES = 2 * 1024**2
+"""The inspection of a smaller file mostly holds the interpreter lock, so further threads only slow it."""
 _MAX_WRITER_POLL_S = 1.0
 _ERROR_RETRY_S = 5.0
 SIDECAR_TIMEOUT_S = 15.0
@@ -97,6 +100,9 @@ class FileIntake:
         self._scanners: dict[Path, DirectoryScanner] = {}
         self._copy_directory = copy_directory
         self._waiting_sidecars: list[PendingFile] = []
+        self._file_limit = _MIN_FILES_PER_SCAN
+        self.due_monotonic = math.inf
+        """When the next of the files that the last scan has left is due, unless it was delayed."""
         self.pending: dict[bytes, PendingFile] = {}
         """By fingerprint."""
         self.delayed_files: list[WatchedFile] = []
@@ -109,6 +115,7 @@ class FileIntake:
 
     def scan_directory(self, now: float) -> list[PendingFile]:
         """Return the files that have got their assignment. After an exception, a later scan returns them."""
+        self.due_monotonic = math.inf
         self._update_scanners()
         found = {
             f.fingerprint: f for scanner in self._scanners.values() for f in scanner.list_unsaved_files(now)
@@ -118,6 +125,8 @@ class FileIntake:
         files = [file for fingerprint, file in found.items() if fingerprint not in self.pending]
         self.delayed_files = [file for file in files if file.delay_reason]
         settled_monotonic = now - self._options.settle_s
+        change_times = (file.change_monotonic for file in files if file.change_monotonic > settled_monotonic)
+        self.due_monotonic = min(change_times, default=math.inf) + self._options.settle_s
         due = [
             file
             for file in files
@@ -167,7 +176,12 @@ class FileIntake:
         sampled = [file for file in files if file.sample]
         new_files = [file for file in sampled if not file.resembles_saved_file]
         share, selected, total_bytes = 1 if new_files else _RECHECK_SHARE, [], 0
-        for file in heapq.nlargest(_MAX_FILES_PER_SCAN // share, new_files or sampled, _get_arrival_order):
+        file_limit = self._file_limit if new_files else _MAX_FILES_PER_SCAN // share
+        self._file_limit = _MIN_FILES_PER_SCAN
+        if len(new_files) > file_limit:
+            self._file_limit = min(2 * file_limit, _MAX_FILES_PER_SCAN)
+            self.due_monotonic = now if file_limit < _MAX_FILES_PER_SCAN else self.due_monotonic
+        for file in heapq.nlargest(file_limit, new_files or sampled, _get_arrival_order):
             if total_bytes < MAX_BYTES_PER_SCAN // share:
                 selected.append(file)
                 total_bytes += file.size
@@ -200,8 +214,11 @@ class FileIntake:
         for file in (file for file in files if file.fingerprint in saved_fingerprints):
             file.retry_monotonic = math.inf
         files = [file for file in files if file.fingerprint not in saved_fingerprints]
+        is_threaded = any(file.size >= _MIN_THREADED_FILE_BYTES for file in files)
         with ThreadPoolExecutor(_HASH_THREAD_COUNT) as executor:
-            results = zip(files, executor.map(inspect_complete_file, files), strict=True)
+            results = zip(
+                files, (executor.map if is_threaded else map)(inspect_complete_file, files), strict=True
+            )
             return {file: inspection for file, inspection in results if inspection}
 
     def _assign_files(self, inspections: dict[WatchedFile, Inspection], now: float) -> list[PendingFile]:

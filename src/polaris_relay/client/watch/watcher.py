@@ -67,7 +67,10 @@ class DirectoryWatcher:
         while True:
             await self.run_step(time.monotonic())
             # The scans of a large directory leave half of the interpreter's time to the uploads.
-            await asyncio.sleep(min(max(_SCAN_INTERVAL_S, self._scan_cpu_s), _MAX_SCAN_INTERVAL_S))
+            interval_s = min(max(_SCAN_INTERVAL_S, self._scan_cpu_s), _MAX_SCAN_INTERVAL_S)
+            if self._scan_cpu_s < _SCAN_INTERVAL_S:
+                interval_s = min(interval_s, max(self._intake.due_monotonic - time.monotonic(), 0.0))
+            await asyncio.sleep(interval_s)
 
     async def run_step(self, now: float) -> None:
         """Scan the directory, start the uploads that are due, and report the files that are saved."""

@@ -103,7 +103,7 @@ class ObjectContents:
     def list_complete_rivals(self) -> list["ObjectContents"]:
         """Return each other image in `rivals` that is keyed or has had all its files, and so may be held."""
         exposures, rival = [], self
-        while (rival := _merge_manifests(rival.rivals, None)).is_sealed:
+        while rival.rivals and (rival := _merge_manifests(rival.rivals, None)).is_sealed:
             stages = [item for item in rival.manifests if isinstance(item, CameraManifest)]
             was_complete = any(len(item.missing_files) == len(item.abandoned_files) for item in stages)
             if stages and (was_complete or rival.is_keyed or not rival.missing_names):
@@ -241,6 +241,8 @@ class ContentsIndex:
 
     def merge_manifests(self, key: ObjectKey, committed_sequence: SequenceNumber | None) -> ObjectContents:
         known = self._manifests.list_manifests(key)
+        if not known:
+            return ObjectContents([], {}, frozenset(), frozenset(), [], has_batch=False)
         if len(known) == 1 and _is_whole_image(first_known := known[0]):
             entries = {entry.file.name: entry for entry in first_known.entries}
             has_batch = first_known.sequence == committed_sequence

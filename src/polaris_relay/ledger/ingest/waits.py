@@ -208,7 +208,9 @@ class WaitRegistry:
         progress.milestones = self._milestones.list_milestones(
             contents.sequences if contents.is_complete else []
         )
-        copies = self._milestones.list_copy_milestones(contents.sequences)
+        copies = progress.milestones
+        if not copies or self._milestones.is_fetching_manifests():
+            copies = self._milestones.list_copy_milestones(contents.sequences)
         progress.is_settled = copies == [Milestone.HELD] and (
             open_object is None or progress.milestones == copies or open_object.is_fully_recorded()
         )
