@@ -1,17 +1,22 @@
 """The client's streams to the summit's ledgers, against scripted ledgers."""
 
 import asyncio
+import itertools
+import math
 import os
 import socket
+import types
 from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.client import retries
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.deployment.certificates import create_credentials
+from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.protocol.ingest_stream import RequestKind
@@ -126,3 +131,23 @@ async def test_overlapping_journal_writes_share_a_transaction_and_keep_the_first
     tokens = await asyncio.gather(*map(journal.run_write, writes))
     assert tokens == [bytes([index % 10]) for index in range(20)] and statements.count("COMMIT") == 1
     journal.close()
+
+
+async def test_retries_become_rarer_while_a_failure_lasts(monkeypatch):
+    """K534."""
+
+    async def advance_clock(delay_s):
+        clock.now += delay_s
+
+    async def fail_for_ten_minutes():
+        attempt_times.append(clock.now)
+        if clock.now < 600:
+            raise RetryableError("the disk is full")
+
+    clock, attempt_times = types.SimpleNamespace(now=0.0, monotonic=lambda: clock.now), []
+    monkeypatch.setattr(retries, "time", clock)
+    monkeypatch.setattr(retries, "asyncio", types.SimpleNamespace(sleep=advance_clock))
+    await retries.Retries(KEY, math.inf).retry_operation(fail_for_ten_minutes)
+    delays_s = {start: stop - start for start, stop in itertools.pairwise(attempt_times)}
+    assert max(delay_s for start, delay_s in delays_s.items() if start < 5) == pytest.approx(0.25)
+    assert len(attempt_times) < 300 and max(delays_s.values()) < REQUEST_TIMEOUT_S

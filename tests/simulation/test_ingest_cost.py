@@ -1,6 +1,7 @@
 """What one image costs the summit before it is sealed, and where its file goes. All times are virtual."""
 
 from collections import Counter
+from functools import partial
 from unittest import mock
 
 import pytest
@@ -8,12 +9,25 @@ import pytest
 from polaris_relay.ledger.ingest.spreading import BUSY_INTERVAL_S
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.protocol.ingest_messages import ObjectClosed, SubmissionUpdate, UploadQuery, UploadReport
-from polaris_relay.protocol.network import Outbox
+from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.testbed.simulation.cluster import SUMMIT, Scope
 from tests.publication.recording import RecordingCluster
-from tests.simulation.test_sealing import FILE_SIZES, create_cluster, wait_for_manifest, wait_until_saved
+from tests.simulation.test_sealing import (
+    FILE_SIZES,
+    RELAY,
+    REPLICAS,
+    create_cluster,
+    list_manifests,
+    wait_for_manifest,
+    wait_until_saved,
+)
 
 ONE_FILE = {"D0.fits": 1000}
+
+
+def has_uploaded_file(ingest, image):
+    submission = ingest.find_submission(image.key)
+    return submission and submission.files
 
 
 def submit_image(cluster, file_sizes):
@@ -69,3 +83,23 @@ def test_images_of_a_busy_reference_use_every_summit_relay_and_both_holders(inte
     for site in ("base", "main"):
         holders = placement.list_owners(site, wait_for_manifest(cluster, reference).entries[0])
         assert owners[site] == set(holders if is_busy else holders[:1])
+
+
+def test_siblings_seal_no_duplicate_while_the_declaring_ledger_becomes_slower():
+    """K532."""
+    cluster = create_cluster(3)
+    for delay_s in (0.3, 0.7, 1.5):
+        reports = cluster.network.add_filter(UploadReport, destination=SUMMIT)
+        updates = cluster.network.add_filter(SubmissionUpdate, destination=SUMMIT)
+        image = submit_image(cluster, ONE_FILE)
+        sibling = cluster.ledgers[REPLICAS[1]].machine.ingest
+        cluster.wait_until(partial(has_uploaded_file, sibling, image), "the upload")
+        cluster.scheduler.advance_clock(delay_s)
+        assert not any(list_manifests(cluster, image, ledger) for ledger in REPLICAS)
+        for item in (reports, updates):
+            cluster.network.filters.remove(item)
+        ledger = cluster.ledgers[SUMMIT]
+        report = UploadReport(image.key, {image.submission_id: list(image.files.values())}, is_complete=False)
+        ledger.receive_message(Envelope(RELAY, report, cluster.scheduler.now))
+        cluster.scheduler.advance_clock(1.0)
+        assert [len(list_manifests(cluster, image, ledger)) for ledger in REPLICAS] == [1, 1, 1]

@@ -15,7 +15,11 @@ logger = logging.getLogger(__name__)
 FAILURE_TIMEOUT_S = 30.0
 """Without an explicit `timeout_s`, a call raises RetryableError after failing continuously for this long."""
 _MIN_RETRY_DELAY_S = 0.02
-_MAX_RETRY_DELAY_S = 0.25
+_USUAL_RETRY_DELAY_S = 0.25
+_MAX_RETRY_DELAY_S = 2.5
+"""Half of the time for which a request keeps its position in the summit's queue for space."""
+_DELAY_PER_FAILING_S = 0.05
+"""The delay grows with the duration of a failure, because a full summit makes every camera retry."""
 
 T = TypeVar("T")
 
@@ -67,4 +71,5 @@ class Retries:
                 elif self._timeout_s is None and time.monotonic() - failure_time > FAILURE_TIMEOUT_S:
                     raise
             await asyncio.sleep(delay_s)
-            delay_s = min(2 * delay_s, _MAX_RETRY_DELAY_S)
+            limit_s = max(_USUAL_RETRY_DELAY_S, (time.monotonic() - failure_time) * _DELAY_PER_FAILING_S)
+            delay_s = min(2 * delay_s, limit_s, _MAX_RETRY_DELAY_S)
