@@ -202,6 +202,7 @@ async def run_benchmark(options: argparse.Namespace) -> None:
             await asyncio.sleep(10)
             await benchmark.network.change_link(LINK, LinkChange(rate_mbps=options.changed_rate_mbps))
         measure = getattr(benchmark, f"measure_{options.measure}")
+        start_cpu_s = {site: sum(await benchmark.list_statistics(site, "cpu_s")) for site in ("base", "main")}
         values = [await asyncio.wait_for(measure(), 300) for _ in range(options.count)]
         median = statistics.median(values)
         print(f"{options.measure}: median={median:.4g} min={min(values):.4g} max={max(values):.4g}")
@@ -215,8 +216,8 @@ async def run_benchmark(options: argparse.Namespace) -> None:
             f"queue_overflow={counters.overflow_packets / counters.delivered_packets:.1%}",
             f"bulk_mb={sum(await benchmark.list_statistics('main', 'bulk_bytes')) / 1e6:.0f}",
             *[
-                f"{site}_cpu_s={sum(await benchmark.list_statistics(site, 'cpu_s')):.1f}"
-                for site in ("base", "main")
+                f"{site}_cpu_s={sum(await benchmark.list_statistics(site, 'cpu_s')) - start_s:.1f}"
+                for site, start_s in start_cpu_s.items()
             ],
             f"load_average={os.getloadavg()[0]:.0f}",
             f"estimate={(await benchmark.get_statistic('base-ledger', 'links')).get(LINK)}",

@@ -47,7 +47,7 @@ async def error_contexts():
     [
         "transport.sockets.accept_socket",
         "transport.connector.Connector._dial_sessions",
-        "transport.mesh.Mesh._run_ticks",
+        "transport.mesh.Mesh._handle_tick",
         "storage.file_store.FileStore._run_maintenance",
         "pipeline.processes.WorkerProcess.connect",
     ],
@@ -56,7 +56,8 @@ async def test_failed_loop_of_a_relay_is_fatal(function_name, error_contexts, tm
     async def raise_error(*arguments):
         raise ZeroDivisionError
 
-    monkeypatch.setattr(f"polaris_relay.{function_name}", raise_error)
+    is_callback = function_name.endswith("_handle_tick")
+    monkeypatch.setattr(f"polaris_relay.{function_name}", (lambda _: 1 / 0) if is_callback else raise_error)
     monkeypatch.chdir(tmp_path)  # The data directories of CONFIG are relative.
     config = replace(CONFIG, settings=Settings(credentials_directory=str(tmp_path / "credentials")))
     with contextlib.closing(reserve_address_block(str(tmp_path))) as addresses:
