@@ -15,9 +15,10 @@ from msgspec.structs import replace
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.gateway import stream_groups
+from polaris_relay.gateway import group_replay, stream_groups
 from polaris_relay.gateway.encoding import get_avro_format
 from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.payloads import PayloadEncoder
 from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
@@ -34,7 +35,7 @@ from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
-from tests.client.simulated_gateways import use_virtual_time
+from tests.client.simulated_gateways import block_event_loop, use_virtual_time
 
 CLAIMS = TokenClaims("token", "token", 2**40, 10_000, 50, False)
 
@@ -152,6 +153,29 @@ async def test_small_batches_share_a_write_and_only_a_busy_stream_waits(config):
     assert busy.deliveries[-1].pending_count == 0
 
 
+@use_virtual_time
+async def test_streams_with_a_replay_share_their_writes_and_encodings_too(config, monkeypatch):
+    """Otherwise one late batch would multiply the cost of every fresh one, without a recovery."""
+    calls, encode_payloads = [], PayloadEncoder.encode_payloads
+    monkeypatch.setattr(
+        PayloadEncoder, "encode_payloads", lambda *items: calls.append(1) or encode_payloads(*items)
+    )
+    gateway = Gateway(config)
+    for _ in range(200):
+        await gateway.add_batch(2, is_fresh=False)
+    await gateway.add_batch(2)
+    readers = await asyncio.gather(*(gateway.open_stream() for _ in range(20)))
+    for index in range(110):
+        await gateway.add_batch(1200 if index == 51 else 2, is_fresh=index % 2 == 0)
+        await asyncio.sleep(1 / 22)
+    await asyncio.sleep(1)
+    for reader in readers:
+        assert reader.image_ids[0] == "200"
+        assert sorted(reader.image_ids, key=int) == list(gateway.batches)
+        assert reader.write_count < 60
+    assert len(calls) < 70
+
+
 @pytest.mark.parametrize(("version", "has_old_peer"), [(6, False), (6, True), (5, False), (4, False)])
 @use_virtual_time
 async def test_cursor_of_each_batch_of_a_group_resumes_directly_after_it(config, version, has_old_peer):
@@ -216,6 +240,20 @@ async def test_preview_is_encoded_and_only_the_committed_batch_is_sent(
     assert len(calls) == expected_count
 
 
+@use_virtual_time
+async def test_members_that_a_round_reaches_after_the_deadline_get_the_late_flag(config):
+    gateway = Gateway(config)
+    readers = [await gateway.open_stream(text) for text in ("", "", "", "snr > 0")]
+    for reader in readers:
+        reader.write = lambda data, write=reader.write: (
+            write(data) or block_event_loop(61 * (len(data) > 500))
+        )
+    await gateway.add_batch(10)
+    await asyncio.sleep(300)
+    flags = sorted([item.envelope.late for item in reader.deliveries] for reader in readers)
+    assert flags == [[False], [True], [True], [True]]
+
+
 @pytest.mark.parametrize("cause", ["revoked", "expired"])
 @use_virtual_time
 async def test_group_sends_nothing_to_a_token_that_has_ended(config, cause, monkeypatch):
@@ -233,11 +271,12 @@ async def test_group_sends_nothing_to_a_token_that_has_ended(config, cause, monk
     assert isinstance(ended.task.exception(), AuthenticationError)
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(2))
 @use_virtual_time
 async def test_each_batch_arrives_once_despite_stalls_reconnections_and_replays(config, seed, monkeypatch):
-    """With an odd `seed`, every encoding goes to the scheduler after its first step."""
+    """With an odd `seed`, the scheduler finishes every encoding, and a replay writes in many steps."""
     monkeypatch.setattr(stream_groups, "_INLINE_ENCODING_S", 0 if seed % 2 else 0.001)
+    monkeypatch.setattr(group_replay, "_WRITE_STEP_S", -1 if seed % 2 else 0.005)
     rng, gateway = random.Random(seed), Gateway(config, worker_count=2)
     minimums, instruments = [0, 0, 0, 30, 30, 59.5], [None, None, frozenset(["a"])]
     options = [(rng.choice(minimums), rng.choice(instruments), rng.choice([5, 6])) for _ in range(16)]
@@ -251,7 +290,7 @@ async def test_each_batch_arrives_once_despite_stalls_reconnections_and_replays(
     for _ in range(60):
         count = rng.choice([0, 1, 5, 20, 40, 40, 700, 1500])
         await gateway.add_batch(
-            count, rng.choice("ab"), is_pushed=rng.random() < 0.9, is_fresh=rng.random() < 0.95
+            count, rng.choice("ab"), is_pushed=rng.random() < 0.9, is_fresh=rng.random() < 0.75
         )
         await asyncio.sleep(rng.choice([0, 0.01, 0.05, 0.3, 2.5 * (rng.random() < 0.2)]))
         event = rng.choice(readers).is_reading

@@ -65,11 +65,14 @@ class PayloadEncoder:
         self._payloads = LRUCache[PayloadKey, bytes](
             PAYLOAD_CACHE_BYTES, lambda payload: min(len(payload), PAYLOAD_CACHE_BYTES)
         )
-        """For the streams outside any group, so that they share one copy."""
+        """For the streams whose own task sends a batch, so that they share one copy."""
         self._computations: WeakValueDictionary[bytes, Computation[list[bytes]]] = WeakValueDictionary()
 
     def find_payload(self, key: PayloadKey) -> bytes | None:
         return self._payloads.get(key)
+
+    def intern_payload(self, key: PayloadKey, payload: bytes) -> bytes:
+        return self._payloads.setdefault(key, payload)
 
     async def load_payload(
         self, key: PayloadKey, batch: EncodedBatch, selector: AlertSelector, account: Account

@@ -1,17 +1,21 @@
-"""A *round*: the fresh batches that all streams with one cursor get next, and its division into writes."""
+"""A *round*: the batches that the streams with one cursor get next, and its division into writes."""
 
 import math
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from typing import TYPE_CHECKING, NamedTuple
 
-from polaris_relay.gateway.encoding import StreamFormat, encode_checkpoint
+from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.payloads import BatchList
 from polaris_relay.gateway_api.cursor import format_suffix
-from polaris_relay.gateway_api.stream import Checkpoint
+from polaris_relay.gateway_api.stream import MAX_GROUPED_BATCHES, Checkpoint
+
+if TYPE_CHECKING:
+    from polaris_relay.gateway.worker_state import WorkerState
 
 SLICE_BYTES = 65_528
 """With its 8 bytes of chunk framing, a slice fills four TLS records."""
+_MAX_ROUND_ALERTS = 16_384
 
 
 class RoundEntry(NamedTuple):
@@ -39,26 +43,58 @@ def slice_payload(payload: bytes, offset: int, checkpoint: bytes, stream_format:
     return data if offset + SLICE_BYTES < len(payload) else data + checkpoint
 
 
+def is_round_full(batches: Sequence[EncodedBatch]) -> bool:
+    alert_count = sum(batch.alert_count for batch in batches)
+    return len(batches) == MAX_GROUPED_BATCHES or alert_count >= _MAX_ROUND_ALERTS
+
+
+def cut_at_large_batch(
+    batches: list[EncodedBatch], selected: list[EncodedBatch]
+) -> tuple[list[EncodedBatch], list[EncodedBatch]]:
+    """Shorten both lists so that a large batch has a round of its own, whose encodings all cohorts share."""
+    for index, batch in enumerate(selected):
+        if batch.is_large:
+            return batches[: batches.index(batch) + (index == 0)], selected[: max(index, 1)]
+    return batches, selected
+
+
 class Round:
     def __init__(
         self,
-        start_cursor: InternedCursor,
+        worker: "WorkerState",
+        cursor: InternedCursor,
+        covered: Sequence[EncodedBatch],
         batches: BatchList,
-        entries: Sequence[RoundEntry],
-        due_time: float,
         *,
-        allows_suffixes: bool,
+        is_replay: bool = False,
     ) -> None:
-        """`due_time` is when the round could have begun at an idle gateway."""
-        self.start_cursor = start_cursor
+        """Advance `cursor` past `covered`, of which the streams select `batches`. Raises RetryableError."""
+        self.start_cursor = cursor
         self.batches = batches
-        self.entries = entries
-        self.due_time = due_time
+        self.is_replay = is_replay
+        self._counters = worker.counters
+        pending_count = worker.cursors.get_backlog(cursor).batch_count + (not worker.state.is_current)
+        selected = {batch.served.sequence for batch in batches.batches}
+        entries: list[RoundEntry] = []
+        for batch in covered:
+            cursor = worker.cursors.advance_cursor(cursor, batch.served.sequence)
+            pending_count -= 1
+            if batch.served.sequence in selected:
+                entries.append(RoundEntry(cursor, pending_count, worker.get_deadline(batch)))
+            elif entries:
+                entries[-1] = entries[-1]._replace(cursor=cursor, pending_count=pending_count)
+        self.entries, self.end_cursor = entries, cursor
         deadlines = zip((entry.deadline_monotonic for entry in entries), batches.late_flags, strict=True)
         self.expiry_time = min((deadline for deadline, is_late in deadlines if not is_late), default=math.inf)
         """From this time on, a late flag of `batches` is out of date."""
-        self._allows_suffixes = allows_suffixes
+        self._allows_suffixes = worker.cursors.may_sketch
         self._checkpoints: dict[StreamFormat, tuple[list[bytes], list[bytes]]] = {}
+
+    def count_deliveries(self, payloads: list[bytes], stream_count: int) -> None:
+        """`payloads` are those of the first batches."""
+        self._counters["delivered_batches"] += stream_count * len(payloads)
+        self._counters["delivered_bytes"] += stream_count * sum(map(len, payloads))
+        self._counters["late_deliveries"] += stream_count * sum(self.batches.late_flags[: len(payloads)])
 
     def get_checkpoints(self, stream_format: StreamFormat) -> tuple[list[bytes], list[bytes]]:
         """Return the Checkpoint of each batch for the end of a chunk, and for any other position."""

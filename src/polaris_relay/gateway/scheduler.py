@@ -157,7 +157,8 @@ class Account:
         job.computation.run_until(time.monotonic() + _SLICE_S)
         self.budget.charge_time(time.thread_time() - start_cpu_s, time.monotonic())
         if job.computation.is_done:
-            job.completion.set_result(None)
+            if not job.completion.done():  # The job itself may have cancelled its waiter.
+                job.completion.set_result(None)
             return
         slice_count = job.slice_count + 1
         level = (slice_count.bit_length() + 1) // 2

@@ -1,8 +1,7 @@
-"""Sends fresh batches to the streams that keep up. See journal/decisions/stream-groups.md.
+"""Sends batches to the streams without packets. See journal/decisions/stream-groups.md.
 
-A *cohort* has the streams with one cursor and one selection of instruments, which need the same batches. A
-*group* has those of them that need the same bytes. A batch is planned once for a cohort, encoded once for a
-group, and written to the group's members in one loop.
+A fresh batch is planned once for a cohort, encoded once for a group (gateway.cohorts), and written to the
+group's members in one loop. gateway.group_replay sends the older batches.
 
 Invariants:
 - A group is in one cohort or in one round. Its members have the cursor of the cohort, or of the round's start
@@ -13,8 +12,7 @@ Invariants:
   it if every member is beyond its budget, runs in the scheduler on the members' accounts.
 - Only a round writes, and only held batches enter a round. A preview merely fills the caches, in time that
   no round needs.
-- Whatever is not plain delivery, such as a replay, a blocked write or an error, releases the member, which
-  then sends by itself until it can join again.
+- A blocked write or an error releases the member, whose own task deals with it and then joins again.
 """
 
 import asyncio
@@ -22,17 +20,19 @@ import math
 import random
 import time
 from collections import deque
-from collections.abc import Callable, Hashable, Iterator
-from typing import TYPE_CHECKING, NamedTuple, Protocol
+from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING, NamedTuple
 
+from polaris_relay.gateway.cohorts import Cohort, Member, StreamGroup
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
+from polaris_relay.gateway.group_replay import GroupReplay
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.payloads import BatchList
-from polaris_relay.gateway.rounds import Chunk, Round, RoundEntry
-from polaris_relay.gateway.scheduler import Account, Computation
+from polaris_relay.gateway.rounds import Chunk, Round, cut_at_large_batch, is_round_full
+from polaris_relay.gateway.scheduler import Computation
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway_api.instruments import InstrumentSelection
-from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES, OVERLOAD_DELAY_S
+from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, OVERLOAD_DELAY_S
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.tasks import TaskSet, exit_on_error
@@ -40,7 +40,6 @@ from polaris_relay.runtime.tasks import TaskSet, exit_on_error
 if TYPE_CHECKING:
     from polaris_relay.gateway.worker_state import WorkerState
 
-_MAX_ROUND_ALERTS = 16_384
 _INLINE_ENCODING_S = 0.001
 _PREPARATION_S = 0.005
 """For one group. An encoding that takes longer is abandoned until the commit."""
@@ -48,63 +47,11 @@ _ITERATION_S = 0.01
 """The time for which deliveries follow each other before the event loop serves its sockets."""
 
 
-class Member(Protocol):
-    group: "StreamGroup | None"
-    cursor: InternedCursor
-    urgent_account: Account
-
-    def write_chunks(self, current_round: Round, payloads: list[bytes], chunks: list[Chunk]) -> int:
-        """Return the number of batches that are complete. A member that cannot go on leaves its group."""
-
-    def report_delay(self, delay_s: float) -> None: ...
-
-    def leave_group(self) -> None:
-        """Call `StreamGroups.remove_member`, and send at least one batch without a group."""
-
-
-class StreamGroup:
-    __slots__ = "cohort", "frame_chunk", "join_time", "key", "members", "selector", "stream_format", "task"
-
-    def __init__(
-        self, stream_format: StreamFormat, selector: AlertSelector, frame_chunk: Callable[[bytes], bytes]
-    ) -> None:
-        self.key = stream_format, selector.digest, frame_chunk
-        self.stream_format = stream_format
-        self.selector = selector
-        self.frame_chunk = frame_chunk
-        self.members: dict[Member, None] = {}
-        self.join_time = time.monotonic()
-        self.cohort: _Cohort | None = None
-        self.task: asyncio.Task[None] | None = None
-        """Waits for the scheduler to finish the group's encoding."""
-
-    def release_members(self) -> None:
-        for member in list(self.members):
-            member.leave_group()
-
-    def find_payer(self, now: float) -> Account | None:
-        """Return the account of a member that is within its budget."""
-        for member in self.members:
-            if not member.urgent_account.budget.get_delay_s(now):
-                return member.urgent_account
-        return None
-
-
-class _Cohort:
-    def __init__(self, cursor: InternedCursor, instruments: InstrumentSelection) -> None:
-        self.cursor = cursor
-        self.instruments = instruments
-        self.groups: dict[Hashable, StreamGroup] = {}
-        self.due_time = -math.inf
-        """Before this time, small batches wait."""
-        self.loaded_batches: dict[SequenceNumber, EncodedBatch] = {}
-        """For the next round. The worker's cache may drop them while further ones are loaded."""
-        self.is_loading = False
-
-
 class _Delivery(NamedTuple):
     group: StreamGroup
     round: Round
+    due_time: float
+    """When the round could have begun at an idle gateway."""
     next_due_time: float
 
 
@@ -124,12 +71,13 @@ def _rotate_groups(groups: list[StreamGroup]) -> list[StreamGroup]:
 class StreamGroups:
     def __init__(self, worker: "WorkerState") -> None:
         self._worker = worker
-        self._cohorts: dict[tuple[InternedCursor, InstrumentSelection], _Cohort] = {}
-        self._changed_cohorts: set[_Cohort] = set()
+        self._cohorts: dict[tuple[InternedCursor, InstrumentSelection], Cohort] = {}
+        self._changed_cohorts: set[Cohort] = set()
         self._deliveries: deque[_Delivery] = deque()
         self._transmissions: deque[_Transmission] = deque()
         self._preparation: Iterator[bool] = iter(())
         """Yields True after each step."""
+        self._replay = GroupReplay(worker, self)
         self._tasks = TaskSet(is_essential=True)
         self._timer: asyncio.TimerHandle | None = None
 
@@ -142,16 +90,22 @@ class StreamGroups:
     ) -> None:
         group = member.group = StreamGroup(stream_format, selector, frame_chunk)
         group.members[member] = None
-        self._add_group(group, member.cursor, -math.inf)
+        self.add_group(group, member.cursor)
 
     def remove_member(self, member: Member) -> None:
         if (group := member.group) is None:
             return
         member.group = None
         del group.members[member]
-        if not group.members and group.task is not None:
-            group.task.cancel()
-        if not group.members and (cohort := group.cohort) is not None:
+        self.discard_if_empty(group)
+
+    def discard_if_empty(self, group: StreamGroup) -> None:
+        if group.members:
+            return
+        for task in filter(None, (group.task, group.replay_task)):
+            task.cancel()
+        if (cohort := group.cohort) is not None:
+            group.cohort = None
             del cohort.groups[group.key]
             if not cohort.groups:
                 del self._cohorts[cohort.cursor, cohort.instruments]
@@ -186,12 +140,12 @@ class StreamGroups:
                 payer.budget.charge_time(time.monotonic() - now, now)
             yield True
 
-    def _add_group(self, group: StreamGroup, cursor: InternedCursor, due_time: float) -> None:
+    def add_group(self, group: StreamGroup, cursor: InternedCursor, due_time: float = -math.inf) -> None:
         if not group.members:
             return
         key = cursor, group.selector.instruments
         if (cohort := self._cohorts.get(key)) is None:
-            cohort = self._cohorts[key] = _Cohort(*key)
+            cohort = self._cohorts[key] = Cohort(*key)
             self._changed_cohorts.add(cohort)
             self._schedule_iteration()
         if due_time > cohort.due_time:
@@ -199,11 +153,13 @@ class StreamGroups:
         if (other := cohort.groups.get(group.key)) is not None:
             if len(other.members) > len(group.members):
                 group, other = other, group
-            for member in other.members:
-                member.group = group
-            group.members |= other.members
-            group.join_time = min(group.join_time, other.join_time)
+            for member in list(other.members):
+                other.move_member(member, group)
+            group.join_time, other.cohort = min(group.join_time, other.join_time), None
+            self.discard_if_empty(other)
         cohort.groups[group.key], group.cohort = group, cohort
+        if self._worker.cursors.get_backlog(cursor).is_replay:
+            self._replay.start_replay(group)
 
     def _schedule_iteration(self) -> None:
         if not self._worker.scheduler.is_delivering:
@@ -225,13 +181,15 @@ class StreamGroups:
                 return
         asyncio.get_running_loop().call_soon(self._run_iteration)
 
-    def _plan_round(self, cohort: _Cohort, now: float) -> None:
+    def _plan_round(self, cohort: Cohort, now: float) -> None:
         worker = self._worker
         backlog = worker.cursors.get_backlog(cohort.cursor)
         if not cohort.groups or cohort.is_loading or backlog.next_sequence is None:
             return
         if backlog.is_replay:
-            self._release_cohort(cohort)
+            for group in cohort.groups.values():
+                self._replay.start_replay(group)
+        if not backlog.fresh:
             return
         batches: list[EncodedBatch] = []
         for sequence in backlog.fresh:
@@ -240,23 +198,19 @@ class StreamGroups:
                 self._tasks.start_task(self._load_batch(cohort, sequence))
                 return
             batches.append(batch)
-            alert_count = sum(item.alert_count for item in batches)
-            if len(batches) == MAX_GROUPED_BATCHES or alert_count >= _MAX_ROUND_ALERTS:
+            if is_round_full(batches):
                 break
         selected = [batch for batch in batches if batch.is_selected(cohort.cursor.value, cohort.instruments)]
-        large = next((batch for batch in selected if batch.is_large), None)
         is_complete = len(batches) == len(backlog.fresh)
-        if now < cohort.due_time and large is None and is_complete:
+        if now < cohort.due_time and is_complete and not any(batch.is_large for batch in selected):
             self._start_timer(cohort.due_time)
             return
-        if large is not None:  # It has a round of its own, whose encodings every cohort shares.
-            batches = batches[: batches.index(large) + (large is selected[0])]
         try:
-            self._start_round(cohort, batches, selected, now)
+            self._start_round(cohort, *cut_at_large_batch(batches, selected), now)
         except PolarisError:
             self._release_cohort(cohort)
 
-    def _release_cohort(self, cohort: _Cohort) -> None:
+    def _release_cohort(self, cohort: Cohort) -> None:
         for group in list(cohort.groups.values()):
             group.release_members()
 
@@ -271,7 +225,7 @@ class StreamGroups:
             delay_s = due_time - time.monotonic() + 0.001
             self._timer = asyncio.get_running_loop().call_later(delay_s, handle_timer)
 
-    async def _load_batch(self, cohort: _Cohort, sequence: SequenceNumber) -> None:
+    async def _load_batch(self, cohort: Cohort, sequence: SequenceNumber) -> None:
         try:
             cohort.loaded_batches[sequence] = await self._worker.get_batch(sequence)
         except PolarisError:
@@ -281,43 +235,32 @@ class StreamGroups:
         self._schedule_iteration()
 
     def _start_round(
-        self, cohort: _Cohort, batches: list[EncodedBatch], selected: list[EncodedBatch], now: float
+        self, cohort: Cohort, batches: list[EncodedBatch], selected: list[EncodedBatch], now: float
     ) -> None:
         """Advance `cohort` past `batches`, and send those that are in `selected`."""
-        worker, cursor = self._worker, cohort.cursor
-        pending_count = worker.cursors.get_backlog(cursor).batch_count + (not worker.state.is_current)
-        entries: list[RoundEntry] = []
-        for batch in batches:
-            cursor = worker.cursors.advance_cursor(cursor, batch.served.sequence)
-            pending_count -= 1
-            if batch in selected:
-                entries.append(RoundEntry(cursor, pending_count, worker.get_deadline(batch)))
-            elif entries:
-                entries[-1] = entries[-1]._replace(cursor=cursor, pending_count=pending_count)
+        worker = self._worker
+        batch_list = BatchList(selected, list(map(worker.is_late, selected)))
+        current_round = Round(worker, cohort.cursor, batches, batch_list)
         del self._cohorts[cohort.cursor, cohort.instruments]
         groups, cohort.groups = list(cohort.groups.values()), {}
-        if not entries:
+        if not selected:
             for group in groups:
                 for member in group.members:
-                    member.cursor = cursor
-                self._add_group(group, cursor, cohort.due_time)
+                    member.cursor = current_round.end_cursor
+                self.add_group(group, current_round.end_cursor, cohort.due_time)
             return
-        selected = selected[: len(entries)]
-        current_round = Round(
-            cohort.cursor,
-            BatchList(selected, list(map(worker.is_late, selected))),
-            entries,
-            max(selected[0].served.load_monotonic, min(cohort.due_time, now)),
-            allows_suffixes=worker.cursors.may_sketch,
-        )
+        due_time = max(selected[0].served.load_monotonic, min(cohort.due_time, now))
         has_backlog = len(batches) < len(worker.cursors.get_backlog(cohort.cursor).fresh)
-        due_time = -math.inf if has_backlog else (now // GROUP_INTERVAL_S + 1) * GROUP_INTERVAL_S
+        next_due_time = -math.inf if has_backlog else (now // GROUP_INTERVAL_S + 1) * GROUP_INTERVAL_S
         for group in _rotate_groups(groups):
             group.cohort = None
-            self._deliveries.append(_Delivery(group, current_round, due_time))
+            self._deliveries.append(_Delivery(group, current_round, due_time, next_due_time))
 
     def _encode_delivery(self, delivery: _Delivery, now: float) -> None:
         group, encoder = delivery.group, self._worker.payloads
+        if now > delivery.round.expiry_time:
+            self.add_group(group, delivery.round.start_cursor)
+            return
         inputs = delivery.round.batches, group.stream_format, group.selector
         computation = Computation(encoder.encode_payloads(*inputs))
         if (payer := group.find_payer(now)) is not None:
@@ -348,13 +291,16 @@ class StreamGroups:
 
     def _write_members(self, now: float, deadline: float) -> None:
         worker = self._worker
-        (group, current_round, next_due_time), payloads, chunks, members = self._transmissions[0]
+        (group, current_round, due_time, next_due_time), payloads, chunks, members = self._transmissions[0]
         if now > current_round.expiry_time:
-            for member in members:
-                if member.group is group:
-                    member.leave_group()
-            members.clear()
-        delay_s = now - max(current_round.due_time, group.join_time)
+            unsent = group.create_sibling()
+            unsent.join_time = group.join_time
+            while members:
+                if (member := members.pop()).group is group:
+                    group.move_member(member, unsent)
+            self.add_group(unsent, current_round.start_cursor)
+            self.discard_if_empty(group)
+        delay_s = now - max(due_time, group.join_time)
         is_reported = group.find_payer(now) is not None
         complete_count = 0
         while members and now < deadline:
@@ -363,23 +309,17 @@ class StreamGroups:
             if (batch_count := member.write_chunks(current_round, payloads, chunks)) == len(payloads):
                 complete_count += 1
             else:
-                self._count_deliveries(current_round, payloads[:batch_count], 1)
+                current_round.count_deliveries(payloads[:batch_count], 1)
             if delay_s >= OVERLOAD_DELAY_S and is_reported:
                 member.report_delay(delay_s)
             start_time, now = now, time.monotonic()
             if len(chunks) > 1:
                 member.urgent_account.budget.charge_time(now - start_time, now)
-        self._count_deliveries(current_round, payloads, complete_count)
+        current_round.count_deliveries(payloads, complete_count)
         if is_reported:
             worker.record_delivery_delay(delay_s)
             if current_round.batches.batches[0].is_large:
                 worker.scheduler.extend_pause(now)
         if not members:
             self._transmissions.popleft()
-            self._add_group(group, current_round.entries[-1].cursor, next_due_time)
-
-    def _count_deliveries(self, current_round: Round, payloads: list[bytes], stream_count: int) -> None:
-        counters = self._worker.counters
-        counters["delivered_batches"] += stream_count * len(payloads)
-        counters["delivered_bytes"] += stream_count * sum(map(len, payloads))
-        counters["late_deliveries"] += stream_count * sum(current_round.batches.late_flags[: len(payloads)])
+            self.add_group(group, current_round.end_cursor, next_due_time)

@@ -11,8 +11,8 @@ Invariants:
   cutouts are unavailable and a fresh batch is pending. At most two batches with available cutouts are
   unfinished, so a slow subscriber completes batches too.
 - A batch that waits for its cutouts blocks no other, and follows only fresh ones after its timeout.
-- A stream without packets that lacks only fresh batches is a member of a group (gateway.stream_groups), which
-  sends them. The stream's own task runs only after the group has released it.
+- A stream without packets is a member of a group (gateway.stream_groups), which sends its batches. The
+  stream's own task only completes a blocked write, or repeats a batch that has failed in the group.
 - A heartbeat never interrupts a batch.
 - A stream that waits for a batch which the gateway fails to fetch is not current, so its client moves.
 """
@@ -28,6 +28,7 @@ from typing import NamedTuple, TypeVar
 
 from aiohttp import HttpVersion11, web
 
+from polaris_relay.gateway.cohorts import StreamGroup
 from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
 from polaris_relay.gateway.interned_cursors import Backlog, InternedCursor
@@ -37,7 +38,6 @@ from polaris_relay.gateway.rounds import SLICE_BYTES, Chunk, Round, slice_payloa
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
-from polaris_relay.gateway.stream_groups import StreamGroup
 from polaris_relay.gateway.tls_transport import RECORD_BYTES, TlsTransport
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S
@@ -111,7 +111,7 @@ class Subscription:
         self._sequence: SequenceNumber | None = None
         """The batch in delivery."""
         self.urgent_account = worker.scheduler.get_account(claims, is_bulk=False)
-        self._bulk_account = worker.scheduler.get_account(claims, is_bulk=True)
+        self.bulk_account = worker.scheduler.get_account(claims, is_bulk=True)
         self._payload = b""
         """The batch in delivery. It is empty between batches, and while the subscriber is stalled."""
         self.group: StreamGroup | None = None
@@ -143,9 +143,8 @@ class Subscription:
             while not self._transport.is_closing():
                 self._has_change.clear()
                 self._worker.check_claims(self._claims)
-                if self._packet_format is None and not self._get_backlog().is_replay:
-                    await self._receive_in_group()
-                await self._send_next_batch()
+                if self._packet_format is not None or not await self._receive_in_group():
+                    await self._send_next_batch()
         finally:
             self._worker.groups.remove_member(self)
             self._worker.ungrouped_listeners.discard(self)
@@ -162,8 +161,8 @@ class Subscription:
         self.leave_group()
         self._preempt_bulk_work()
 
-    async def _receive_in_group(self) -> None:
-        """Return when the group has released this stream, and the subscriber has taken every byte."""
+    async def _receive_in_group(self) -> bool:
+        """Wait until the group releases this stream. Return whether the cause was a blocked write."""
         worker = self._worker
         worker.ungrouped_listeners.remove(self)
         worker.groups.add_member(self, self._format, self._selector, self._encode_chunk)
@@ -174,9 +173,10 @@ class Subscription:
             await self._write_payload(write)
             if write.delay_s:
                 self.report_delay(write.delay_s)
-        if write is not None or self._transport.get_write_buffer_size():
+        if is_blocked := write is not None or self._transport.get_write_buffer_size() > 0:
             await self._transport.drain()
             self._idle_time = time.monotonic()
+        return is_blocked
 
     def leave_group(self) -> None:
         self._worker.groups.remove_member(self)
@@ -203,10 +203,10 @@ class Subscription:
             sequence, is_late = batches.batches[batch_count].served.sequence, batches.late_flags[batch_count]
             key = PayloadKey(sequence, self._format, self._selector.key, is_late)
             cursor = current_round.entries[batch_count].cursor
-            self._interrupted_write = _Write(
-                key, self.urgent_account, checkpoints[batch_count], cursor, offset
-            )
-            self._payload, self._sequence, self._is_inside_batch = payloads[batch_count], sequence, True
+            account = self.bulk_account if current_round.is_replay else self.urgent_account
+            self._interrupted_write = _Write(key, account, checkpoints[batch_count], cursor, offset)
+            self._payload = self._worker.payloads.intern_payload(key, payloads[batch_count])
+            self._sequence, self._is_inside_batch = sequence, True
         if is_blocked:
             self.leave_group()
         return batch_count
@@ -369,8 +369,8 @@ class Subscription:
         return delay_s
 
     async def _prepare_replay(self, sequence: SequenceNumber) -> _Delivery | None:
-        async with self._bulk_account.acquire_bulk_slot(sequence):
-            return await self._prepare_delivery(sequence, self._bulk_account)
+        async with self.bulk_account.acquire_bulk_slot(sequence):
+            return await self._prepare_delivery(sequence, self.bulk_account)
 
     async def _prepare_delivery(self, sequence: SequenceNumber, account: Account) -> _Delivery | None:
         """Encode the batch `sequence`. Returns None if the cursor skips it."""
@@ -408,7 +408,7 @@ class Subscription:
                 async for record, cutouts, error in packets:
                     self._worker.check_claims(self._claims)
                     encode = partial(encode_packet, record, cutouts, avro_format.codec)
-                    self._write_chunk(await self._bulk_account.run_call(encode))
+                    self._write_chunk(await self.bulk_account.run_call(encode))
                     progress.record_packet(error)
                     self._worker.counters["delivered_packets"] += 1
                     self._worker.counters["packets_without_cutouts"] += error is not None
@@ -471,8 +471,8 @@ class Subscription:
 
     async def _restore_replay_payload(self, key: PayloadKey) -> None:
         """This overtakes other replays, because the stream can send no heartbeat while it waits."""
-        async with self._bulk_account.acquire_bulk_slot(key.sequence, is_first=True):
-            self._payload = await self._worker.get_payload(key, self._selector, self._bulk_account)
+        async with self.bulk_account.acquire_bulk_slot(key.sequence, is_first=True):
+            self._payload = await self._worker.get_payload(key, self._selector, self.bulk_account)
 
     async def _drain_before_stall(self) -> bool:
         try:

@@ -1,0 +1,108 @@
+"""Sends a group the batches that are past their deadline. See journal/decisions/stream-groups.md.
+
+Invariants:
+- All of it is bulk work in the scheduler, and the group stays in its cohort meanwhile. A fresh batch
+  therefore never waits for a replay.
+- One step writes to some of the members and moves them to a new group, so a group always has one cursor.
+"""
+
+import asyncio
+import itertools
+import time
+from functools import partial
+from typing import TYPE_CHECKING
+
+from cachetools import LRUCache
+
+from polaris_relay.gateway.cohorts import StreamGroup
+from polaris_relay.gateway.encoding import EncodedBatch
+from polaris_relay.gateway.payloads import BatchList
+from polaris_relay.gateway.rounds import Round, cut_at_large_batch, is_round_full
+from polaris_relay.gateway.scheduler import Computation
+from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES
+from polaris_relay.model.sequence import SequenceNumber
+
+if TYPE_CHECKING:
+    from polaris_relay.gateway.stream_groups import StreamGroups
+    from polaris_relay.gateway.worker_state import WorkerState
+
+_WRITE_STEP_S = 0.005
+_CANDIDATE_ACCOUNT_COUNT = 8
+
+
+class GroupReplay:
+    def __init__(self, worker: "WorkerState", groups: "StreamGroups") -> None:
+        self._worker = worker
+        self._groups = groups
+        self._batch_lists = LRUCache[bytes, BatchList](2)
+        """Groups that replay the same small batches share their joined columns."""
+
+    def start_replay(self, group: StreamGroup) -> None:
+        if group.replay_task is None:
+            group.replay_task = asyncio.create_task(self._run_replay(group))
+
+    async def _run_replay(self, group: StreamGroup) -> None:
+        """Send one round. While the group is in a fresh round this gives up, and its return restarts it."""
+        try:
+            await asyncio.sleep(group.replay_time - time.monotonic())
+            await self._send_round(group)
+        except Exception:  # Each member repeats the work, and reports its own error.
+            group.release_members()
+        group.replay_task, cohort = None, group.cohort
+        if cohort and not cohort.is_loading and self._worker.cursors.get_backlog(cohort.cursor).is_replay:
+            self.start_replay(group)
+
+    def _list_sequences(self, group: StreamGroup) -> list[SequenceNumber]:
+        state = self._worker.state
+        pending = state.held - next(iter(group.members)).cursor.value.received - state.fresh
+        return list(itertools.islice(pending, MAX_GROUPED_BATCHES))
+
+    async def _send_round(self, group: StreamGroup) -> None:
+        worker, encoder = self._worker, self._worker.payloads
+        members = list(itertools.islice(group.members, _CANDIDATE_ACCOUNT_COUNT))
+        account = min((member.bulk_account for member in members), key=lambda item: item.waiting_count)
+        async with account.acquire_bulk_slot(next(iter(self._list_sequences(group)), None)):
+            batches: list[EncodedBatch] = []
+            for sequence in self._list_sequences(group):
+                batches.append(await worker.get_batch(sequence))
+                if is_round_full(batches) or batches[-1].is_large:
+                    break
+            cursor, instruments = members[0].cursor.value, group.selector.instruments
+            selected = [batch for batch in batches if batch.is_selected(cursor, instruments)]
+            batches, selected = cut_at_large_batch(batches, selected)
+            batch_list = BatchList(selected, list(map(worker.is_late, selected)))
+            if len(selected) > 1:
+                batch_list = self._batch_lists.setdefault(batch_list.digest, batch_list)
+            inputs = batch_list, group.stream_format, group.selector
+            computation = encoder.share_computation(Computation(encoder.encode_payloads(*inputs)), *inputs)
+            payloads = await account.run_computation(computation)
+        while await account.run_call(partial(self._write_members, group, batches, batch_list, payloads)):
+            pass
+
+    def _write_members(
+        self, group: StreamGroup, batches: list[EncodedBatch], batch_list: BatchList, payloads: list[bytes]
+    ) -> bool:
+        """Return whether members remain that can be written to."""
+        worker, cohort, now = self._worker, group.cohort, time.monotonic()
+        if cohort is None or cohort.is_loading or not group.members or not batches:
+            return False
+        current_round = Round(worker, cohort.cursor, batches, batch_list, is_replay=True)
+        is_repeated = any(batch.served.sequence in cohort.cursor.value.received for batch in batches)
+        if is_repeated or now > current_round.expiry_time:  # A batch was fresh at the selection.
+            return False
+        chunks = current_round.create_chunks(payloads, group.stream_format, group.frame_chunk)
+        advanced = group.create_sibling()
+        if not worker.cursors.get_backlog(current_round.end_cursor).is_replay:
+            advanced.replay_time = now + GROUP_INTERVAL_S
+        for member in list(group.members):
+            group.move_member(member, advanced)
+            if chunks:
+                batch_count = member.write_chunks(current_round, payloads, chunks)
+                current_round.count_deliveries(payloads[:batch_count], 1)
+            else:
+                member.cursor = current_round.end_cursor
+            if time.monotonic() > now + _WRITE_STEP_S:
+                break
+        self._groups.discard_if_empty(group)
+        self._groups.add_group(advanced, current_round.end_cursor, cohort.due_time)
+        return bool(group.members)
