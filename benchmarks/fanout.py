@@ -39,11 +39,21 @@ from polaris_relay.testbed.subscriber_load import SubscriberLoad, group_receive_
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter, create_distinct_filters, create_standard_mix
 
 SINGLE_BATCH_CASES = ("standard", "unfiltered", "distinct", "crowded")
-CASES = (*SINGLE_BATCH_CASES, "small", "small-distinct", "burst", "interference", "kill", "pause")
+CASES = (
+    *SINGLE_BATCH_CASES,
+    "small",
+    "small-distinct",
+    "small-late",
+    "burst",
+    "interference",
+    "kill",
+    "pause",
+)
 DELIVERY_TIMEOUT_S = 60
 BURST_BATCH_COUNT = 15
 """Batches committed at once in the burst case, as after an outage. Every seventh is crowded."""
 SMALL_BATCHES_PER_S = 22
+"""In the case small-late, every second one is past its deadline, as while a backlog drains."""
 
 
 def list_processes(group_ids: Collection[int]) -> list[int]:
@@ -96,7 +106,8 @@ class FanoutRun:
 
     def commit_batch(self, batch: CommittedBatch) -> None:
         self.commit_times[batch.manifest.object_id] = time.monotonic()
-        self.harness.commit_batch(batch)
+        is_late = self.case == "small-late" and len(self.commit_times) % 2
+        self.harness.commit_batch(batch, 3600 * is_late)
 
     def create_load(self, filters: list[LoadFilter], process_count: int, start: str) -> SubscriberLoad:
         """In a failover, every subscriber starts at the first gateway, and learns of the second from it."""
