@@ -282,7 +282,9 @@ def main() -> None:
     parser.add_argument(
         "--alerts", type=int, nargs="+", default=[ALERT_COUNT], help="of live batches, in turn"
     )
-    parser.add_argument("--gateway-python", default=sys.executable, help="of another release's gateways")
+    parser.add_argument(
+        "--gateway-python", default=sys.executable, help="for newer gateways than this release"
+    )
     parser.add_argument("--interval-s", type=float, default=5.0)
     parser.add_argument("--timeout-s", type=float, default=60.0, help="for the outstanding batches")
     parser.add_argument("--seed", type=int, default=0)

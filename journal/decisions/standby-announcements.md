@@ -118,3 +118,7 @@ With 10 s between the two failures it took 0.54 s. When the active gateway was p
 On a local cluster with three gateways a site, `tiny` frames and 100 subscribers (loaded machine, one run), a paused gateway of `main` added
 0.3 s to the last subscriber's 0.7 s. With that gateway still paused and the ocean cut, an image took 0.18 s. It took 0.52 s when the busiest
 gateway of `base` was paused, and 0.61 s when the next was paused 8 s later.
+
+## Later changes
+
+A move now [keeps the old connection](../bugs/delivery/k402-reconnection-storm.md) as the standby, and announcements [pause at a high batch rate](idle-streams.md).
