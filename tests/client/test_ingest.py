@@ -56,7 +56,7 @@ class ScriptedSummit:
         self.contents: dict[str, bytes] = {}
         self.before_status = lambda: None
         self.is_full = self.is_silent = False
-        self.copies = {}
+        self.copies, self.milestones = {}, [api.Milestone.HELD]
         self.waiting_reason = "no link is up"
         self.rank_relays = lambda name: RELAYS
         self.waits, self.probe_count, self.streams = [], 0, []
@@ -143,7 +143,7 @@ class ScriptedSummit:
             sequence=SequenceNumber(1, 0), object_key=KEY, exposure=exposure, entries=entries
         )
         summary = api.ObjectSummary(KEY, exposure, manifest.total_bytes, self.copies, False, None)
-        return api.ObjectStatus("summit", summary, [api.Milestone.HELD], [manifest], [], self.waiting_reason)
+        return api.ObjectStatus("summit", summary, self.milestones, [manifest], [], self.waiting_reason)
 
 
 @pytest.fixture

@@ -66,10 +66,12 @@ async def test_image_costs_one_ledger_three_requests(client, ledgers, tmp_path, 
 
     for module in ("summit", "wait_sessions"):
         monkeypatch.setattr(f"polaris_relay.client.{module}.HEDGE_DELAY_S", 600.0)
-    monkeypatch.setattr("polaris_relay.client.upload_guard.UploadGuard.watch_upload", lambda *_: None)
+    monkeypatch.setattr("polaris_relay.client.upload_guard.HEALTH_CHECK_INTERVAL_S", 600.0)
     kinds, (first, sibling) = [], ledgers
     first.handle_request = partial(record_request, first.handle_request)
-    await client.ingest_image(write_files(tmp_path, "file"), "image-1")
+    first.milestones = [Milestone.HELD, Milestone.SAVED]
+    await client.ingest_image(write_files(tmp_path, "file"), "image-1", wait=Milestone.SAVED)
+    await client.finish_background_work()
     assert kinds == [RequestKind.INCARNATION, RequestKind.DECLARATION, RequestKind.WAIT]
     assert (len(first.streams), len(sibling.streams)) == (1, 0)
 

@@ -140,7 +140,10 @@ class UploadGuard:
             if now >= watch.upload_end_time + watch.duration_s and not watch.replacement_count:
                 self._remove_watch(watch)
                 continue
-            if watch.key not in self._caller_waits and (watch.waiting is None or watch.waiting.done()):
+            # The caller's own wait starts just after the upload.
+            is_due = now >= watch.upload_end_time + HEALTH_CHECK_INTERVAL_S / 2
+            is_awaited = watch.key in self._caller_waits or (watch.waiting and not watch.waiting.done())
+            if is_due and not is_awaited:
                 watch.waiting = asyncio.create_task(self._remove_when_saved(watch))
             watches.append(watch)
         return watches

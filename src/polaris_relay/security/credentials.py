@@ -8,6 +8,7 @@ another also has a generation qualifier: see `security.generations`.
 
 import contextlib
 import enum
+import functools
 import ssl
 import time
 from collections.abc import Mapping
@@ -153,9 +154,15 @@ def get_peer_generation(peer: ssl.SSLSocket | Mapping[str, Any] | None) -> int:
     return int(_get_peer_subject(peer).get("generationQualifier", 0))
 
 
+@functools.lru_cache(1024)
+def _parse_certificate_time(text: str) -> float:
+    """Every HTTP request checks its certificate three times, and strptime is slow."""
+    return ssl.cert_time_to_seconds(text)
+
+
 def get_peer_expiry_time(certificate: Mapping[str, Any]) -> float:
     """`certificate` is the result of `getpeercert()`."""
-    return ssl.cert_time_to_seconds(certificate["notAfter"])
+    return _parse_certificate_time(certificate["notAfter"])
 
 
 def _get_peer_subject(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | None) -> dict[str, str]:
