@@ -28,6 +28,9 @@ from polaris_relay.pipeline.pool import WorkerPool
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 
+CACHE_BYTES_PER_FILE = 140_000_000
+"""Twice a full-size reference, because the workers do not take equal numbers."""
+
 Inputs = tuple[DetectorTask, Path, Path]
 
 
@@ -108,6 +111,15 @@ async def measure_exposure(
     all_inputs = list(map(create_inputs, exposure.paths, references))
     process_ids, image_share = list_descendants(os.getpid()), len(detectors) / sky.profile.detector_count
 
+    if arguments.announce:
+        start_cpu_s, prepared_count = read_cpu_s(process_ids), pool.counters["prepared_references"]
+        for task, _, reference_path in all_inputs:
+            pool.prepare_reference(task.reference, reference_path, None)
+        async with asyncio.timeout(120):
+            while pool.counters["prepared_references"] < prepared_count + len(all_inputs):
+                await asyncio.sleep(0.01)
+        print(f"before exposure {index}: {(read_cpu_s(process_ids) - start_cpu_s) / image_share:.2f} core-s")
+
     start_cpu_s, start_time = read_cpu_s(process_ids), time.perf_counter()
     results = await asyncio.gather(*(pool.run_task(*inputs, (0, 0)) for inputs in all_inputs))
     wall_s, cpu_s = time.perf_counter() - start_time, read_cpu_s(process_ids) - start_cpu_s
@@ -137,7 +149,12 @@ async def measure_exposure(
 
 
 async def run_benchmark(arguments: argparse.Namespace) -> bool:
-    pool, start_time = WorkerPool(arguments.workers, {}), time.perf_counter()
+    file_count = arguments.detectors or PROFILES[arguments.profile].detector_count
+    cache_bytes = CACHE_BYTES_PER_FILE * file_count * arguments.announce
+    pool, start_time = (
+        WorkerPool(arguments.workers, {}, reference_cache_bytes=cache_bytes),
+        time.perf_counter(),
+    )
     await pool.start()
     try:
         async with asyncio.timeout(90):
@@ -162,6 +179,7 @@ def main() -> None:
     parser.add_argument("--alerts", type=int, help="changes per image")
     parser.add_argument("--crowded", type=int, help="put the changes on this many detectors")
     parser.add_argument("--cutouts", action="store_true", help="also compute the cutouts of every alert")
+    parser.add_argument("--announce", action="store_true", help="prepare the references before each exposure")
     parser.add_argument("--seed", type=int, default=2027)
     sys.exit(0 if uvloop.run(run_benchmark(parser.parse_args())) else 1)
 

@@ -1,9 +1,12 @@
+import asyncio
 import json
 import os
 import shutil
+from pathlib import Path
 
 from astropy.io import fits
 
+from polaris_relay.client import AsyncOperatorClient, load_config
 from tests.end_to_end.cli_cluster import read_files
 from tests.polling import block_until
 
@@ -128,3 +131,26 @@ def test_withheld_files_are_named_and_released_by_one_command(cluster, tmp_path)
     assert {alert["detector"] for alert in cluster.wait_for_archive("stopped+supp1")["alerts"]} == {"D001"}
     assert cluster.wait_for_archive(f"{refused_id}+supp1")["alerts"]
     block_until(lambda: "without alerts" not in cluster.run_command("status").stdout.decode())
+
+
+def test_announced_field_is_prepared_at_both_sites_before_its_image(cluster, tmp_path):
+    async def fetch_statuses():
+        async with AsyncOperatorClient(load_config(Path(cluster.description["config"]))) as client:
+            return [await client.get_site_status(site) for site in ("base", "main")]
+
+    def count_events(name):
+        statuses = asyncio.run(fetch_statuses())
+        return [sum(node.counters.get(name, 0) for node in status.nodes) for status in statuses]
+
+    arguments = ("ingest", "--announce", "--field", "field-9", "--band", "r")
+    assert cluster.read_output(*arguments) == "no matching reference\n"
+    file_count = len(cluster.sky.write_reference(tmp_path / "reference", field_index=9))
+    cluster.read_output("reference", "add", tmp_path / "reference", "--reference-id", "next")
+    assert cluster.read_json(*arguments) == {"reference_id": "next"}
+    block_until(lambda: count_events("prepared_references") == [file_count] * 2)
+    hit_count = sum(count_events("reference_cache_hits"))
+    cluster.sky.write_exposure(tmp_path / "science", 9, field_index=9)
+    cluster.read_output("ingest", tmp_path / "science", "--image-id", "announced")
+    assert cluster.wait_for_archive("announced")["reference_id"] == "next"
+    block_until(lambda: sum(count_events("reference_cache_hits")) > hit_count)
+    assert "excludes PATH" in cluster.read_error("ingest", "--announce", tmp_path)

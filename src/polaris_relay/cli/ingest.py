@@ -159,9 +159,25 @@ def ingest_image(
             "--forget-watcher", metavar="HOST:DIRECTORY", help="Stop reporting that this watcher is down."
         ),
     ] = None,
+    is_announcement: Annotated[
+        bool,
+        typer.Option("--announce", help="Before the readout: prepare the reference of --field and --band."),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Submit the files as one image, and return when the summit holds it durably. Idempotent."""
+    if is_announcement:
+        if paths or watched_directory or retired_watcher:
+            raise typer.BadParameter("--announce excludes PATH, --watch and --forget-watcher")
+        with IngestClient(load_config(config_path), journal_directory) as client:
+            reference_id = client.announce_field(
+                field, band, instrument=instrument, reference_id=reference_id
+            )
+        if as_json:
+            print_json({"reference_id": reference_id})
+        else:
+            typer.echo(f"preparing reference {reference_id}" if reference_id else "no matching reference")
+        return
     if retired_watcher is not None:
         if paths or watched_directory:
             raise typer.BadParameter("--forget-watcher excludes PATH and --watch")

@@ -32,6 +32,7 @@ from polaris_relay.client.submission_handle import (
 from polaris_relay.client.summit import Summit, Token, add_token
 from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.announcements import ANNOUNCEMENTS_PATH, Announcement, AnnouncementReply
 from polaris_relay.model.api import Abandonment, Declaration, Milestone, ObjectStatus
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
@@ -213,6 +214,23 @@ class AsyncIngestClient(AsyncClient):
         status = await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
         _check_labels(status, field=field, band=band, instrument=instrument and instrument.strip())
         return status
+
+    async def announce_field(
+        self,
+        field: str | None = None,
+        band: str | None = None,
+        *,
+        instrument: str | None = None,
+        reference_id: str | None = None,
+    ) -> str | None:
+        """Have the workers prepare the reference of the next image, which will have these labels.
+
+        Returns the ID of that reference, or None if none matches. No result depends on this call, so it
+        does not retry: it raises RetryableError if no summit ledger answers.
+        """
+        announcement = Announcement(field, band, instrument, reference_id)
+        request = Request.with_json("POST", ANNOUNCEMENTS_PATH, announcement)
+        return (await self._summit.request_json(request, AnnouncementReply)).reference_id
 
     async def submit_object(
         self,
@@ -467,6 +485,7 @@ class IngestClient(BlockingClient[AsyncIngestClient]):
     open_connections = create_blocking_method(AsyncIngestClient.open_connections)
     ingest_image = create_blocking_method(AsyncIngestClient.ingest_image)
     add_reference = create_blocking_method(AsyncIngestClient.add_reference)
+    announce_field = create_blocking_method(AsyncIngestClient.announce_field)
     declare_object = create_blocking_method(AsyncIngestClient.declare_object)
     submit_object = create_blocking_method(AsyncIngestClient.submit_object)
     upload_files = create_blocking_method(AsyncIngestClient.upload_files)

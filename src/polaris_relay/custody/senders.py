@@ -65,6 +65,7 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     ingest.UploadReport: Sender.LOCAL_RELAY,
     ingest.SubmissionUpdate: Sender.LOCAL_LEDGER,
     ingest.PipelineUpdate: Sender.LOCAL_LEDGER,
+    ingest.ReferenceNotice: Sender.REMOTE_LEDGER,
     publication.BatchAdvertisement: Sender.LEDGER | Sender.GATEWAY,
     publication.BatchRequest: Sender.LEDGER | Sender.GATEWAY,
     publication.BatchTransfer: Sender.LEDGER | Sender.GATEWAY,

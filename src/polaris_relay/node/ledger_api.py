@@ -7,6 +7,7 @@ from aiohttp import web
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.model.announcements import ANNOUNCEMENTS_PATH, Announcement
 from polaris_relay.model.api import (
     Abandonment,
     Declaration,
@@ -57,6 +58,7 @@ class LedgerApi:
     def list_routes(self) -> list[web.RouteDef]:
         ingest, objects_path = CredentialRole.INGEST, f"/v1/objects/{OBJECT_KIND_PATTERN}"
         return [
+            web.post(ANNOUNCEMENTS_PATH, require_role(self._announce_field, ingest)),
             web.post("/v1/reference-predictions", require_role(self._predict_reference, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
             web.get(objects_path + "/{id}", require_role(self._get_object, ingest, CredentialRole.READER)),
@@ -65,6 +67,13 @@ class LedgerApi:
             web.get("/v1/outages", require_role(self._list_outages)),
             web.put("/v1/pipeline", require_role(self._activate_pipeline)),
         ]
+
+    async def _announce_field(self, request: web.Request) -> web.Response:
+        announcement = await read_json_body(request, Announcement)
+        reply = await self._driver.call_core(
+            lambda core, now: require_ingest(core).announcer.announce_field(announcement)
+        )
+        return create_json_response(reply)
 
     async def _predict_reference(self, request: web.Request) -> web.Response:
         declaration = await read_json_body(request, Declaration)

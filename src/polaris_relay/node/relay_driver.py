@@ -44,6 +44,7 @@ from polaris_relay.protocol.custody_messages import (
     RelayTelemetry,
     Urgency,
 )
+from polaris_relay.protocol.ingest_messages import ReferenceNotice
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
 from polaris_relay.protocol.object_store_messages import BucketReply, BucketRequest
 from polaris_relay.protocol.revocations import RevocationSet
@@ -227,6 +228,9 @@ class RelayDriver:
             self.mesh.send(envelope.source, BucketReply(envelope.message.request_id, error=error))
         if self._cutouts is not None:
             self._cutouts.handle_message(envelope)
+        if self._pool is not None and isinstance(notice := envelope.message, ReferenceNotice):
+            for file in notice.files:
+                self._pool.prepare_reference(file, self._store.get_usual_path(file), notice.instrument)
 
     @exit_on_error
     def _handle_view(self, view: NetworkView) -> None:
@@ -269,6 +273,7 @@ class RelayDriver:
     def _create_telemetry(self) -> RelayTelemetry:
         counters = Counter(self._store.counters)
         counters.update(self.mesh.get_counters())
+        counters.update(self._pool.counters if self._pool else {})
         errors = self._pool.get_errors() if self._pool else {}
         return RelayTelemetry(self.mesh.get_link_statuses(), dict(counters), errors, self._disk_history)
 

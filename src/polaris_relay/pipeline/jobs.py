@@ -91,6 +91,8 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     footprints: tuple[Footprint, ...] = ()
     has_leftover_processes: bool = False
     """Whether processes of the job may still run. The replacement of the worker kills them."""
+    is_reference_cached: bool = False
+    """The run found its reference in the cache, or the preparation left it there."""
 
 
 def encode_frame(message: list[Job] | list[Reply] | int | bytes | ImportRequest) -> bytearray:

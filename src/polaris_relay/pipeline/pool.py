@@ -15,6 +15,7 @@ import bisect
 import contextlib
 import itertools
 import logging
+from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, NamedTuple
@@ -112,6 +113,7 @@ class WorkerPool:
             if name not in self._pipeline_ids
         }
         """By pipeline ID, the cause of its latest import or job if that was UNAVAILABLE."""
+        self.counters: Counter[str] = Counter()
         self._is_closed = False
         self.is_ready = False
         """True once a worker has started."""
@@ -164,8 +166,7 @@ class WorkerPool:
 
     def prepare_reference(self, reference: FileKey, path: Path, instrument: str | None) -> None:
         """Have an idle worker verify, decode and mask `reference`, which a job is expected to need."""
-        is_known = reference.digest in self._holders or reference.digest in self._used_references
-        if self._has_cache and not self._is_closed and not is_known:
+        if self._has_cache and not self._is_closed and reference.digest not in self._holders:
             task = DetectorTask(reference, reference, "", "", Exposure(0))
             job = Job(task, "", str(path), keywords=self._get_keywords(instrument), is_preparation=True)
             self._preparations[reference.digest] = job
@@ -245,6 +246,8 @@ class WorkerPool:
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
         self._queue_jobs([_QueuedJob(order, next(self._arrival_counter), job, future)])
         reply = await future
+        if reply.is_reference_cached:
+            self.counters["reference_cache_hits"] += 1
         if job.runs_pipeline:
             is_unavailable = reply.failure is FailureKind.UNAVAILABLE
             self._record_error(job.task.pipeline_id, reply.reason if is_unavailable else None)
@@ -306,7 +309,8 @@ class WorkerPool:
                 if job := self._preparations.pop(digest, None):
                     self._holders[digest] = worker
                     with contextlib.suppress(RetryableError):  # The job that needs it reports any failure.
-                        await worker.run_jobs([job], self._get_timeout_s(job), 0)
+                        reply = (await worker.run_jobs([job], self._get_timeout_s(job), 0))[0]
+                        self.counters["prepared_references"] += reply.is_reference_cached
             else:
                 return self._idle_workers.append(worker)
 

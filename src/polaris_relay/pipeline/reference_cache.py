@@ -64,6 +64,9 @@ class ReferenceCache:
     def free_bytes(self) -> int:
         return int(self._entries.maxsize - self._entries.currsize)
 
+    def has_entry(self, digest: bytes) -> bool:
+        return digest in self._entries
+
     def take_entry(
         self, digest: bytes, version: FileVersion, keywords: KeywordMap
     ) -> PreparedReference | None:

@@ -118,7 +118,10 @@ def _run_call(
     for job in jobs:
         if replies:
             os.write(progress_descriptor, b"\0")
+        was_cached = job.runs_pipeline and cache.has_entry(job.task.reference.digest)
         reply = run_job(job, report_extension, cache)
+        if was_cached or (job.is_preparation and cache.has_entry(job.task.reference.digest)):
+            reply = msgspec.structs.replace(reply, is_reference_cached=True)
         # After an exception, a process that the import has started may still work on the job.
         if reap_children() - (set() if reply.failure is FailureKind.CRASH else import_process_ids):
             reply = msgspec.structs.replace(reply, has_leftover_processes=True)

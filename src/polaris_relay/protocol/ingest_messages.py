@@ -1,4 +1,4 @@
-"""Messages inside the summit about objects that still lack declared files."""
+"""Messages of the summit about objects that still lack files."""
 
 from collections.abc import Iterable
 
@@ -72,6 +72,13 @@ class PipelineUpdate(Message, frozen=True):
     activation_time: float
     """Orders activations. It is a Unix time, raised if necessary to exceed that of the previous one."""
     pipeline_id: str
+
+
+class ReferenceNotice(Message, frozen=True):
+    """Summit ledger to a relay of a processing site, once: an image that needs these files is expected."""
+
+    files: list[FileKey]
+    instrument: str | None
 
 
 def create_upload_report(

@@ -8,6 +8,7 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.abandonment import FileAbandoner
 from polaris_relay.ledger.ingest.activation import ActivationExchange
+from polaris_relay.ledger.ingest.announcements import FieldAnnouncer
 from polaris_relay.ledger.ingest.contents import ContentsIndex
 from polaris_relay.ledger.ingest.declarations import DeclarationResolver
 from polaris_relay.ledger.ingest.open_objects import OpenObjects
@@ -65,6 +66,7 @@ class IngestCore:
         self._tick_time = context.start_time
         self._pinner = pinner = Pinner(context, inventories, offers, references, pipelines)
         self._open_objects = objects = OpenObjects(context, holdings, contents)
+        self.announcer = FieldAnnouncer(context, references)
         self.activations = ActivationExchange(context, pipelines)
         self._readiness = readiness = Readiness(context, inventories, offers, objects, self.activations)
         self._resolver = DeclarationResolver(
@@ -92,6 +94,7 @@ class IngestCore:
 
     def declare_object(self, declaration: Declaration, now: float) -> UploadPlan:
         submission, contents = self._resolver.resolve_declaration(declaration, now)
+        self.announcer.announce_submission(submission)
         return self._planner.create_plan(declaration, submission, contents, now)
 
     def predict_reference(self, declaration: Declaration, now: float) -> ReferenceManifest | None:
