@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import math
 import random
 import time
+import weakref
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -174,6 +176,22 @@ async def test_streams_with_a_replay_share_their_writes_and_encodings_too(config
         assert sorted(reader.image_ids, key=int) == list(gateway.batches)
         assert reader.write_count < 60
     assert len(calls) < 70
+
+
+@use_virtual_time
+async def test_replayed_batches_are_freed_without_the_cycle_collector(config):
+    gateway = Gateway(config)
+    for _ in range(3):
+        await gateway.add_batch(1200, is_fresh=False)
+    gc.disable()
+    try:
+        reader = await gateway.open_stream()
+        await asyncio.sleep(1)
+        cache = gateway.workers[0]._batches.values
+        references = [weakref.ref(cache.pop(sequence)) for sequence in gateway.served]
+        assert (len(reader.deliveries), [reference() for reference in references]) == (3, [None] * 3)
+    finally:
+        gc.enable()
 
 
 @pytest.mark.parametrize(("version", "has_old_peer"), [(6, False), (6, True), (5, False), (4, False)])

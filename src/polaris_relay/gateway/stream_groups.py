@@ -104,6 +104,7 @@ class StreamGroups:
             return
         for task in filter(None, (group.task, group.replay_task)):
             task.cancel()
+        group.task = group.replay_task = None  # A cancelled task's traceback holds the group and its batches.
         if (cohort := group.cohort) is not None:
             group.cohort = None
             del cohort.groups[group.key]
