@@ -72,6 +72,17 @@ def test_first_copies_never_wait_and_spare_copies_share_a_frame_in_each_interval
         assert deliver_frames(VirtualNode("main-ledger"), [frame]) == MESSAGES[1:4]
 
 
+def test_spare_copies_take_a_quarter_of_a_slow_link():
+    relay = VirtualNode("base-relay-0")
+    primary, backup = relay.table.by_peer["main-relay-0"]
+    backup.estimator.capacity = 400_000
+    for index in range(300):
+        relay.now = index / 30
+        relay.router.send_message("main-ledger", create_message(15_000, index), Priority.ALERT, relay.now)
+        assert len(relay.take_frames(primary)) == 2
+    assert backup.sent_bytes["ALERT"] == pytest.approx(10 * 400_000 / 4, rel=0.05)
+
+
 def test_many_messages_take_several_frames_in_order():
     messages = [create_message(5000, seed) for seed in range(100)] + [create_message(20_000)]
     frames, _ = send_from_ledger(messages, ("base-relay-0",))

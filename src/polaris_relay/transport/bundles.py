@@ -13,7 +13,7 @@ Invariant: the first copies of the messages from one source to one destination a
 import math
 import random
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from dataclasses import dataclass, field
 
 import msgspec
@@ -106,7 +106,7 @@ class BundleWriter:
                 continue
             del self._waiting_queues[peer]
             bundles, queue.bundles, queue.due_time = queue.bundles, [], now + SPARE_INTERVAL_S
-            self._write_spare_copies(peer, bundles)
+            self._write_spare_copies(peer, bundles, now)
         return due_time
 
     def _write_first_copies(self, peer: str, bundles: list[Bundle]) -> None:
@@ -117,11 +117,11 @@ class BundleWriter:
             for bundle in bundles:
                 self._send_as_fragments(peer, bundle)
         elif channels[0].spec.link is not None:
-            self._write_bundles(channels[:1], first_copies)
+            self._write_bundles(channels[0], first_copies)
             self._queue_spare_copies(peer, [bundle for bundle in bundles if not bundle.is_heartbeat])
         elif first_copies:  # Inside a site, a second copy would take the same stream.
             queue = self._waiting_queues.pop(peer, None) or _SpareQueue()
-            self._write_bundles(channels, queue.bundles + bundles)
+            self._write_bundles(channels[0], queue.bundles + bundles)
             queue.bundles = []
         else:
             self._queue_spare_copies(peer, bundles)
@@ -131,40 +131,51 @@ class BundleWriter:
             queue = self._waiting_queues[peer] = self._spare_queues[peer]
             queue.bundles += bundles
 
-    def _write_spare_copies(self, peer: str, bundles: list[Bundle]) -> None:
-        """A slow link that several relays share carries one copy from each of them."""
-        channels = self._list_channels(peer)
-        if channels and channels[0].is_measured_slow and channels[0].spec.partner_count > 1:
-            self._write_bundles(channels[:1], [bundle for bundle in bundles if bundle.is_spare])
-            channels = channels[1:]
-        self._write_bundles(channels, bundles)
+    def _write_spare_copies(self, peer: str, bundles: list[Bundle], now: float) -> None:
+        """A congested channel gets none. A slow link that relays share gets one copy from each of them."""
+        frames = None
+        for index, channel in enumerate(self._list_channels(peer)):
+            if not index and channel.is_measured_slow and channel.spec.partner_count > 1:
+                copies = _create_frames([bundle for bundle in bundles if bundle.is_spare], channel)
+            else:
+                copies = frames = frames or _create_frames(bundles, channel)
+            for header, group in copies:
+                if _accepts_bundles(channel) and channel.reserve_spare_bytes(len(header.data), now):
+                    _write_frame(channel, header, group)
 
-    def _write_bundles(self, channels: list[Channel], bundles: list[Bundle]) -> None:
-        for group, size in _split_bundles(bundles) if channels else ():
-            data = _encode(group)
-            compressed = None if channels[0].spec.link is None else fragments.compress_message(data)
-            header = BundleList(compressed or data, compressed is not None)
-            alert_bytes = len(header.data) * sum([bundle.alert_bytes for bundle in group]) // size
-            written = [channel for channel in channels if channel.write_control(Frame(header))]
-            for channel in written:
-                channel.sent_bytes["ALERT"] += alert_bytes
-                channel.sent_bytes["CONTROL"] += len(header.data) - alert_bytes
-            for bundle in () if written else group:
-                self._send_as_fragments(channels[0].spec.peer, bundle)
+    def _write_bundles(self, channel: Channel, bundles: list[Bundle]) -> None:
+        for header, group in _create_frames(bundles, channel):
+            for bundle in () if _write_frame(channel, header, group) else group:
+                self._send_as_fragments(channel.spec.peer, bundle)
 
 
 def _accepts_bundles(channel: Channel) -> bool:
     return channel.peer_feedback is not None and channel.peer_feedback.accepts_bundles
 
 
-def _split_bundles(bundles: list[Bundle]) -> Iterator[tuple[list[Bundle], int]]:
-    """Yield the bundles of each frame, and their approximate size."""
-    group, size = [], 0
-    for bundle in bundles:
-        group.append(bundle)
+def _create_frames(bundles: list[Bundle], channel: Channel) -> list[tuple[BundleList, list[Bundle]]]:
+    """Return the header of each frame, and its bundles. Only a link is worth compression."""
+    frames, start_index, size = [], 0, 0
+    for stop_index, bundle in enumerate(bundles, 1):
         size += bundle.size + _BUNDLE_OVERHEAD_BYTES
-        if size >= _FRAME_BYTES:
-            yield group, size
-            group, size = [], 0
-    if group:
-        yield group, size
+        if size >= _FRAME_BYTES or stop_index == len(bundles):
+            data = _encode(group := bundles[start_index:stop_index])
+            compressed = None if channel.spec.link is None else fragments.compress_message(data)
+            frames.append((BundleList(compressed or data, compressed is not None), group))
+            start_index, size = stop_index, 0
+    return frames
+
+
+def _write_frame(channel: Channel, header: BundleList, bundles: list[Bundle]) -> bool:
+    """Return False if all control streams are congested."""
+    if not channel.write_control(Frame(header)):
+        return False
+    if channel.spec.link is not None:
+        alert_bytes = sum([bundle.alert_bytes for bundle in bundles])
+        if alert_bytes:
+            alert_bytes = (
+                len(header.data) * alert_bytes // max(sum(bundle.size for bundle in bundles), alert_bytes)
+            )
+        channel.sent_bytes["ALERT"] += alert_bytes
+        channel.sent_bytes["CONTROL"] += len(header.data) - alert_bytes
+    return True

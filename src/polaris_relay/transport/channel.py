@@ -59,6 +59,9 @@ _MAX_HEDGE_WAIT_FACTOR = 4
 """A hedge has stopped too if its channel has since delivered this many times the unacknowledged bytes."""
 _ACKNOWLEDGEMENT_REPEAT_COUNT = 3
 """Consecutive feedback frames use different streams, so a repeat bypasses a stream that lost a packet."""
+_SPARE_RATE_SHARE = 0.25
+_MAX_SPARE_BURST_S = 0.2
+"""A burst of spare copies fits the 50 ms queue of a link."""
 _ACTIVITY_TIMEOUT_S = 1.0
 """Feedback repeats a change, and the rate estimates see the end of a transfer, for this long."""
 IDLE_FEEDBACK_INTERVAL_S = 2.0
@@ -118,6 +121,8 @@ class Channel:
         self._sent_report: LinkReport | None = None
         self.retirement = StreamRetirement(self.data_streams, self.transfers.values())
         self._next_padding_time = self._fresh_write_time = 0.0
+        self._spare_time = 0.0
+        """When a slow link's share for spare copies will have carried those that were written."""
         self.next_fragment_time = 0.0
         """On a slow link, no urgent fragment starts before this time."""
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
@@ -136,6 +141,10 @@ class Channel:
         """An overflow bounds the rate too, because messages can keep interrupting the probe's measurement."""
         bound = self.estimator.peak_rate if self.rate_controller.has_overflowed else math.inf
         return (self.estimator.capacity or bound) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S
+
+    @property
+    def is_throttled(self) -> bool:
+        return bool(self._throttled_streams)
 
     @property
     def has_idle_stream(self) -> bool:
@@ -249,6 +258,16 @@ class Channel:
             self._control_write_count += 1
             streams[self._control_write_count % len(streams)].write_frame(frame)
         return bool(streams)
+
+    def reserve_spare_bytes(self, byte_count: int, now: float) -> bool:
+        """Return whether a spare copy may be written. On a slow link they get a share of the rate."""
+        if not self.is_measured_slow:
+            return True
+        if self._spare_time > now + _MAX_SPARE_BURST_S:
+            return False
+        rate = max(self.estimator.capacity or self.estimator.peak_rate, _MAX_IDLE_BYTES_PER_S)
+        self._spare_time = max(self._spare_time, now) + byte_count / (_SPARE_RATE_SHARE * rate)
+        return True
 
     def write_report(self, report: LinkReport) -> None:
         """Send `report` if it has changed. Reports use one stream, so they arrive in order."""
@@ -422,6 +441,11 @@ class Channel:
             state, self.data_streams, self.lowest_written_priority, self._count_chunk_streams(), now
         )
 
+    def observe_idle(self, now: float) -> None:
+        """Call in place of a scheduling pass while there is neither a transfer nor anything to send."""
+        self._demand.add_sample(self._transfer_counts, self.pending_bytes, self.rtt_s, now)
+        self.rate_controller.observe_sender(SenderState.IDLE, self.data_streams, Priority.BULK, 1, now)
+
     def pad_tails(self, now: float) -> None:
         """Follow unacknowledged urgent data, and the end of bulk data, with empty frames.
 
@@ -443,14 +467,13 @@ class Channel:
             interval_s = 0.0 if has_messages else len(streams) / _MAX_CHUNK_PADDING_FRAMES_PER_S
             self._next_padding_time = now + max(interval_s, _TAIL_PADDING_INTERVAL_S)
 
+    def is_probe_due(self, now: float) -> bool:
+        duration_s = _PROBE_DURATION_S if self.estimator.capacity else _UNMEASURED_PROBE_DURATION_S
+        return self._probe_bytes > 0 and self.keeps_idle_streams and now < self._probe_start_time + duration_s
+
     def create_probe(self, now: float) -> Transfer | None:
         """Return padding, until the session has had enough bytes or time to open its TCP windows."""
-        duration_s = _PROBE_DURATION_S if self.estimator.capacity else _UNMEASURED_PROBE_DURATION_S
-        if (
-            not self.keeps_idle_streams
-            or self._probe_bytes <= 0
-            or now >= self._probe_start_time + duration_s
-        ):
+        if not self.is_probe_due(now):
             return None
         # Padding is never queued behind other data, where it would precede the chunks that come later.
         if self._unwritten_bytes[Priority.BULK] or len(self.data_streams) < min(

@@ -56,7 +56,8 @@ _TICK_INTERVAL_S = 0.05
 """While a channel is active, stalled or being dialed. Otherwise a tick comes when a heartbeat is due."""
 _IDLE_TICK_INTERVAL_S = 0.25
 _ESTIMATE_INTERVAL_S = 0.5
-_MAX_ACKNOWLEDGEMENT_DELAY_S = 0.01
+_ACKNOWLEDGEMENT_DELAY_S = 0.01
+"""Only the window waits for an acknowledgement, and it has room for 0.15 s."""
 _MIN_TIMER_S = 0.001
 """uvloop rounds a shorter delay to zero, and runs a timer up to this much early."""
 
@@ -226,7 +227,7 @@ class Mesh:
         if isinstance(header, Padding):
             pass
         elif isinstance(header, BundleList):
-            for bundle in decode_bundles(header):
+            for bundle in self._router.exclude_duplicates(decode_bundles(header)):
                 self._handle_messages(channel, bundle, b"", now)
         elif isinstance(header, Feedback):
             self._handle_feedback(channel, header, now)
@@ -250,7 +251,7 @@ class Mesh:
         return True
 
     def _handle_feedback(self, channel: Channel, feedback: Feedback, now: float) -> None:
-        previous = channel.peer_feedback
+        previous, had_transfers = channel.peer_feedback, bool(channel.transfers)
         self._scheduler.handle_feedback(channel, feedback, now)
         if previous is None:
             logger.info("channel up: peer=%s link=%s", channel.spec.peer, channel.spec.link)
@@ -258,14 +259,12 @@ class Mesh:
             self._refresh_view()
         elif previous.urgent_links != feedback.urgent_links:
             self._request_scheduling(self._table.by_peer)
-        if previous and previous.lowest_accepted != feedback.lowest_accepted:
-            self._activate_channel(channel, now)
         if (previous is None or now >= channel.idle_time) and self._connector.check_pools(channel):
             self._activate_channel(channel, now)
-        if now < channel.idle_time or self._scheduler.has_chunks(channel.spec.peer):
+        if had_transfers or self._scheduler.has_work(channel, now):
             self.notify_chunks(channel.spec.peer)
         else:
-            channel.estimator.mark_idle()
+            channel.observe_idle(now)
 
     def _handle_messages(
         self, channel: Channel, item: Bundle | Fragment, payload: Buffer, now: float
@@ -322,8 +321,7 @@ class Mesh:
     def _request_acknowledgement(self, channel: Channel) -> None:
         if channel not in self._channels_to_acknowledge:
             self._channels_to_acknowledge.add(channel)
-            delay_s = min(channel.rtt_s / 4, _MAX_ACKNOWLEDGEMENT_DELAY_S)
-            self._loop.call_later(delay_s, self._write_feedback, [channel])
+            self._loop.call_later(_ACKNOWLEDGEMENT_DELAY_S, self._write_feedback, [channel])
 
     def _write_feedback(self, channels: list[Channel]) -> None:
         for channel in channels:

@@ -164,6 +164,10 @@ class MessageRouter:
         self.counters["invalid_messages"] += 1
         logger.warning("message dropped: %s", error)
 
+    def exclude_duplicates(self, bundles: list[Bundle]) -> list[Bundle]:
+        """Most received bundles are spare copies, which need no further check."""
+        return [bundle for bundle in bundles if bundle.bundle_id not in self._finished_ids]
+
     def handle_bundle(self, bundle: Bundle, sent_time: float, now: float) -> list[Envelope]:
         """Return the messages of `bundle`, or keep it for `write_bundles`. Raises ProtocolError."""
         if bundle.bundle_id in self._finished_ids:

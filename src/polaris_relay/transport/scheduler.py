@@ -56,6 +56,9 @@ class Scheduler:
         """
         channels = self._table.list_live_channels(peer)
         for channel in channels:
+            if not (channel.transfers or channel.is_throttled or self.has_work(channel, now)):
+                channel.observe_idle(now)
+                continue
             channel.throttle_chunks(is_throttled=self.policy.is_link_throttled(channel, now))
             channel.lowest_written_priority = Priority.FRESH
             channel.write_transfers(now)
@@ -80,8 +83,15 @@ class Scheduler:
             channel.pad_tails(now)
         return min((time for channel in channels if (time := channel.next_fragment_time) > now), default=None)
 
-    def has_chunks(self, peer: str) -> bool:
-        return self._handler is not None and self._handler.get_pending_priority(peer) is not None
+    def has_work(self, channel: Channel, now: float) -> bool:
+        """Return whether `schedule_peer` might start a transfer on `channel`."""
+        peer = channel.spec.peer
+        return (
+            (self._handler is not None and self._handler.get_pending_priority(peer) is not None)
+            or peer in self._router.queue.list_waiting_peers()
+            or any(other.pending_bytes[Priority.FRESH] for other in self._table.by_peer[peer])
+            or channel.is_probe_due(now)
+        )
 
     def _start_paced_fragments(self, channel: Channel, now: float) -> bool:
         """Start the ALERT fragments that are due on a slow link. Returns False if others must wait.
