@@ -10,6 +10,7 @@ Invariants:
 
 import itertools
 import math
+from collections.abc import Hashable
 from functools import partial
 from typing import NamedTuple, Protocol
 
@@ -47,6 +48,7 @@ CONFIRMATION_TIMEOUT_S = 20.0
 RELEASE_TIMEOUT_S = 120.0
 """A release is ignored this long after its query was answered, because its ledger may have been paused."""
 MAX_TRACKED_QUERIES = 4096
+_MAX_CACHED_SHAPES = 64
 
 
 class StoreState(Protocol):
@@ -111,6 +113,8 @@ class ShareReporter:
         """By query ID, the time from which a repeated query starts another confirmation."""
         self._latest_queries: FIFOCache[ObjectKey, _Query] = FIFOCache(MAX_TRACKED_QUERIES)
         self._query_keys: FIFOCache[int, ObjectKey] = FIFOCache(MAX_TRACKED_QUERIES)
+        self._candidates: FIFOCache[Hashable, dict[ShareRule, RangeSet]] = FIFOCache(_MAX_CACHED_SHAPES)
+        """By the inputs of the placement function, which the images of a camera share."""
         self._running_deletions: dict[ObjectKey, _Deletion] = {}
 
     def handle_ledger_connected(self, ledger: str, now: float) -> None:
@@ -189,17 +193,24 @@ class ShareReporter:
         self, manifest: Manifest, absent: tuple[str, ...]
     ) -> dict[ShareRule, RangeSet]:
         """Return this relay's share under the rules that may describe it, including those that did so far."""
+        shape = manifest.object_key.kind, tuple(entry.placement_index for entry in manifest.entries), absent
+        if (candidates := self._candidates.get(shape)) is None:
+            candidates = self._candidates[shape] = self._divide_files(manifest, absent)
+        for rule in self._store.claims.list_rules(manifest.sequence):
+            if rule not in candidates:
+                shares = self._placement.apply_rule(self._site, manifest, rule)
+                candidates = candidates | {rule: shares.get(self._node_name, EMPTY_RANGES)}
+        return candidates
+
+    def _divide_files(self, manifest: Manifest, absent: tuple[str, ...]) -> dict[ShareRule, RangeSet]:
         placement, site, layout = self._placement, self._site, self._layout
-        divisions = {}
+        candidates = {}
         for excluded in dict.fromkeys([(), tuple(relay for relay in layout if relay in absent)]):
             host_count = placement.count_hosts(site, excluded)
             for has_second_copy in (False, True)[:host_count]:
                 rule, shares = placement.assign_shares(site, manifest, layout, excluded, has_second_copy)
-                divisions[rule] = shares
-        for rule in self._store.claims.list_rules(manifest.sequence):
-            if rule not in divisions:
-                divisions[rule] = placement.apply_rule(site, manifest, rule)
-        return {rule: shares.get(self._node_name, EMPTY_RANGES) for rule, shares in divisions.items()}
+                candidates[rule] = shares.get(self._node_name, EMPTY_RANGES)
+        return candidates
 
     def _record_query(self, ledger: str, query: ShareQuery, now: float) -> None:
         key = query.manifest.object_key

@@ -1,5 +1,6 @@
 """File and block digests."""
 
+import os
 from pathlib import Path
 from typing import NamedTuple
 
@@ -66,7 +67,10 @@ def hash_file(path: Path, *, from_device: bool) -> FileDigests:
     with open_descriptor(path) as descriptor:
         if from_device:
             drop_cached_pages(descriptor)
-        while part := read_payload(descriptor, READ_BYTES, hasher.size, is_direct=from_device):
+        size = os.fstat(descriptor).st_size
+        while hasher.size < size and (
+            part := read_payload(descriptor, READ_BYTES, hasher.size, is_direct=from_device)
+        ):
             hasher.add_part(part)
     return hasher.get_digests()
 

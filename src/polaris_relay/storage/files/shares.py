@@ -60,9 +60,10 @@ def confirm_shares(
 ) -> list[Share]:
     """Confirm each manifest with its candidate shares. They share their syncs and one commit of the index."""
     manifests = [manifest for manifest, _ in items]
-    missing = [_list_missing_indexes(store, manifest) if verify else () for manifest in manifests]
     presence = store.presence.check_files(entry.file for manifest in manifests for entry in manifest.entries)
-    settled_files = presence.absent if verify else presence.absent | presence.held
+    known_files = presence.absent | presence.held
+    missing = [_list_missing_indexes(store, item, known_files) if verify else () for item in manifests]
+    settled_files = presence.absent if verify else known_files
     checks = [_check_files(store, manifest, settled_files, verify) for manifest in manifests]
     with contextlib.suppress(OSError, RetryableError):
         entries = store.index.copy_entries({manifest.object_key for manifest in manifests})
@@ -76,6 +77,7 @@ def confirm_shares(
     ]
     stored = [item for item in confirmations if item.manifest.sequence not in manifest_errors]
     claimed, shares = iter(store.index.confirm_shares(stored)), []
+    has_faults = bool(store.faults.list_faults())
     for (manifest, _, unreadable_names), (corrupt, faults), absent in zip(
         confirmations, checks, missing, strict=True
     ):
@@ -85,7 +87,8 @@ def confirm_shares(
             held = list(store.index.find_indexed_entries(manifest, unreadable_names))
         else:
             held = list(next(claimed))
-            store.faults.clear_faults(key, {None, *(manifest.entries[index].file.name for index in held)})
+            if has_faults:
+                store.faults.clear_faults(key, {None, *(manifest.entries[i].file.name for i in held)})
         if faults:
             logger.error("cannot access %s: %s", key, faults[0].cause, extra={"image_id": key.object_id})
         lost = {*store.index.find_lost_entries(manifest)}.difference(held, corrupt, absent) if verify else ()
@@ -120,8 +123,11 @@ def _list_unlisted_files(
     return sorted(files)
 
 
-def _list_missing_indexes(store: ChunkStore, manifest: Manifest) -> tuple[int, ...]:
-    return tuple(index for index, entry in enumerate(manifest.entries) if _is_missing(store, entry.file))
+def _list_missing_indexes(
+    store: ChunkStore, manifest: Manifest, known_files: set[FileKey]
+) -> tuple[int, ...]:
+    files = enumerate(entry.file for entry in manifest.entries)
+    return tuple(index for index, file in files if file not in known_files and _is_missing(store, file))
 
 
 def _is_missing(store: ChunkStore, file: FileKey) -> bool:
