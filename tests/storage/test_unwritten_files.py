@@ -24,7 +24,6 @@ def create_pushed_chunk(sample=SAMPLE, **arguments):
 
 async def test_unwritten_file_is_forwarded_and_processed_but_not_held(open_store):
     store = await open_store(worker_count=1)
-    store.set_forwarding(True)
     chunk, data = create_pushed_chunk()
     with store.serve_from_memory(chunk, data) as is_served:
         assert is_served
@@ -55,15 +54,17 @@ async def test_other_chunks_are_not_served_before_their_write(open_store, chunk,
         assert await store.read_chunk(chunk) is None
 
 
-async def test_part_of_a_file_is_forwarded_at_once_and_again_after_its_write(open_store):
-    store, (chunk, data) = await open_store(), create_pushed_chunk(stop_block=2)
+async def test_parts_of_a_file_are_forwarded_during_their_writes_also_repeatedly(open_store):
+    store, (chunk, data) = await open_store(), create_pushed_chunk(start_block=1, stop_block=3)
     store.set_forwarding(True)
+    await store.write_chunk(*SAMPLE.create_chunk(0, 1))
     with store.serve_from_memory(chunk, data) as is_served:
-        assert is_served and await store.read_chunk(chunk) == data
-        assert await list_held_blocks(store, SAMPLE) == []
-        second_read = asyncio.create_task(store.read_chunk(chunk))
+        assert is_served and [await store.read_chunk(chunk) for _ in range(2)] == [data, data]
+        assert await list_held_blocks(store, SAMPLE) == [0]
+        spanning_chunk, expected = SAMPLE.create_chunk(0, 2)
+        spanning_read = asyncio.create_task(store.read_chunk(spanning_chunk))
         await store.write_chunk(chunk, data)
-    assert await second_read == data and not store._cache.used_bytes
+    assert await spanning_read == expected and not store._cache.used_bytes
 
 
 class UploadRecorder(list):

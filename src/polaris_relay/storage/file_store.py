@@ -224,7 +224,7 @@ class FileStore:
             self._store.memory_copies.offer_content(file, data.payload)
         if self._store.is_forwarding:
             self._cache.add_chunk(file, chunk.start_block, data)
-        self._unsynced.add_write(write := RunningWrite(file, data.payload))
+        self._unsynced.add_write(write := RunningWrite(file, data, chunk.start_block))
         try:
             yield True
         finally:
@@ -247,8 +247,8 @@ class FileStore:
                     and BLOCK_BYTES < file.size == len(content)
                     and blake3(content).digest() == file.digest
                 ):
-                    self._cache.add_chunk(file, 0, ChunkData(compute_block_digests(content), content))
-                    writes[index] = RunningWrite(file, content)
+                    self._cache.add_chunk(file, 0, data := ChunkData(compute_block_digests(content), content))
+                    writes[index] = RunningWrite(file, data)
                     self._unsynced.add_write(writes[index])
                     listener(file, file.all_blocks)
             errors = await self._pools.submit_items(
@@ -346,11 +346,11 @@ class FileStore:
         """
         pool = PoolName.URGENT_READ if chunks[0].urgency is Urgency.FRESH else PoolName.BULK_READ
         contents: list[ChunkData | None] = []
-        for parts in self._cache.take_chunks(chunks):
+        for chunk, parts in zip(chunks, self._cache.take_chunks(chunks), strict=True):
             if len(parts) > 1:
                 contents.append(await self._pools.submit_call(pool, join_parts, parts))
             else:
-                contents.append(parts[0] if parts else None)
+                contents.append(parts[0] if parts else self._unsynced.find_chunk(chunk))
         if not (unread := [chunk for chunk, data in zip(chunks, contents, strict=True) if data is None]):
             return contents
         for chunk in unread:

@@ -321,7 +321,9 @@ class FileSender:
         for site, peer in previous_peers.items():
             if peer in self.queues and push.peers_by_site.get(site) != peer:
                 self.queues[peer].remove_transfer(file)
-        for peer in push.peers_by_site.values():
+        for site, peer in push.peers_by_site.items():
+            if previous_peers.get(site) == peer and self.queues[peer].add_blocks(file, push.available):
+                continue
             order = push.order if is_new else self._urgencies.rank_object(file.object_key, push.order, now)
             # A fresh file that has just arrived cannot be downstream, which saves the query's round trip.
             acknowledged = EMPTY_RANGES if is_new and order.is_fresh else None

@@ -158,6 +158,15 @@ class TransferQueue:
             # The receiving site reassigns the last two classes whenever the numbers of copies change.
             self._set_urgency(existing, urgency if urgency < Urgency.BACKLOG else transfer.urgency)
 
+    def add_blocks(self, file: FileKey, blocks: RangeSet) -> bool:
+        """Make `blocks` available to the push of `file`. Returns False if there is none."""
+        if (transfer := self.get_transfer(file)) is None or transfer.forwarding is None:
+            return False
+        if blocks != transfer.available:
+            transfer.available |= blocks
+            self._update_queues(transfer)
+        return True
+
     def remove_transfer(self, file: FileKey) -> None:
         transfers = self._transfers.get(file.object_key, {})
         if (transfer := transfers.pop(file, None)) is None:

@@ -1,0 +1,90 @@
+# A relay's cost for each file and each image
+
+**Result.** A small file costs a relay 0.35 to 0.57 ms, against 0.59 to 0.83 ms before and a budget of 0.7. A single-file image costs 1.4 to 1.9 ms,
+against 4.8 to 5.7 ms and a budget of 1.25. Uploads and chunks are forwarded during their writes. The target for 10 kB files over the ocean is missed, and
+so is the one for a 6 GB image; the last two sections say why.
+
+All figures are from three cores of a shared virtual machine at a load average of 80 to 130, on ext4 without a journal. CPU times varied by about 20% between runs.
+Unless stated, they come from a probe with one relay process a site on loopback, with TLS and syncs, 32 kB files, a pipeline that returns at once, and
+injected share queries in place of ledgers. It ran 10 images of 189 files with 4 in flight, or 600 single-file images with 48 in flight. Each figure is one run.
+
+## Two measurements that misled us
+
+- **`py-spy` on saturated cores.** A process is preempted where it wakes another, so 30% of the samples were in `send` and 10% in a queue's `put`. `cProfile` with the thread's CPU clock
+  was usable. Four relays in one process were not: they shared the interpreter lock, and hid a gain of a third behind 20 context switches a file.
+- **Creating a file took 0.7 to 1.2 ms.** Without a journal, ext4 skips recently deleted inodes one by one (`recently_deleted` in `perf`), and every run follows the deletion of another.
+  `chattr +T` on the parent directory spreads the runs over block groups, and it then takes 25 µs.
+
+## The floor, and why there is no `syncfs` and no log
+
+System calls alone, in one thread. Microseconds of CPU time for each file:
+
+| Method | Batches of 48 in one directory | Batches of 4, each file in a new directory and shard |
+| --- | --- | --- |
+| **Temporary name, `fdatasync` of each, rename, `fsync` of the directories** | 156 | 787 |
+| The same under the final name | 123 | 809 |
+| Temporary name, `syncfs`, rename, `syncfs` | 134 | 446 |
+| One synced append to a log, and unsynced files (without the later checkpoint) | 102 | 184 |
+
+We had taken the 1,250 syncs of an image for the problem. The table shows that they add about 50 µs to a file once the batch's writeback has been started.
+
+- **`syncfs`** waits for every other writer's dirty pages. Beside another file with 100 MB of them, it took 146 to 1,093 ms to sync 32 kB, and `fdatasync` 0.5 to 1.1 ms. It reports a file's writeback error only since
+  the kernel's commit 735e4ae5ba28 ("vfs: track per-sb writeback errors and report them to syncfs", 2020), and then without naming the file.
+- **A log** would save about 0.5 ms for a single-file image at each site. Its checkpoint needs one of the other methods, a power loss would leave wrong bytes under final names until the replay,
+  and a deletion would have to wait for a checkpoint. Not built.
+- **`io_uring` or compiled code** would take the calls out of the interpreter. Containers often forbid the first, and the second would make every relay import numba. Not built.
+
+## Steps
+
+Microseconds for each file at `summit`, `base`, `main` and `archive`:
+
+| Cumulative change | 189 files | One file | Syncs of one file |
+| --- | --- | --- | --- |
+| Before | 642, 775, 827, 586 | 5,040, 5,747, 5,508, 4,788 | 6.0 |
+| One call for a frame; batches across images; locks, space, index and cache once a batch (ec954c69) | 383, 539, 532, 350 | 2,689, 2,983, 2,849, 2,442 | 5.2 |
+| Manifest tables, one update of the claims, cheaper queues (d1730113) | Not run | 1,940, 2,283, 2,093, 1,639 | 3.4 |
+| Callbacks in the driver, and the mesh notified only of new chunks (42f6da39) | 430, 573, 573, 372 | 1,709, 1,949, 1,872, 1,446 | 3.4 |
+
+The last two rows include changes to the transport from the same hour. Context switches for a single-file image fell from 48 to 16. Caching the candidate shares and shortening
+verifications afterwards showed no gain beyond the noise in a test of the store alone.
+
+- **Batches form when a thread is free,** from the first requests in the queue. Before, a batch was fixed when its first item was queued, so sharing one between images would have broken the order of readout.
+- **Locks are members of one set.** A batch takes all of them in one step, where it created a `threading.Condition` for each name.
+- **A manifest table has fixed slots.** An append-only segment needs an index of offsets, a search for the next record after bit rot, and a rule for a torn end. A slot of 1 KiB needs none of them, and holds
+  about ten files. The cost: a rebuild of the catalog reads 1 MB for each 1,000 manifests, where it read only names. Hard links to one shared file would have kept that, but not saved the directory's sync.
+- **The catalog is still committed for each batch of confirmations.** Without it a restart would withdraw up to a second of claims, which looks like a rollback.
+- **A timer of uvloop can fire a millisecond early.** A tick on the report period then found the report not yet due, and the next tick was 0.5 s away. The driver passes the later of the two times.
+
+Three syncs remain for a single-file image: its file, its directory and its shard. The first 4,096 images of a relay also create their shards.
+
+## Forwarding before the sync
+
+A summit relay pushes a whole upload once its digest has matched, and the parts of a larger one as they are written. Any relay pushes a part of a fresh file once its block digests have matched.
+
+- A chunk is named by its file's digest, so the parts of an upload leave early only if the camera states the digest first. The last part waits for the comparison. Wrong bytes
+  before it can only make the next relay's file digest fail, after which it fetches the file again.
+- A read that neither the forwarding cache nor one running write can serve waits for the writes. For an upload it reads the staged file instead, because a slow camera would otherwise occupy the link's read-ahead.
+- Files of one block still wait for their sync, which is what groups them into frames.
+- A run of the pipeline on a file of several chunks still follows the last sync. Starting earlier would gain two syncs, against about 100 ms of processing, for another hand-off between threads.
+
+A fresh frame of 189 files of 315 kB, stand-in profile, median of four frames. The second row has every change of that hour, also those to the client and the transport:
+
+| Commit | First file at `base`, s | Last at `base` | Last at `main` | CPU at the three sites, s |
+| --- | --- | --- | --- | --- |
+| ca900d3b | 0.08 | 0.96 | 1.24 | 0.54, 0.74, 0.75 |
+| After 42f6da39 | 0.05 | 0.74 | 0.94 | 0.44, 0.66, 0.63 |
+
+## 10,000 files of 10 kB
+
+GOODPUT
+
+After the link came up, the relays had a view at 0.45 s, the first answer to a query at 0.9 s and the first stored file at 1.35 s. Until 3 s, the transport's window and TCP's slow start
+allowed 700 to 1,000 files a second. Twice the 218 Mb/s of 32 rsync processes means 1.8 s in all, of which the link needs 0.8 s, so no saving in the relays can reach it. Sending the
+first files without a query would gain one round trip, and was not built.
+
+## Large files
+
+16 files of 32 MB as a calibration frame, one relay a site, MTU 65,000: 1.06, 1.32 and 1.38 core-seconds at `summit`, `base` and `main`, or 13, 16 and 17 for 6 GB. As a fresh frame with two relays
+a site it was 17, 27 and 28, but three cores stretch it over 4 s, and the transport's timers run all that time. By `perf`, the interpreter took 30 to 42%, the kernel 31 to 40%, AES-GCM 10 to 17% and the
+digests 7 to 12%. Only the first can shrink much, and the transport has over half of its calls. We removed the second check of a forwarded part, the second copy in the forwarding cache and the
+repeated routing of each chunk, and could not measure their gain. A science file that finds no memory for its copy still goes through the page cache, which took 1.4 s a GB on pages that the machine had not touched.
