@@ -8,7 +8,7 @@ machine with a load average of 60 to 100. CPU times there vary by 30%, so the co
 
 | Item | ca900d3b | Now |
 | --- | --- | --- |
-| Requests to ledgers | Up to 14 HTTP requests: token, declaration, and two waits at each of three ledgers, each with a poll | 3 messages to one ledger, of which a burst shares the first |
+| Requests to ledgers | By the code, up to 14 HTTP requests: token, declaration, and two waits at each of three ledgers, each with a poll | 3 messages to one ledger, of which a burst shares the first |
 | Calls into a ledger's thread for a wait | 2 for each poll, at three ledgers | 1 |
 | UploadQuery, UploadReport, SubmissionUpdate, ObjectClosed | 6, 9, 6, 6 | 0, 3, 2, 0 |
 | Commits of `uploads.sqlite` | 4 | 1, shared by overlapping uploads |
@@ -16,7 +16,7 @@ machine with a load average of 60 to 100. CPU times there vary by 30%, so the co
 | Journal transactions | 2, each creating and deleting a file | 2, or about 0.3 with 24 images in flight |
 | Relay threads for 1,250 idle cameras | 512, and then a handshake for each image | 0 |
 
-Core-ms an image above idle, with only the summit running, 24 images in flight and the milestone "held". The figures of the nodes include
+Core-ms an image above idle, with only the summit running, 24 images in flight, the milestone "held" and no upload guard. One run each. The figures of the nodes include
 all their work, and so the gains of the ledger's step, the mesh and the file store.
 
 | Commit | Images a second | Declaring ledger | Each sibling | Both relays | Client |
@@ -67,7 +67,7 @@ corrupts silently. It therefore keeps a rollback journal, which it no longer del
 
 ## Large images, the command and the watcher
 
-Seconds from the call, for 189 files of 315 kB, three alternating images each (`benchmarks/ingest.py --client python command watcher`). The link
+Seconds from the call, for 189 files of 315 kB, three images each (`benchmarks/ingest.py --client python command watcher`), one commit after the other. The link
 to `base` needs 0.5 s, so the first file matters more than the last.
 
 | Client | First file, ca900d3b | First file, now | Sealed, ca900d3b | Sealed, now |
