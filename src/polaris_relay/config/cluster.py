@@ -195,7 +195,11 @@ class ClusterConfig(_Table, frozen=True, dict=True):
 
     def get_site(self, role: SiteRole) -> str:
         """Return the one site whose role is source, standby or primary."""
-        return next(name for name, site in self.sites.items() if site.role is role)
+        return self._sites_by_role[role]
+
+    @functools.cached_property
+    def _sites_by_role(self) -> dict[SiteRole, str]:
+        return {site.role: name for name, site in self.sites.items()}
 
     def list_nodes(self, site: str, role: NodeRole) -> list[str]:
         return [name for name, node in self.nodes.items() if node.site == site and node.role is role]

@@ -313,6 +313,7 @@ class LedgerCore:
         self._take_changes(now)
         self._custodian.finish_step(now)
         self._reconcile_state(now)
+        self.publisher.finish_step(now)
         self.context.sets.write_changes()
         if self.ingest is not None:
             self.ingest.waits.finish_step(now)

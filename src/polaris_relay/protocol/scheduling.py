@@ -6,18 +6,13 @@ from typing import Generic, NamedTuple, Self, TypeVar
 
 from cachetools import FIFOCache
 
-from polaris_relay.config.cluster import ClusterConfig, Settings
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.custody_messages import Urgency
 
 MAX_TRACKED_OBJECTS = 16_384
 MIN_STRAGGLER_GRACE_S = 1.5
 
 _Key = TypeVar("_Key", bound=Hashable)
-
-
-def is_within_deadline(age_s: float, settings: Settings) -> bool:
-    """Return whether alerts are on time `age_s` seconds after their image's readout."""
-    return age_s < settings.deadline_s
 
 
 class SchedulingKey(NamedTuple):

@@ -29,6 +29,8 @@ from polaris_relay.storage.register_store import RegisterStore
 
 class Acceptor:
     def __init__(self, registers: RegisterStore, batches: BatchStore) -> None:
+        self.has_merged = False
+        """Set by each merge of a register. The caller resets it."""
         self._store = registers
         self._batches = batches
 
@@ -63,7 +65,8 @@ class Acceptor:
         if ballot < register.promised:
             return VoteRejection(*fields, register.promised)
         if isinstance(request, PrepareRequest):
-            self._update_register(replace(register, promised=ballot))
+            if ballot != register.promised:
+                self._store.put_register(replace(register, promised=ballot))
             return PrepareReply(*fields, register.accepted)
         # The checksummed set also covers a batch that a corrupt index entry hides from find_decision.
         sequence = request.proposal.header.sequence
@@ -89,6 +92,7 @@ class Acceptor:
             if value is not None:
                 register = replace(register, accepted=other.accepted, value=value)
         self._update_register(register)
+        self.has_merged = True
         return register.accepted_ballot >= other.accepted_ballot
 
     def list_registers(self) -> list[Register]:
@@ -100,10 +104,12 @@ class Acceptor:
         sequences = itertools.islice(reversed(self._batches.decided - self._batches.sequences), limit)
         return list(filter(None, map(self._batches.get_header, sequences)))
 
-    def delete_register(self, header: BatchHeader) -> None:
-        """Delete the register if its batch is durable here and reads back intact."""
-        if header.sequence in self._batches.durable and self._batches.verify_batch(header.sequence):
-            self._store.delete_register(header.image_id)
+    def delete_registers(self, headers: list[BatchHeader]) -> None:
+        """Delete each register whose batch is durable here and reads back intact."""
+        durable = self._batches.durable
+        image_ids = {header.sequence: header.image_id for header in headers if header.sequence in durable}
+        for sequence in self._batches.verify_batches(image_ids):
+            self._store.delete_register(image_ids[sequence])
 
     def _update_register(self, register: Register) -> None:
         if register != self.get_register(register.image_id):

@@ -56,7 +56,7 @@ class BatchRecord:
         self._records = records
         self._name = node_name, f"votes-{node.generation}-batches"
         self._catch_ups = [item for site, item in catch_ups.items() if summit_site in (site, node.site)]
-        self._site = node.site
+        self._site, self._sites = node.site, config.processing_sites
         self._registers = registers
         self._batches = batches
         self.is_stale = False
@@ -75,7 +75,7 @@ class BatchRecord:
         """Those of this process's last successful update."""
         self._has_recovered = False
         self._retry_time: float | None = None
-        self._update_acceptances()
+        self.update_acceptances()
 
     @property
     def awaited_sites(self) -> list[str]:
@@ -112,25 +112,31 @@ class BatchRecord:
         )
 
     def handle_tick(self, now: float) -> None:
-        self._update_acceptances()
+        if not (self._has_recovered and self._batches.is_writable):
+            self.update_acceptances()
         if not self._has_recovered and all(catch_up.is_recovered for catch_up in self._catch_ups):
             self._has_recovered, self._sequences = True, EMPTY_SEQUENCES
             self._write_record(now)
         elif self._retry_time is not None and now >= self._retry_time:
             self._write_record(now)
 
-    def record_acceptance(self, proposal: Proposal, now: float) -> bool:
-        """Return whether no later process can trust a record that lacks `proposal`."""
-        acceptance = _Acceptance.from_proposal(proposal)
-        self._acceptances.add(acceptance)
-        if acceptance not in self._recorded_acceptances:
+    def record_acceptances(self, proposals: Iterable[Proposal], now: float) -> bool:
+        """Return whether no later process can trust a record that lacks one of `proposals`."""
+        acceptances = set(map(_Acceptance.from_proposal, proposals))
+        self._acceptances |= acceptances
+        if not acceptances <= self._recorded_acceptances:
             self._write_record(now)
-        return acceptance in self._recorded_acceptances
+        return acceptances <= self._recorded_acceptances
 
     def record_batches(self, manifests: Iterable[BatchManifest], now: float) -> None:
         """Add the new batches of `manifests` that have a register, unless their acceptance is recorded."""
-        sequences = {item.sequence for item in manifests if item.object_id in self._registers.registers}
-        if sequences and sequences - {item.sequence for item in self._recorded_acceptances}:
+        is_recorded = True
+        for manifest in manifests:
+            acceptances = {_Acceptance(manifest.object_id, site, manifest.sequence) for site in self._sites}
+            self._acceptances -= acceptances
+            if manifest.object_id in self._registers.registers:
+                is_recorded &= not acceptances.isdisjoint(self._recorded_acceptances)
+        if not is_recorded:
             self._write_record(now)
 
     def _write_record(self, now: float) -> None:
@@ -145,8 +151,11 @@ class BatchRecord:
         if not self.is_stale:
             self._recorded_acceptances = acceptances
 
-    def _update_acceptances(self) -> None:
-        """A later ballot replaces the register's proposal before it shows whether the earlier one won."""
+    def update_acceptances(self) -> None:
+        """Add the values of merged registers, and remove those that have lost to another value.
+
+        A later ballot replaces the register's proposal before it shows whether the earlier one won.
+        """
         registers, batches = self._registers.registers, self._batches
         self._acceptances.update(
             _Acceptance.from_proposal(accepted)

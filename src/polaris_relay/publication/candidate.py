@@ -41,10 +41,11 @@ class CandidateSender:
 
     def advance_transfer(
         self, preview: CommittedBatch | None, age_s: float | None, priority: Priority, now: float
-    ) -> None:
+    ) -> float:
+        """Send what is due, and return the time of the next query."""
         replicas = self._replicas
         if not replicas.is_active or not replicas.has_majority(self._site):
-            return
+            return math.inf
         ledger = replicas.get_active_ledger(self._site)
         if (value := self.value) is None:
             self.value = value = Value.from_batch(self._create_batch())
@@ -53,8 +54,9 @@ class CandidateSender:
             if reference.restore_value(value.header, preview):
                 self._recipient, self._deadline = ledger, now
                 self._timer.record_request(now)
+            candidate = Candidate(value.batch, age_s)
             for sibling in replicas.siblings:
-                self._outbox.send(sibling, Candidate(value.batch, age_s), priority)
+                self._outbox.send(sibling, candidate, priority)
         if ledger != self._recipient:
             timeout_s = replicas.peers.get_transfer_timeout_s(ledger, estimate_size_bytes(value.batch))
             self._recipient, self._deadline = ledger, now + double_timeout(timeout_s, self._transfer_count)
@@ -64,3 +66,4 @@ class CandidateSender:
         elif self._timer.is_due(replicas.peers.get_reply_timeout_s(ledger), now):
             self._timer.record_request(now)
             self._outbox.send(ledger, CandidateQuery(value.header.image_id))
+        return self._timer.get_due_time(replicas.peers.get_reply_timeout_s(ledger))

@@ -9,14 +9,13 @@ slow for a while after they return.
 import dataclasses
 import enum
 import math
-
-from cachetools import FIFOCache
+from collections import OrderedDict
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.network import NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import ResultProgress
 from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.transport.routing import estimate_transfer_s, list_path_links
+from polaris_relay.transport.routing import list_path_links
 
 _MAX_TRACKED_IMAGES = 1024
 _RECONNECTION_S = 3.0
@@ -42,6 +41,7 @@ class _Progress:
     report_time: float = 0.0
     """When `primary_count` last rose."""
     has_backups: bool = False
+    timeout_time: float = math.inf
 
 
 class FailoverPolicy:
@@ -50,7 +50,7 @@ class FailoverPolicy:
         self._replicas = replicas
         self._outbox = outbox
         self._primary_site, self._standby_site = config.processing_sites
-        self._images: FIFOCache[str, _Progress] = FIFOCache(_MAX_TRACKED_IMAGES)
+        self._images: OrderedDict[str, _Progress] = OrderedDict()
         self._unreported_counts: dict[str, int] = {}
         self._view = NetworkView()
         """With the stalled links, on which files stay until the link is down."""
@@ -85,14 +85,22 @@ class FailoverPolicy:
         replicas = self._replicas
         if replicas.is_active:
             for image_id, result_count in counts.items():
+                report = ResultProgress(image_id, result_count)
                 for ledger in replicas.list_live_ledgers(self._standby_site):
-                    self._outbox.send(ledger, ResultProgress(image_id, result_count))
+                    self._outbox.send(ledger, report)
 
     def close_image(self, image_id: str) -> None:
         self._images.pop(image_id, None)
 
     def find_reason(
-        self, image_id: str, *, task_count: int, image_bytes: int, manifest_time: float, now: float
+        self,
+        image_id: str,
+        *,
+        task_count: int,
+        image_bytes: int,
+        manifest_time: float,
+        now: float,
+        instrument: str | None = None,
     ) -> FailoverReason | None:
         """Return why the standby site should not wait for the primary, or None if it should.
 
@@ -106,12 +114,12 @@ class FailoverPolicy:
         times = progress.result_times or [progress.report_time]
         deadline = max(times[-1], manifest_time) + threshold_s
         missing_bytes = image_bytes * max(0, task_count - progress.primary_count) // max(1, task_count)
-        transfer_s = estimate_transfer_s(
-            self._config, self._replicas.peers.view, self._standby_site, self._primary_site, missing_bytes
-        )
+        primary_ledger = self._replicas.get_active_ledger(self._primary_site)
+        transfer_s = self._replicas.peers.estimate_transfer_s(primary_ledger, missing_bytes)
         if transfer_s is None or not self._replicas.has_majority(self._primary_site):
             return FailoverReason.UNREACHABLE
-        route_timeout_s = 0.0 if progress.result_times else settings.deadline_s * _ON_DEMAND_DEADLINE_SHARE
+        deadline_s = self._config.get_deadline_s(instrument)
+        route_timeout_s = 0.0 if progress.result_times else deadline_s * _ON_DEMAND_DEADLINE_SHARE
         if transfer_s > max(deadline - progress.start_time, route_timeout_s):
             return FailoverReason.SLOW_ROUTE
         if progress.primary_count < len(progress.result_times):
@@ -120,7 +128,12 @@ class FailoverPolicy:
             deadline = (
                 progress.result_times[0 if progress.has_backups else progress.primary_count] + threshold_s
             )
+        progress.timeout_time = deadline
         return FailoverReason.TIMEOUT if now >= deadline else None
+
+    def get_timeout_time(self, image_id: str) -> float:
+        """Return when the last call of `find_reason` expected TIMEOUT."""
+        return self._images[image_id].timeout_time
 
     def update_reason(self, reason: FailoverReason) -> FailoverReason:
         """The links of a failing site go down one after another, which at first looks like a slow route."""
@@ -129,6 +142,9 @@ class FailoverPolicy:
     def _is_route_interrupted(self, deadline: float) -> bool:
         """Return whether a link of the files' route is stalled or reconnecting, and so until `deadline`."""
         down_time = self._view_time + self._config.settings.link_timeout_s
+        is_steady = max(self._return_times.values(), default=-math.inf) + _RECONNECTION_S <= deadline
+        if is_steady and len(self._view.live_links) == len(self._replicas.peers.view.live_links):
+            return False
         return any(
             (
                 down_time
@@ -141,4 +157,8 @@ class FailoverPolicy:
         )
 
     def _get_progress(self, image_id: str, now: float) -> _Progress:
-        return self._images.setdefault(image_id, _Progress(now))
+        if (progress := self._images.get(image_id)) is None:
+            progress = self._images[image_id] = _Progress(now)
+            if len(self._images) > _MAX_TRACKED_IMAGES:
+                self._images.popitem(last=False)
+        return progress

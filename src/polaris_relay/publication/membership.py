@@ -9,6 +9,8 @@ import itertools
 import logging
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.publication_messages import Origin
 from polaris_relay.publication.peers import list_voters, list_voting_sites
@@ -35,7 +37,10 @@ class Membership:
         self.request_numbers = itertools.count(1)
         self._config = config
         self._generations = generations
-        self._origin = node_name, incarnation, node.generation, len(config.list_ledgers(node.site))
+        self._origin = Origin(
+            node_name, incarnation, node.generation, len(config.list_ledgers(node.site)), {}
+        )
+        self._origin_revision = -1
         self._node_name = node_name
         self._join_facts = {
             site: f"joined-{config.sites[site].role}-{node.generation}" for site in self.other_sites
@@ -49,12 +54,16 @@ class Membership:
                 self.finish_joining(site)
 
     def create_origin(self) -> Origin:
-        known = {name: self._generations.get_generation(name) for name in self.voters}
-        generations = {name: generation for name, generation in known.items() if generation}
-        return Origin(*self._origin, generations)
+        if (revision := self._generations.revision) != self._origin_revision:
+            known = {name: self._generations.get_generation(name) for name in self.voters}
+            generations = {name: generation for name, generation in known.items() if generation}
+            self._origin, self._origin_revision = replace(self._origin, generations=generations), revision
+        return self._origin
 
     def accept_origin(self, origin: Origin) -> bool:
         """Record the generations in `origin`, and return whether its message may be handled."""
+        if not origin.generations:
+            return origin.ledger in self.voters and self.is_current(origin)
         generations = {name: value for name, value in origin.generations.items() if name in self.voters}
         self._generations.merge_generations(generations)
         return (

@@ -45,6 +45,8 @@ class OpenImage:
     """When the reference was first checked."""
     readout_monotonic: float = 0.0
     results: ImageResults = field(init=False)
+    batch_data: bytes | None = None
+    """The encoding of `results`, once it has been needed."""
     request_time: float = -math.inf
     """When the missing results were last requested."""
     has_new_inputs: bool = False

@@ -10,7 +10,6 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.partner import Partner
 from polaris_relay.protocol.network import NetworkView, Priority
-from polaris_relay.protocol.scheduling import is_within_deadline
 from polaris_relay.transport.routing import estimate_transfer_s
 
 HEARTBEATS_PER_TIMEOUT = 4
@@ -23,6 +22,9 @@ _TRANSFER_MARGIN_S = 1.0
 """Allowance for TCP loss recovery on a large message."""
 _MAX_BACKOFF_S = 16.0
 _MAX_DOUBLINGS = 10
+_RECHECKS_PER_S = 100
+_SIZE_RESOLUTION_BYTES = 16 * 1024
+"""Transfers of similar sizes share one cached estimate."""
 
 
 def list_voting_sites(config: ClusterConfig) -> list[str]:
@@ -51,11 +53,17 @@ def estimate_size_bytes(batch: CommittedBatch) -> int:
     return len(batch.data) + _MANIFEST_ENTRY_BYTES * len(batch.manifest.entries)
 
 
-def select_priority(config: ClusterConfig, age_s: float | None) -> Priority:
-    """Return ALERT for a batch that can still meet its deadline, and otherwise BULK."""
-    return (
-        Priority.ALERT if age_s is not None and is_within_deadline(age_s, config.settings) else Priority.BULK
-    )
+def select_priority(age_s: float | None, deadline_s: float) -> Priority:
+    """Return ALERT for a batch that can still meet the deadline of its instrument, and otherwise BULK."""
+    return Priority.ALERT if age_s is not None and age_s < deadline_s else Priority.BULK
+
+
+def get_recheck_time(image_count: int, now: float) -> float:
+    """Return when to examine again one of `image_count` open images, unless an event or a timer comes first.
+
+    This finds the changes that are no event, such as a new estimate of a link, at a bounded rate.
+    """
+    return now + image_count / _RECHECKS_PER_S
 
 
 class PeerMonitor:
@@ -92,7 +100,8 @@ class PeerMonitor:
 
     def estimate_transfer_s(self, peer: str, size_bytes: int) -> float | None:
         """Return the time to move `size_bytes` to or from `peer`, or None if no relay link leads there."""
-        return self._estimate_site_transfer_s(self._config.nodes[peer].site, size_bytes)
+        rounded_bytes = size_bytes - size_bytes % _SIZE_RESOLUTION_BYTES
+        return self._estimate_site_transfer_s(self._config.nodes[peer].site, rounded_bytes)
 
     def get_reply_timeout_s(self, peer: str) -> float:
         """Return the timeout for a small request: two round trips, which covers one lost packet."""

@@ -23,8 +23,11 @@ class RetryTimer:
         self._send_count = 0
 
     def is_due(self, timeout_s: float, now: float) -> bool:
+        return now >= self.get_due_time(timeout_s)
+
+    def get_due_time(self, timeout_s: float) -> float:
         interval_s = min(timeout_s * (1 + _RETRY_GROWTH * (self._send_count - 1)), _MAX_RETRY_INTERVAL_S)
-        return now >= self._send_time + max(timeout_s, interval_s)
+        return self._send_time + max(timeout_s, interval_s)
 
     def record_request(self, now: float) -> None:
         self._send_time = now
@@ -72,10 +75,22 @@ class Poll:
         """Return whether a quorum has replied, and no request has been sent since."""
         repliers = self._list_current_repliers()
         earlier = [replier.origin for replier in repliers if replier.first_number <= self.number]
-        return self._is_quorum([replier.origin for replier in repliers]) and not self._is_quorum(earlier)
+        return (
+            len(earlier) < len(repliers)
+            and self._is_quorum([replier.origin for replier in repliers])
+            and not (earlier and self._is_quorum(earlier))
+        )
+
+    def list_repliers(self) -> list[str]:
+        """Return the ledgers whose replies to the next request can confirm."""
+        return list(self._repliers)
 
     def find_confirmed_quorum(self) -> list[Origin] | None:
-        repliers = self._list_current_repliers()
+        if not (
+            repliers := [item for item in self._repliers.values() if item.first_number <= item.last_number]
+        ):
+            return None
+        repliers = [replier for replier in repliers if self._membership.is_current(replier.origin)]
         for number in sorted({replier.first_number for replier in repliers}):
             origins = [item.origin for item in repliers if item.first_number <= number <= item.last_number]
             if self._is_quorum(origins):

@@ -42,7 +42,6 @@ from polaris_relay.publication.peers import (
     double_timeout,
     estimate_size_bytes,
     list_quorum_sites,
-    select_priority,
 )
 from polaris_relay.publication.poll import Poll, RetryTimer
 from polaris_relay.publication.result_choice import Offer, ResultChooser
@@ -124,28 +123,33 @@ class Proposer:
         if self._attempt:
             self._attempt.timer.reset_backoff()
 
-    def advance_ballot(self, age_s: float | None, now: float) -> None:
-        """Take every step that is due. A late image sends nothing while a site of its quorum seems down."""
-        priority = select_priority(self._config, age_s)
+    def advance_ballot(self, age_s: float | None, priority: Priority, now: float) -> float:
+        """Take every step that is due, and return the time of the next one that needs no event.
+
+        A late image sends nothing while a site of its quorum seems down.
+        """
         if priority is Priority.BULK and not all(map(self._replicas.has_majority, self._sites)):
-            return
+            return math.inf
         register = self._acceptor.get_register(self._image_id)
         if register.decision:
-            return
+            return math.inf
         if self._attempt and register.promised > self._attempt.ballot:
             self._abandon_ballot(now)
         offer = None if register.value else self._choose_offer(age_s, now)
-        if self._attempt is None and self._is_ballot_due(bool(register.value or offer), priority, now):
+        if self._attempt is None:
+            if now < (start_time := self._get_start_time(bool(register.value or offer), priority, now)):
+                return start_time
             self._attempt = _Attempt(self._create_ballot(register), self._create_poll())
-        if (attempt := self._attempt) is None:
-            return
+        attempt = self._attempt
         if attempt.is_prepared and attempt.value is None:
             self._choose_value(attempt, register, offer, priority, now)
             if attempt.value is None:
-                return
-        has_timed_out = attempt.timer.is_due(self._get_reply_timeout_s(), now)
+                return attempt.fetch_deadline or math.inf
+        timeout_s = self._get_reply_timeout_s()
+        has_timed_out = attempt.timer.is_due(timeout_s, now)
         if has_timed_out or attempt.poll.needs_repeat():
             self._send_requests(attempt, priority, now, has_timed_out=has_timed_out)
+        return attempt.timer.get_due_time(timeout_s)
 
     def handle_reply(self, reply: VoteReply, now: float) -> Value | None:
         """Count `reply`, and return the value if it is now committed."""
@@ -193,17 +197,21 @@ class Proposer:
         return max(map(self._replicas.peers.get_reply_timeout_s, ledgers))
 
     def _choose_offer(self, age_s: float | None, now: float) -> Offer | None:
+        if not (self.candidate or self.offer):
+            return None
         if self.candidate and self._is_withdrawn(self.candidate.manifest):
             self.candidate = None  # The next CandidateQuery then requests a new one.
         own_offer = self.offer if self.offer and not self._is_withdrawn(self.offer.manifest) else None
         return self._chooser.choose_offer(list(filter(None, (self.candidate, own_offer))), age_s, now)
 
-    def _is_ballot_due(self, has_value: bool, priority: Priority, now: float) -> bool:
+    def _get_start_time(self, has_value: bool, priority: Priority, now: float) -> float:
         """Without a value, only the active ledger prepares, only once, and not for a late image."""
         replicas = self._replicas
         if not has_value:
             is_first_ballot = not (self._ballot_count or self.is_fallback)
-            return replicas.is_active and is_first_ballot and priority is not Priority.BULK
+            return (
+                now if replicas.is_active and is_first_ballot and priority is not Priority.BULK else math.inf
+            )
         self._value_time = now if self._value_time is None else self._value_time
         wait_time, start_time = self._preemption_time, self._retry_time
         if rank := replicas.list_live_ledgers(replicas.site).index(replicas.node_name):
@@ -215,7 +223,7 @@ class Proposer:
         # Another proposer's retry interval grows, so the tolerated silence grows with the time it has run.
         if self.other_request_time > wait_time:
             start_time += min(2 * (self.other_request_time - wait_time), _MAX_DEFERRAL_S)
-        return now >= start_time
+        return start_time
 
     def _abandon_ballot(self, now: float) -> None:
         backoff_s = double_timeout(self._get_reply_timeout_s(), self._preemption_count)
@@ -244,28 +252,32 @@ class Proposer:
     ) -> None:
         attempt.timer.record_request(now)
         fields = self._membership.create_origin(), attempt.poll.start_request(), self._partner
-        ledgers = [ledger for site in self._sites for ledger in self._config.list_ledgers(site)]
+        ledgers = attempt.poll.list_repliers()
+        if has_timed_out:
+            ledgers = [ledger for site in self._sites for ledger in self._replicas.list_ledgers(site)]
         if attempt.value is None:
+            prepare = PrepareRequest(*fields, self._image_id, attempt.ballot, self.incarnations)
             for ledger in ledgers:
-                self._outbox.send(
-                    ledger, PrepareRequest(*fields, self._image_id, attempt.ballot, self.incarnations)
-                )
+                self._outbox.send(ledger, prepare)
             return
         proposal, batch = Proposal(attempt.ballot, attempt.value.header), attempt.value.batch
         recipients = self._choose_recipients(attempt, batch, now) if has_timed_out else []
+        with_bytes, without_bytes = (
+            AcceptRequest(*fields, proposal, value, self.incarnations) for value in (batch, None)
+        )
         for ledger in recipients:
-            self._outbox.send(ledger, AcceptRequest(*fields, proposal, batch, self.incarnations), priority)
+            self._outbox.send(ledger, with_bytes, priority)
         for ledger in ledgers:
             # The reply of a remote recipient shows that it is alive while the bytes are in transit.
             if ledger not in recipients or self._config.nodes[ledger].site != self._replicas.site:
-                self._outbox.send(ledger, AcceptRequest(*fields, proposal, None, self.incarnations))
+                self._outbox.send(ledger, without_bytes)
 
     def _choose_recipients(self, attempt: _Attempt, batch: CommittedBatch, now: float) -> list[str]:
         """Return the ledgers that get the bytes with the next request, and record the transfers."""
         recipients, replies, attempt.replies = [], attempt.replies, {}
         is_repeat = bool(attempt.transfers)
         for site in self._sites:
-            ledgers, is_local = self._config.list_ledgers(site), site == self._replicas.site
+            ledgers, is_local = self._replicas.list_ledgers(site), site == self._replicas.site
             if transfer := attempt.transfers.get(site):
                 is_lost = now >= transfer.deadline or not (is_local or transfer.recipient in replies)
                 ledgers = [ledger for ledger in ledgers if is_lost and replies.get(ledger) is False]

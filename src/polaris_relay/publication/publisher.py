@@ -26,10 +26,18 @@ from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
-from polaris_relay.protocol.publication_messages import ResultProgress
+from polaris_relay.protocol.publication_messages import (
+    BatchAdvertisement,
+    BatchRequest,
+    BatchTransfer,
+    ResultProgress,
+    VoterHeartbeat,
+)
+from polaris_relay.protocol.timers import Timers
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, encode_batch
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
+from polaris_relay.publication.peers import get_recheck_time
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.publication.result_choice import Offer, count_crashes
@@ -41,6 +49,7 @@ from polaris_relay.storage.register_store import RegisterStore
 
 logger = logging.getLogger(__name__)
 
+_REPLICATION_MESSAGES = BatchAdvertisement, BatchRequest, BatchTransfer
 _FRESH_REQUEST_INTERVAL_S = 0.5
 _LATE_REQUEST_INTERVAL_S = 6.0
 """A relay remembers a request until the files arrive, so these cover lost messages and failed runs."""
@@ -85,6 +94,9 @@ class Publisher:
         self._early_results = EarlyResults()
         self._images: dict[str, OpenImage] = {}
         """By image ID, the open image whose results are collected. Of rivals, it is the first."""
+        self._timers: Timers[str] = Timers()
+        self._conditions: object = None
+        """What every open image depends on, as of the last tick."""
         self.is_catalog_writable = True
         """Set by the driver, so that a sibling becomes active while the catalog cannot be committed."""
         self._result_time = -math.inf
@@ -134,16 +146,17 @@ class Publisher:
         return self._replicator.known_sequences
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
-        if isinstance(envelope.message, ProcessResults):
+        message = envelope.message
+        if isinstance(message, ProcessResults):
             if envelope.source in self._result_sources:
-                self._handle_results(envelope.message, now)
-            return
-        if isinstance(envelope.message, ResultProgress):
-            self._policy.handle_report(envelope.message, now)
-            return
-        self.replicas.handle_message(envelope, now)
-        self._replicator.handle_message(envelope, now)
-        if self._voter:
+                self._handle_results(message, now)
+        elif isinstance(message, ResultProgress):
+            self._policy.handle_report(message, now)
+        elif isinstance(message, VoterHeartbeat):
+            self.replicas.handle_message(envelope, now)
+        elif isinstance(message, _REPLICATION_MESSAGES):
+            self._replicator.handle_message(envelope, now)
+        elif self._voter:
             self._voter.handle_message(envelope, now)
         self._resolve_images(now)
 
@@ -159,8 +172,17 @@ class Publisher:
         self._replicator.handle_tick(now)
         self._policy.send_reports()
         self._resolve_images(now)
-        for image in self._images.values():
-            self._advance_image(image, now)
+        due_ids = self._timers.take_due_items(now)
+        conditions = self.replicas.revision, self._live_relays, self.replicas.peers.view.live_links.keys()
+        if conditions != self._conditions:
+            self._conditions, due_ids = conditions, list(self._images)
+        for image_id in due_ids:
+            self._advance_image(self._images[image_id], now)
+
+    def finish_step(self, now: float) -> None:
+        """Cast the step's votes, and advance the ballots that it has changed."""
+        if self._voter:
+            self._voter.finish_step(now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         live_relays = [relay for relay in self._relays if relay in view.live_peers]
@@ -188,11 +210,11 @@ class Publisher:
             image.results.expect_tasks(resolved.list_required_tasks())
             image.resolution_time, self._images[image_id] = now, image
         elif self._images[image_id] is image and resolved != previous:
-            image.request_time, image.is_offered = -math.inf, False
+            image.request_time, image.is_offered, image.batch_data = -math.inf, False, None
             image.results.expect_tasks(resolved.list_required_tasks())
-            self._voter.offer_result(resolved, None, now)
+            self._voter.offer_result(resolved, None)
         self._images[image_id].readout_monotonic = readout_monotonic
-        self._voter.open_image(resolved, readout_monotonic, now)
+        self._voter.open_image(resolved, readout_monotonic)
         self._advance_image(self._images[image_id], now)
 
     def set_withdrawal_check(self, is_withdrawn: Callable[[BatchManifest], bool]) -> None:
@@ -243,12 +265,15 @@ class Publisher:
     def handle_backup_tasks(self, image_id: str, now: float) -> None:
         if image_id in self._images:
             self._policy.record_backups(image_id, now)
+            self._timers.schedule_item(image_id, now)
 
     def handle_files_stored(self, keys: Collection[ObjectKey]) -> None:
         """Request the results again whose runs may have failed for lack of a reference among `keys`."""
         reference_ids = {key.object_id for key in keys if key.kind is ObjectKind.REFERENCE}
         for image in self._images.values() if reference_ids else ():
-            image.has_new_inputs |= image.batch_manifest.reference_id in reference_ids
+            if image.batch_manifest.reference_id in reference_ids:
+                image.has_new_inputs = True
+                self._timers.schedule_item(image.manifest.object_id, -math.inf)
 
     def restore_batch(self, batch: CommittedBatch, now: float, commit_time: float | None = None) -> None:
         """Store a committed `batch` that was recomputed, or that the site's object store has kept."""
@@ -265,7 +290,9 @@ class Publisher:
         for task, result in message.results:
             image_id = task.image_key.object_id
             if image := self._images.get(image_id):
+                result_count = len(image.results.by_task)
                 image.results.add_result(task, result)
+                image.batch_data = image.batch_data if len(image.results.by_task) == result_count else None
                 results_by_image[image_id] = image.results
             elif image_id in self._early_results or not self._batches.find_header(image_id):
                 results_by_image[image_id] = self._early_results.add_result(image_id, task, result, now)
@@ -280,6 +307,8 @@ class Publisher:
         return self._role is SiteRole.STANDBY and image.failover_reason is None
 
     def _advance_image(self, image: OpenImage, now: float) -> None:
+        if not image.is_offered:
+            self._timers.schedule_item(image.manifest.object_id, get_recheck_time(len(self._images), now))
         is_hot = self._config.settings.standby_mode == "hot"
         if self._is_waiting_for_primary(image) and not (is_hot and image.results.missing_tasks):
             self._apply_failover_policy(image, now)
@@ -298,17 +327,21 @@ class Publisher:
                 image.results.by_task[task] for task in image.batch_manifest.list_tasks()
             )
             offer = Offer(image.batch_manifest, lambda: self._create_value(image), crash_counts)
-            self._voter.offer_result(image.batch_manifest, offer, now)
+            self._voter.offer_result(image.batch_manifest, offer)
 
     def _apply_failover_policy(self, image: OpenImage, now: float) -> None:
         reason = self._policy.find_reason(
             image.manifest.object_id,
+            instrument=image.manifest.exposure.instrument,
             task_count=len(image.results.by_task) + len(image.results.missing_tasks),
             image_bytes=image.total_bytes,
             manifest_time=image.resolution_time,
             now=now,
         )
-        if reason:
+        if reason is None:
+            image_id = image.manifest.object_id
+            self._timers.schedule_item(image_id, self._policy.get_timeout_time(image_id))
+        else:
             image.failover_reason = reason
             if self.replicas.is_active:
                 self.counters[f"failovers_{reason}"] += 1
@@ -344,9 +377,12 @@ class Publisher:
         return self._create_value(image) if image and not image.results.missing_tasks else None
 
     def _create_value(self, image: OpenImage) -> CommittedBatch:
-        data = encode_batch(image.batch_manifest, image.results.by_task)
+        if image.batch_data is None:
+            image.batch_data = encode_batch(image.batch_manifest, image.results.by_task)
         reason = self._policy.update_reason(image.failover_reason) if image.failover_reason else None
-        return CommittedBatch(image.batch_manifest, data, self._site, self._get_wall_time(), reason)
+        return CommittedBatch(
+            image.batch_manifest, image.batch_data, self._site, self._get_wall_time(), reason
+        )
 
     def _record_stage(self, image: OpenImage, stage: Stage) -> None:
         if stage not in image.stages:
@@ -355,8 +391,10 @@ class Publisher:
 
     def _resolve_images(self, now: float) -> None:
         """Discard the working state of each image whose batch has just been stored."""
-        batches = [new.batch for new in self._replicator.take_new_batches()]
-        if batches and self._record:
+        if not (new_batches := self._replicator.take_new_batches()):
+            return
+        batches = [new.batch for new in new_batches]
+        if self._record:
             self._record.record_batches((batch.manifest for batch in batches), now)
         for batch in batches:
             image_id = batch.manifest.object_id
@@ -364,10 +402,12 @@ class Publisher:
             if self._voter:
                 self._voter.close_image(image_id)
             self._policy.close_image(image_id)
+            self._timers.cancel_item(image_id)
             image = self._images.pop(image_id, None)
             results = image.results if image else self._early_results.take_results(image_id)
             is_compared = self.replicas.is_active and batch.processing_site != self._site
-            if results and is_compared and results.differs_from(batch.decode_batch()):
+            is_equal = image is not None and image.batch_data == batch.data
+            if results and is_compared and not is_equal and results.differs_from(batch.decode_batch()):
                 self.counters["differing_results"] += 1
                 logger.warning(
                     "local results differ from the committed batch: processing_site=%s",

@@ -38,6 +38,8 @@ class ReplicaMonitor:
         self.is_recovered, self.is_writable, self.is_abstaining = False, True, False
         self.awaited_sites: tuple[str, ...] = ()
         """The state of this process, which its heartbeats report."""
+        self.revision = 0
+        """Rises when the live ledgers or the active replica of any site change."""
         self._config = config
         self._outbox = outbox
         self._ledgers = {site: config.list_ledgers(site) for site in config.sites}
@@ -52,6 +54,9 @@ class ReplicaMonitor:
         self._view = self.peers.view
         self._heartbeat: VoterHeartbeat | None = None
         self._heartbeat_time = self._tick_time = self._election_time = -math.inf
+
+    def list_ledgers(self, site: str) -> list[str]:
+        return self._ledgers[site]
 
     def list_live_ledgers(self, site: str) -> list[str]:
         """Return the live replicas of `site`, the active one first. This process counts as live."""
@@ -127,10 +132,12 @@ class ReplicaMonitor:
             self.is_active, self._election_time = False, now + _STARTUP_TIMEOUT_RATIO * timeout_s
         self._tick_time = now
         live_siblings = [name for name in self.siblings if self._is_sibling_live(name, now)]
+        previous = self.is_active, self._live_ledgers.copy()
         self._elect_active_replica(live_siblings, now)
         for site in self._ledgers:
             if site != self.site:
                 self._live_ledgers[site] = self._list_remote_ledgers(site, now)
+        self.revision += previous != (self.is_active, self._live_ledgers)
         heartbeat = self._create_heartbeat(live_siblings)
         has_new_route, self._view = self.peers.view.has_new_route(self._view), self.peers.view
         if heartbeat != self._heartbeat or now >= self._heartbeat_time or has_new_route:

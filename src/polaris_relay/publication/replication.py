@@ -294,7 +294,7 @@ class BatchReplicator:
             self._readouts.record_readout(sequence, readout_monotonic)
         age_s = self.get_age_s(sequence, now)
         # A replica that refills its disk is not active, and must not send its gateways every old batch.
-        if not self._is_active and select_priority(self._config, age_s) is not Priority.ALERT:
+        if not self._is_active and self._select_priority(batch, age_s) is not Priority.ALERT:
             return
         for name, peer in self._peers.items():
             if peer.advertisement.is_following and (readout_monotonic is not None or self._is_local(name)):
@@ -381,6 +381,9 @@ class BatchReplicator:
         self.refused = self.refused.with_number(sequence)
         return False
 
+    def _select_priority(self, batch: CommittedBatch, age_s: float | None) -> Priority:
+        return select_priority(age_s, self._config.get_deadline_s(batch.manifest.exposure.instrument))
+
     def _send_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
         sequence, summary = batch.manifest.sequence, self._batches.get_summary(batch.manifest.object_id)
         age_s = self.get_age_s(sequence, now)
@@ -389,7 +392,7 @@ class BatchReplicator:
             age_s = now - readout if now - readout < deadline_s else None
         records = (summary.commit_time, summary.delivery) if summary else (None, None)
         self._outbox.send(
-            peer_name, BatchTransfer(batch, age_s, *records), select_priority(self._config, age_s)
+            peer_name, BatchTransfer(batch, age_s, *records), self._select_priority(batch, age_s)
         )
 
     def _handle_request(self, source: str, request: BatchRequest, now: float) -> None:

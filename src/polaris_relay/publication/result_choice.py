@@ -52,11 +52,11 @@ class ResultChooser:
         if not all(map(self._replicas.has_majority, self._config.processing_sites)):
             return offer
         if self._wait_end_time is None:
-            self._wait_end_time = now + self._compute_wait_s(age_s)
+            self._wait_end_time = now + self._compute_wait_s(offer.manifest, age_s)
         return offer if now >= self._wait_end_time else None
 
-    def _compute_wait_s(self, age_s: float | None) -> float:
-        deadline_s = self._config.settings.deadline_s
+    def _compute_wait_s(self, manifest: BatchManifest, age_s: float | None) -> float:
+        deadline_s = self._config.get_deadline_s(manifest.exposure.instrument)
         if age_s is None or age_s > deadline_s:
             return deadline_s
         return max(_MAX_AGE_DEADLINE_SHARE * deadline_s - age_s, _MIN_WAIT_DEADLINE_SHARE * deadline_s)

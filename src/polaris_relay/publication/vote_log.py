@@ -91,8 +91,15 @@ class VoteLog:
 
     def record_vote(self, partner: Partner, image_id: str, incarnations: Collection[bytes]) -> bool:
         """Return whether the ledger may vote on `image_id` with `partner`. If so, the entry is durable."""
-        is_permitted = self._find_wait_cause(partner.other, image_id, incarnations) is None
-        return is_permitted and self._add_images(partner, [image_id])
+        return self.permits_vote(partner, image_id, incarnations) and self.add_images(partner, [image_id])
+
+    def permits_vote(self, partner: Partner, image_id: str, incarnations: Collection[bytes]) -> bool:
+        return self._find_wait_cause(partner.other, image_id, incarnations) is None
+
+    def add_images(self, partner: Partner, image_ids: Iterable[str]) -> bool:
+        """Return whether the log has all of `image_ids`. They share one append."""
+        new_ids = [image_id for image_id in dict.fromkeys(image_ids) if not self._has_image(image_id)]
+        return not new_ids or self._log.add_keys(_format_entry(partner, image_id) for image_id in new_ids)
 
     def advance_rebuild(self) -> None:
         """Registers are added first, because a decision may replace one behind the cursor."""
@@ -100,7 +107,7 @@ class VoteLog:
             if not self._catch_ups[partner].is_synchronized:
                 continue
             decided_ids = self._batches.list_decided_ids(cursor, _REBUILD_PAGE_SIZE)
-            if not self._add_images(partner, [*(() if cursor else self._registers.registers), *decided_ids]):
+            if not self.add_images(partner, [*(() if cursor else self._registers.registers), *decided_ids]):
                 return
             if len(decided_ids) == _REBUILD_PAGE_SIZE:
                 self._rebuild_cursors[partner] = decided_ids[-1]
@@ -135,8 +142,3 @@ class VoteLog:
 
     def _has_image(self, image_id: str) -> bool:
         return any(_format_entry(partner, image_id) in self._log for partner in Partner)
-
-    def _add_images(self, partner: Partner, image_ids: Iterable[str]) -> bool:
-        return self._log.add_keys(
-            _format_entry(partner, image_id) for image_id in image_ids if not self._has_image(image_id)
-        )

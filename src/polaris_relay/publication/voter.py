@@ -7,9 +7,14 @@ Invariants:
 - It answers a catch-up whether or not it has caught up itself, unless it is still joining that site.
 - A batch reaches the replicator only when this process's own ballot has a quorum, or when another voter
   reports it as committed.
+
+Vote requests wait for `finish_step`, so that they share the syncs of the vote log and the batch record. An
+open image is examined there too: after an event of its own, when its timer is due, or when the live ledgers
+change.
 """
 
 import dataclasses
+import itertools
 import math
 import random
 from collections.abc import Callable
@@ -48,6 +53,7 @@ from polaris_relay.protocol.publication_messages import (
     VoteReply,
     VoteRequest,
 )
+from polaris_relay.protocol.timers import Timers, get_next_period_time
 from polaris_relay.publication.acceptor import Acceptor
 from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.candidate import CandidateSender
@@ -59,6 +65,7 @@ from polaris_relay.publication.partner_choice import FallbackPolicy, PartnerChoo
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
     get_proposing_site,
+    get_recheck_time,
     list_quorum_sites,
     select_priority,
 )
@@ -71,11 +78,16 @@ from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
+_REQUESTS = PrepareRequest, AcceptRequest, CatchUpRequest
+_REPLIES = PrepareReply, AcceptReply, VoteRejection, CatchUpReply
+
 
 @dataclasses.dataclass
 class _OpenCommit:
     """The work on an undecided image. Rivals, or the absence of its partner, give it both roles."""
 
+    image_id: str
+    deadline_s: float
     readout_monotonic: float | None = None
     offer: Offer | None = None
     proposer: Proposer | None = None
@@ -140,6 +152,17 @@ class Voter:
             self._fallback = FallbackPolicy(config, replicas)
         self.is_withdrawn: Callable[[BatchManifest], bool] = lambda manifest: False
         self._commits: dict[str, _OpenCommit] = {}
+        self._changed_ids: dict[str, None] = {}
+        self._timers: Timers[str] = Timers()
+        self._conditions: object = None
+        """What every open image depends on, as of the last step."""
+        self._queued_requests: dict[str, list[VoteRequest]] = {}
+        self._quorum_catch_ups = {
+            partner: [self.catch_ups[site] for site in sites if site != replicas.site]
+            for partner in (None, *Partner)
+            if replicas.site in (sites := list_quorum_sites(config, partner))
+        }
+        """For each partner with which this ledger votes."""
         self._resolution_time = self._sync_time = -math.inf
         self._is_attested = False
 
@@ -156,14 +179,13 @@ class Voter:
         sibling_incarnations = (heartbeat.incarnation for heartbeat in heartbeats)
         return encode_token(replicas.incarnation, self._chooser.choose_partner(now), sibling_incarnations)
 
-    def open_image(self, manifest: BatchManifest, readout_monotonic: float | None, now: float) -> None:
+    def open_image(self, manifest: BatchManifest, readout_monotonic: float | None) -> None:
         """Prepare a ballot for `manifest` if this site proposes it."""
         commit = self._open_commit(manifest)
         if readout_monotonic is not None:
             commit.readout_monotonic = readout_monotonic
-        self._advance_commit(commit, now)
 
-    def offer_result(self, manifest: BatchManifest, offer: Offer | None, now: float) -> None:
+    def offer_result(self, manifest: BatchManifest, offer: Offer | None) -> None:
         """Propose this site's result, or send it to the proposing site. None withdraws the last offer."""
         commit, site = self._open_commit(manifest), get_proposing_site(self._config, manifest.partner)
         commit.offer = offer
@@ -171,16 +193,15 @@ class Voter:
             commit.proposer.offer = commit.offer
         if site != self._replicas.site:
             commit.sender = CandidateSender(self._context, site, offer.create_batch) if offer else None
-        self._advance_commit(commit, now)
 
     def send_preview(self, manifest: BatchManifest, now: float) -> None:
         """Send this site's result to the primary site, so that a later commit here sends no bytes."""
-        commit, site = self._open_commit(manifest), self._config.get_site(SiteRole.PRIMARY)
-        ledger = self._replicas.get_active_ledger(site)
-        if commit.preview or not commit.proposer or commit.readout_monotonic is None:
+        commit = self._commits.get(manifest.object_id)
+        if not (commit and commit.proposer) or commit.preview or commit.readout_monotonic is None:
             return
-        is_urgent = select_priority(self._config, now - commit.readout_monotonic) is Priority.ALERT
+        is_urgent = now - commit.readout_monotonic < commit.deadline_s
         if is_urgent and self._replicas.is_active and (batch := self._find_own_batch(manifest.object_id)):
+            ledger = self._replicas.get_active_ledger(self._config.get_site(SiteRole.PRIMARY))
             commit.preview, commit.preview_recipient = batch, ledger
             self._outbox.send(ledger, ResultPreview(batch), Priority.ALERT)
 
@@ -192,6 +213,7 @@ class Voter:
 
     def close_image(self, image_id: str) -> None:
         self._commits.pop(image_id, None)
+        self._timers.cancel_item(image_id)
 
     def reset_backoffs(self) -> None:
         """Call this when a route has appeared, so that no request waits for a long retry interval."""
@@ -200,21 +222,21 @@ class Voter:
         for commit in self._commits.values():
             if commit.proposer:
                 commit.proposer.reset_backoff()
+        self._conditions = None
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
         if source not in self._membership.voters:
             return
-        if isinstance(message, VoteRequest | VoteReply | CatchUpRequest | CatchUpReply):
-            is_foreign_reply = (
-                isinstance(message, VoteReply | CatchUpReply)
-                and message.requester != self._replicas.incarnation
-            )
-            if not self._membership.accept_origin(message.origin) or is_foreign_reply:
-                return
+        if isinstance(message, _REQUESTS) and not self._membership.accept_origin(message.origin):
+            return
+        if isinstance(message, _REPLIES) and not (
+            self._membership.accept_origin(message.origin) and message.requester == self._replicas.incarnation
+        ):
+            return
         match message:
             case PrepareRequest() | AcceptRequest():
-                self._handle_vote_request(source, message, now)
+                self._queue_vote_request(source, message)
             case PrepareReply() | AcceptReply() | VoteRejection():
                 self._handle_vote_reply(message, now)
             case Candidate():
@@ -229,6 +251,7 @@ class Voter:
                     self._outbox.send(source, CandidateRequest(image_id))
             case CandidateRequest(image_id) if (commit := self._commits.get(image_id)) and commit.sender:
                 commit.sender.handle_request(source, now)
+                self._changed_ids[image_id] = None
             case CommitNotice():
                 readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
                 self._handle_notice(message, readout_monotonic, now)
@@ -237,7 +260,7 @@ class Voter:
             case RegisterReply(register):
                 self._acceptor.merge_register(register)
                 self._advance_catch_ups(now)
-                self._advance_image(register.image_id, now)
+                self._changed_ids[register.image_id] = None
             case CatchUpRequest():
                 self._handle_catch_up_request(message)
             case CatchUpReply() if message.site in self.catch_ups:
@@ -259,35 +282,63 @@ class Voter:
             self._chooser.handle_tick(now)
         if self._fallback:
             self._fallback.handle_tick(now)
-            for image_id, commit in self._commits.items() if self._fallback.is_due(now) else ():
-                if commit.proposer is None and commit.incarnations is not None:
-                    self._create_proposer(commit, image_id).is_fallback = True
+        if self._acceptor.has_merged or now >= self._resolution_time:
+            self._acceptor.has_merged = False
+            self.batch_record.update_acceptances()
         if now >= self._resolution_time:
-            self._resolution_time = now + self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+            interval_s = self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
+            self._resolution_time = get_next_period_time(now, interval_s)
             self._resolve_decisions(now)
-        for commit in self._commits.values():
-            self._advance_commit(commit, now)
+        self._changed_ids |= dict.fromkeys(self._timers.take_due_items(now))
+
+    def finish_step(self, now: float) -> None:
+        if self._queued_requests:
+            requests = list(itertools.chain.from_iterable(self._queued_requests.values()))
+            self._queued_requests = {}
+            self._record_queued_votes(requests, now)
+            for request in requests:
+                self._handle_vote_request(request, now)
+        if not self._commits:
+            self._changed_ids.clear()
+            return
+        may_propose = self.may_vote(self._partner)
+        is_fallback = self._fallback is not None and self._fallback.is_due(now)
+        if (conditions := (may_propose, is_fallback, self._replicas.revision)) != self._conditions:
+            self._conditions, self._changed_ids = conditions, dict.fromkeys(self._commits)
+        changed_ids, self._changed_ids = self._changed_ids, {}
+        for commit in filter(None, map(self._commits.get, changed_ids)):
+            if is_fallback and commit.proposer is None and commit.incarnations is not None:
+                self._create_proposer(commit).is_fallback = True
+            self._advance_commit(commit, now, may_propose=may_propose)
 
     def may_vote(self, partner: Partner | None) -> bool:
-        site, sites = self._replicas.site, list_quorum_sites(self._config, partner)
-        others = (self.catch_ups[other] for other in sites if other != site)
-        return site in sites and not self.batch_record.is_stale and all(item.is_caught_up for item in others)
+        catch_ups = self._quorum_catch_ups.get(partner)
+        if catch_ups is None or self.batch_record.is_stale:
+            return False
+        return all(catch_up.is_caught_up for catch_up in catch_ups)
+
+    def _get_commit(self, image_id: str) -> _OpenCommit:
+        """Create it if necessary. `finish_step` will examine it."""
+        if image_id not in self._commits:
+            self._commits[image_id] = _OpenCommit(image_id, self._config.settings.deadline_s)
+        self._changed_ids[image_id] = None
+        return self._commits[image_id]
 
     def _open_commit(self, manifest: BatchManifest) -> _OpenCommit:
-        commit, named = (
-            self._commits.setdefault(manifest.object_id, _OpenCommit()),
-            manifest.incarnations or (),
-        )
+        commit, named = self._get_commit(manifest.object_id), manifest.incarnations or ()
+        commit.deadline_s = self._config.get_deadline_s(manifest.exposure.instrument)
         earlier = named if commit.incarnations is None else commit.incarnations
         commit.incarnations = tuple(incarnation for incarnation in earlier if incarnation in named)
         if commit.proposer:
             commit.proposer.incarnations = commit.incarnations
         elif get_proposing_site(self._config, manifest.partner) == self._replicas.site:
-            self._create_proposer(commit, manifest.object_id)
+            self._create_proposer(commit)
         return commit
 
-    def _create_proposer(self, commit: _OpenCommit, image_id: str) -> Proposer:
-        proposer = commit.proposer = Proposer(self._context, image_id, self._partner, self.is_withdrawn)
+    def _create_proposer(self, commit: _OpenCommit) -> Proposer:
+        proposer = commit.proposer = Proposer(
+            self._context, commit.image_id, self._partner, self.is_withdrawn
+        )
         proposer.offer, proposer.incarnations = commit.offer, commit.incarnations or ()
         return proposer
 
@@ -297,17 +348,16 @@ class Voter:
         if batch and self._replicas.site != self._summit_site:
             self._open_commit(batch.manifest)
 
-    def _advance_image(self, image_id: str, now: float) -> None:
-        if commit := self._commits.get(image_id):
-            self._advance_commit(commit, now)
-
-    def _advance_commit(self, commit: _OpenCommit, now: float) -> None:
+    def _advance_commit(self, commit: _OpenCommit, now: float, *, may_propose: bool) -> None:
         age_s = None if commit.readout_monotonic is None else now - commit.readout_monotonic
-        priority = select_priority(self._config, age_s)
-        if commit.proposer and self.may_vote(self._partner):
-            commit.proposer.advance_ballot(age_s, now)
+        priority = select_priority(age_s, commit.deadline_s)
+        due_time = get_recheck_time(len(self._commits), now)
+        if commit.proposer and may_propose:
+            due_time = min(due_time, commit.proposer.advance_ballot(age_s, priority, now))
         if commit.sender:
-            commit.sender.advance_transfer(commit.preview, age_s, priority, now)
+            due_time = min(due_time, commit.sender.advance_transfer(commit.preview, age_s, priority, now))
+        self._timers.cancel_item(commit.image_id)
+        self._timers.schedule_item(commit.image_id, due_time)
 
     def _advance_catch_ups(self, now: float) -> None:
         catch_ups = self.catch_ups.values()
@@ -364,10 +414,9 @@ class Voter:
             commit.sibling_value = Value.from_batch(candidate.batch)
         if not self.may_vote(manifest.partner):
             self._forward_to_siblings(envelope.source, candidate)
-        self._advance_commit(commit, now)
 
     def _restore_value(self, header: BatchHeader, reference: BatchReference) -> CommittedBatch | None:
-        preview = self._commits.get(header.image_id, _OpenCommit()).preview
+        preview = commit.preview if (commit := self._commits.get(header.image_id)) else None
         return reference.restore_value(header, preview) or reference.restore_value(
             header, self._find_own_batch(header.image_id)
         )
@@ -388,7 +437,7 @@ class Voter:
         header, reference = notice.header, notice.reference
         if self._learn_commit(header, readout_monotonic, notice.commit_time, now) or reference is None:
             return
-        commit = self._commits.setdefault(header.image_id, _OpenCommit())
+        commit = self._get_commit(header.image_id)
         commit.notice = notice
         if readout_monotonic is not None:
             commit.readout_monotonic = readout_monotonic
@@ -400,23 +449,48 @@ class Voter:
             for sibling in self._replicas.siblings:
                 self._outbox.send(sibling, message, Priority.ALERT)
 
-    def _handle_vote_request(self, source: str, request: VoteRequest, now: float) -> None:
-        image_id, origin, partner = request.image_id, request.origin, request.partner or self._partner
-        if self._answer_if_decided(origin.ledger, image_id, now):
-            return
-        if isinstance(request, AcceptRequest) and request.batch:
+    def _queue_vote_request(self, source: str, request: VoteRequest) -> None:
+        image_id = request.image_id
+        self._queued_requests.setdefault(image_id, []).append(request)
+        if (
+            isinstance(request, AcceptRequest)
+            and request.batch
+            and not self._acceptor.find_decision(image_id)
+        ):
             self._forward_to_siblings(source, request)
+
+    def _record_queued_votes(self, requests: list[VoteRequest], now: float) -> None:
+        """Write in advance, and only once, what `_record_vote` would write for each of `requests`."""
+        image_ids: dict[Partner, list[str]] = {}
+        proposals = []
+        for request in requests if len(requests) > 1 else ():
+            image_id, partner = request.image_id, request.partner or self._partner
+            if not self.may_vote(partner) or self._acceptor.find_decision(image_id):
+                continue
+            if self._acceptor.would_refuse(request):
+                continue
+            if self.vote_log is None or self.vote_log.permits_vote(partner, image_id, request.incarnations):
+                image_ids.setdefault(partner, []).append(image_id)
+                proposals += [request.proposal] if isinstance(request, AcceptRequest) else []
+        if self.vote_log is None or all(itertools.starmap(self.vote_log.add_images, image_ids.items())):
+            self.batch_record.record_acceptances(proposals, now)
+
+    def _handle_vote_request(self, request: VoteRequest, now: float) -> None:
+        image_id, origin, partner = request.image_id, request.origin, request.partner or self._partner
+        if not self._membership.is_current(origin) or self._answer_if_decided(origin.ledger, image_id, now):
+            return
         if not (self.may_vote(partner) and self._record_vote(request, partner, now)):
             for catch_up in self.catch_ups.values():
                 catch_up.timer.reset_backoff()
             return
         if reply := self._acceptor.cast_vote(request, self._membership.create_origin()):
             self._outbox.send(origin.ledger, reply)
-        self._resume_accepted_value(image_id)
-        if (commit := self._commits.get(image_id)) and commit.proposer:
-            if origin.ledger != self._replicas.node_name and not isinstance(reply, VoteRejection):
-                commit.proposer.other_request_time = now
-            self._advance_commit(commit, now)
+        if isinstance(request, AcceptRequest) and request.batch:
+            self._resume_accepted_value(image_id)
+        is_other_ballot = origin.ledger != self._replicas.node_name and not isinstance(reply, VoteRejection)
+        if is_other_ballot and (commit := self._commits.get(image_id)) and commit.proposer:
+            commit.proposer.other_request_time = now
+            self._changed_ids[image_id] = None
 
     def _record_vote(self, request: VoteRequest, partner: Partner, now: float) -> bool:
         """Return whether the vote is permitted, and recorded outside the data directory."""
@@ -424,8 +498,8 @@ class Voter:
             return True
         if self.vote_log and not self.vote_log.record_vote(partner, request.image_id, request.incarnations):
             return False
-        return isinstance(request, PrepareRequest) or self.batch_record.record_acceptance(
-            request.proposal, now
+        return isinstance(request, PrepareRequest) or self.batch_record.record_acceptances(
+            [request.proposal], now
         )
 
     def _handle_vote_reply(self, reply: VoteReply, now: float) -> None:
@@ -433,7 +507,7 @@ class Voter:
             if value := commit.proposer.handle_reply(reply, now):
                 self._declare_commit(value, commit.readout_monotonic, now)
             else:
-                self._advance_commit(commit, now)
+                self._changed_ids[reply.image_id] = None
 
     def _handle_register_request(self, source: str, request: RegisterRequest, now: float) -> None:
         register = self._acceptor.get_register(request.image_id)
@@ -456,10 +530,7 @@ class Voter:
         header, batch = value
         commit_time = None if readout_monotonic is None else header.readout_time + now - readout_monotonic
         self._replicator.add_batch(batch, readout_monotonic, now, commit_time)
-        commit, reference = (
-            self._commits.pop(header.image_id, _OpenCommit()),
-            BatchReference.from_batch(batch),
-        )
+        commit, reference = self._commits.pop(header.image_id), BatchReference.from_batch(batch)
         notice = replace(self._create_notice(header, now), reference=reference)
         for peer in self._peers:
             self._outbox.send(peer, notice)
@@ -476,17 +547,21 @@ class Voter:
         self, header: BatchHeader, readout_monotonic: float | None, commit_time: float | None, now: float
     ) -> bool:
         """Publish the bytes that `header` identifies if they are here. Returns whether the batch is held."""
-        if header.sequence not in self._batches.sequences:
-            commit = self._commits.get(header.image_id, _OpenCommit())
-            values = filter(None, (commit.sender.value if commit.sender else None, commit.sibling_value))
-            batch = next((value.batch for value in values if value.header == header), None)
-            batch = batch or self._acceptor.find_value(header)
-            if batch:
-                readout_monotonic = (
-                    commit.readout_monotonic if readout_monotonic is None else readout_monotonic
-                )
-                self._replicator.add_batch(batch, readout_monotonic, now, commit_time)
+        if header.sequence not in self._batches.sequences and (batch := self._find_value(header)):
+            if readout_monotonic is None and (commit := self._commits.get(header.image_id)):
+                readout_monotonic = commit.readout_monotonic
+            self._replicator.add_batch(batch, readout_monotonic, now, commit_time)
         return header.sequence in self._batches.sequences
+
+    def _find_value(self, header: BatchHeader) -> CommittedBatch | None:
+        if commit := self._commits.get(header.image_id):
+            for value in (commit.sender.value if commit.sender else None, commit.sibling_value):
+                if value and value.header == header:
+                    return value.batch
+        for request in self._queued_requests.get(header.image_id, ()):
+            if isinstance(request, AcceptRequest) and request.batch and request.proposal.header == header:
+                return request.batch
+        return self._acceptor.find_value(header)
 
     def _resolve_decisions(self, now: float) -> None:
         """Delete the registers of stored batches, and announce the decisions whose bytes are missing here.
@@ -494,13 +569,15 @@ class Voter:
         The only other copy of a quarantined batch may be a register whose voter never learned of the commit.
         """
         unresolved = self._acceptor.list_quarantined(MAX_BATCHES_PER_REQUEST)
+        stored = []
         for image_id in list(self._registers.registers):
             if (header := self._acceptor.find_decision(image_id)) is None:
                 self._resume_accepted_value(image_id)
             elif self._learn_commit(header, None, None, now):
-                self._acceptor.delete_register(header)
+                stored.append(header)
             else:
                 unresolved.append(header)
+        self._acceptor.delete_registers(stored)
         for header in unresolved:
             for peer in self._peers:
                 self._outbox.send(peer, self._create_notice(header, now))

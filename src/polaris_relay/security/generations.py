@@ -82,6 +82,8 @@ class GenerationTable:
 
     def __init__(self, config: ClusterConfig, records: MembershipRecords | None = None) -> None:
         self.records = records or MembershipRecords(config)
+        self.revision = 0
+        """Rises after each change."""
         self._lock = threading.Lock()
         self._config = config
         self._generations = {
@@ -103,6 +105,7 @@ class GenerationTable:
             logger.info("node replaced: name=%s generation=%d", node_name, generation)
             with self._lock:
                 self._generations[node_name] = max(generation, self._generations[node_name])
+                self.revision += 1
             self.records.store_fact(node_name, str(generation))
         return generation >= self.get_generation(node_name)
 

@@ -183,7 +183,7 @@ def rebuild_only_new_log(original: Original, log: VoteLog, *arguments: object) -
 
 
 def skip_rebuild_entries(original: Original, log: VoteLog) -> None:
-    with mock.patch.object(log, "_add_images", lambda *arguments: True):
+    with mock.patch.object(log, "add_images", lambda *arguments: True):
         original(log)
 
 

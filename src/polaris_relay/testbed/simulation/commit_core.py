@@ -105,6 +105,7 @@ class CommitCore:
                 self._send_manifest(manifest, now)
 
     def finish_step(self, now: float) -> None:
+        self.publisher.finish_step(now)
         self.publisher.take_events()
         unsent, self._unsent = self._unsent, []
         for manifest in unsent:

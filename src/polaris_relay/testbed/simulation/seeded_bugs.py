@@ -150,6 +150,7 @@ _WRAPPERS: tuple[tuple[SeededBug, object, str, Callable[..., object]], ...] = (
     (SeededBug.MERGE_WITHOUT_BYTES, CatchUp, "handle_reply", commit_bugs.merge_without_bytes),
     (SeededBug.MERGE_ONE_PARTNER, CatchUp, "handle_reply", commit_bugs.merge_one_partner),
     (SeededBug.MERGE_ONE_PARTNER, VoteLog, "record_vote", lambda *arguments: True),  # The log masks it.
+    (SeededBug.MERGE_ONE_PARTNER, Voter, "_record_queued_votes", lambda *arguments: None),
     (SeededBug.LOSS_ENDS_BEFORE_BATCHES, CatchUp, "handle_reply", commit_bugs.end_loss_before_batches),
     (SeededBug.WAIT_FOR_JOINING_SIBLING, CatchUp, "handle_reply", commit_bugs.wait_for_joining_sibling),
     (SeededBug.JOIN_WITHOUT_SIBLINGS, CatchUp, "_is_quorum", commit_bugs.join_without_siblings),
