@@ -304,7 +304,7 @@ class BatchAdvertisement(Message, frozen=True):
     is_current: bool
     """The sender learns of new commits from a ledger."""
     is_following: bool
-    """The sender is a gateway that asks the receiver to push each new batch."""
+    """The sender, a gateway or a ledger that does not vote, asks the receiver to push each new batch."""
     clock_sample: ClockSample | None = None
     unfetched: SequenceSet = EMPTY_SEQUENCES
     """The batches that the sender knows to be committed, and cannot deliver."""

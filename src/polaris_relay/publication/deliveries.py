@@ -6,10 +6,8 @@ and repetition do not matter, and a lost one can only make a batch look later th
 """
 
 import itertools
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
-
-from cachetools import FIFOCache
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.camera_clock import CameraClock
@@ -20,9 +18,17 @@ from polaris_relay.storage.batch_store import BatchStore
 
 _MAX_PENDING_RECORDS = 20_000
 """For each ledger, and for batches that have not arrived. A ledger that lags further gets transfers."""
-_MAX_ADVERTISED_RECORDS = 256
+_MAX_ADVERTISED_RECORDS = 1024
 _RESTART_RECORD_COUNT = 1024
 """A node that starts repeats the records of this many batches, because it has forgotten the echoes."""
+
+_Records = OrderedDict[SequenceNumber, Delivery]
+
+
+def _add_record(records: _Records, sequence: SequenceNumber, delivery: Delivery) -> None:
+    records[sequence] = delivery
+    if len(records) > _MAX_PENDING_RECORDS:
+        records.popitem(last=False)
 
 
 class DeliveryLog:
@@ -33,10 +39,8 @@ class DeliveryLog:
         self._config = config
         self._batches = batches
         self._is_gateway = is_gateway
-        self._unconfirmed = {
-            name: FIFOCache[SequenceNumber, Delivery](_MAX_PENDING_RECORDS) for name in ledgers
-        }
-        self._without_batch = FIFOCache[SequenceNumber, Delivery](_MAX_PENDING_RECORDS)
+        self._unconfirmed = {name: _Records() for name in ledgers}
+        self._without_batch = _Records()
         self._echoes: defaultdict[str, DeliveryRecords] = defaultdict(list)
         self._unserved: list[SequenceNumber] = []
         self._old_gateways: set[str] = set()
@@ -100,10 +104,10 @@ class DeliveryLog:
     def _merge_record(self, sequence: SequenceNumber, delivery: Delivery, source: str | None) -> None:
         header = self._batches.get_listed_header(sequence)
         known = header.summary.delivery if header else self._without_batch.get(sequence)
-        if select_first_delivery([known, delivery]) == known:
+        if known == delivery or select_first_delivery([known, delivery]) == known:
             return
         if header is None:
-            self._without_batch[sequence] = delivery
+            _add_record(self._without_batch, sequence, delivery)
         else:
             self._batches.put_delivery(sequence, delivery)
         self._queue_record(sequence, delivery, source)
@@ -111,4 +115,4 @@ class DeliveryLog:
     def _queue_record(self, sequence: SequenceNumber, delivery: Delivery, source: str | None) -> None:
         for name, unconfirmed in self._unconfirmed.items():
             if name != source:
-                unconfirmed[sequence] = delivery
+                _add_record(unconfirmed, sequence, delivery)

@@ -27,9 +27,6 @@ from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.protocol.custody_messages import ProcessRequest, ProcessResults
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
 from polaris_relay.protocol.publication_messages import (
-    BatchAdvertisement,
-    BatchRequest,
-    BatchTransfer,
     ResultProgress,
     VoterHeartbeat,
 )
@@ -39,7 +36,7 @@ from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
 from polaris_relay.publication.peers import get_recheck_time
 from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.replication import REPLICATION_MESSAGES, BatchReplicator
 from polaris_relay.publication.result_choice import Offer, count_crashes
 from polaris_relay.publication.voter import Voter
 from polaris_relay.publication.waits import explain_commit_wait, explain_quorum_wait
@@ -49,7 +46,6 @@ from polaris_relay.storage.register_store import RegisterStore
 
 logger = logging.getLogger(__name__)
 
-_REPLICATION_MESSAGES = BatchAdvertisement, BatchRequest, BatchTransfer
 _FRESH_REQUEST_INTERVAL_S = 0.5
 _LATE_REQUEST_INTERVAL_S = 6.0
 """A relay remembers a request until the files arrive, so these cover lost messages and failed runs."""
@@ -154,7 +150,7 @@ class Publisher:
             self._policy.handle_report(message, now)
         elif isinstance(message, VoterHeartbeat):
             self.replicas.handle_message(envelope, now)
-        elif isinstance(message, _REPLICATION_MESSAGES):
+        elif isinstance(message, REPLICATION_MESSAGES):
             self._replicator.handle_message(envelope, now)
         elif self._voter:
             self._voter.handle_message(envelope, now)

@@ -10,7 +10,8 @@ Invariants:
   third one knows. Other nodes get it with its age.
 
 A ledger exchanges batches with its siblings. Only the active replica also does so with the other sites, so a
-batch crosses a link once.
+batch crosses a link once. A ledger that does not vote follows one of these peers, which pushes each new
+batch. A node with a steady stream of batches advertises them on the period, and not on each change.
 
 A gateway follows the first current peer among: its site's ledgers, the other ledgers (nearest first), and the
 gateways across a gateway link. The followed peer pushes each new batch to it. So does every ledger of the
@@ -22,7 +23,7 @@ and the backlog if they cannot store it.
 import itertools
 import logging
 import math
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Iterable
 from functools import reduce
 from operator import or_
@@ -41,13 +42,14 @@ from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.protocol.publication_messages import (
+    MAX_BATCHES_PER_REQUEST,
     BatchAdvertisement,
     BatchRequest,
     BatchTransfer,
     CommitNotice,
 )
 from polaris_relay.protocol.scheduling import ReadoutTracker
-from polaris_relay.protocol.timers import get_next_period_time
+from polaris_relay.protocol.timers import RateLimit, get_next_period_time
 from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.deliveries import DeliveryLog
 from polaris_relay.publication.peers import (
@@ -63,10 +65,14 @@ from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
 
+REPLICATION_MESSAGES = BatchAdvertisement, BatchRequest, BatchTransfer
 _RECENT_BATCH_COUNT = 2
 """Batches that can be within their deadline at once, at a 35 s cadence and a 60 s deadline."""
 _FETCH_BATCH_COUNT = 8
 """The source loads all batches of a request at once, per requester (journal/decisions/ledger-memory.md)."""
+_SMALL_BATCH_BYTES = 64 * 1024
+"""After MAX_BATCHES_PER_REQUEST batches in a row below this size, a request names that many."""
+_ADVERTISEMENT_INTERVAL_S, _ADVERTISEMENT_BURST_COUNT = 0.5, 8
 _MAX_TIMEOUT_DOUBLINGS = 3
 _GATEWAY_OVERDUE_MARGIN_S = 0.1
 """Subscribers wait for this, and a needless copy costs only one batch on a link."""
@@ -88,7 +94,7 @@ class _Peer(msgspec.Struct):
     sequences: SequenceSet = EMPTY_SEQUENCES
     fingerprint: bytes = b""
     """Of `sequences`."""
-    push_deadlines: dict[SequenceNumber, float] = {}
+    push_deadlines: OrderedDict[SequenceNumber, float] = msgspec.field(default_factory=OrderedDict)
     """Until its deadline a pushed batch counts as in transit, and a request for it is ignored."""
     notices: dict[SequenceNumber, CommitNotice] = {}
     """For the batches in transit as previews, which the peer cannot publish without the notice."""
@@ -176,6 +182,12 @@ class BatchReplicator:
         self._recent_fetch, self._backlog_fetch, self._watched_fetch = _Fetch(), _Fetch(), _Fetch()
         self._advertised = self._missing = self._overdue = EMPTY_SEQUENCES
         self._fingerprint = b""
+        self._advertisement_limit = RateLimit(_ADVERTISEMENT_INTERVAL_S, _ADVERTISEMENT_BURST_COUNT)
+        self._offered = self._unfetched_by_peers = EMPTY_SEQUENCES
+        """The unions of the peers' `sequences` and `unfetched`."""
+        self._has_missing = False
+        """Whether a source offered a missing batch at the last `_fetch_missing`."""
+        self._small_batch_count = 0
         self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
         self._heartbeat_time = self._overdue_time = -math.inf
         self._readouts: ReadoutTracker[SequenceNumber] = ReadoutTracker()
@@ -185,12 +197,12 @@ class BatchReplicator:
     @property
     def known_sequences(self) -> SequenceSet:
         """The batches that this node holds or that a peer has advertised."""
-        return reduce(or_, (peer.sequences for peer in self._peers.values()), self._batches.sequences)
+        return self._batches.sequences | self._offered
 
     @property
     def committed_sequences(self) -> SequenceSet:
         """`known_sequences`, and the batches that the peers themselves have yet to fetch."""
-        return reduce(or_, (peer.unfetched for peer in self._peers.values()), self.known_sequences)
+        return self.known_sequences | self._unfetched_by_peers
 
     @property
     def has_old_peer(self) -> bool:
@@ -213,7 +225,7 @@ class BatchReplicator:
 
     def handle_message(self, envelope: Envelope, now: float) -> None:
         source, message = envelope.source, envelope.message
-        if not isinstance(message, BatchAdvertisement | BatchRequest | BatchTransfer):
+        if not isinstance(message, REPLICATION_MESSAGES):
             return
         if source not in self._ledgers and not self._is_gateway_node(source):
             return
@@ -226,10 +238,18 @@ class BatchReplicator:
         elif source in self._ledgers or (self._is_gateway and source in self._upstream_gateways):
             readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
             self.add_batch(message.batch, readout_monotonic, now, message.commit_time, message.delivery)
-            self._fetch_missing(now)
+            is_small = estimate_size_bytes(message.batch) < _SMALL_BATCH_BYTES
+            self._small_batch_count = self._small_batch_count + 1 if is_small else 0
+            for fetch in (self._recent_fetch, self._backlog_fetch, self._watched_fetch):
+                if message.batch.manifest.sequence in fetch.sequences and not (
+                    fetch.sequences - self._batches.sequences
+                ):
+                    self._fetch_missing(now)
 
     def handle_tick(self, now: float) -> None:
-        has_changed = self._select_sources(now) or self._advertised is not self._batches.sequences
+        has_changed = self._select_sources(now)
+        if self._advertised is not self._batches.sequences:
+            has_changed |= self._advertisement_limit.admit_event(now)
         if is_heartbeat_due := now >= self._heartbeat_time:
             interval_s = self._config.settings.link_timeout_s / HEARTBEATS_PER_TIMEOUT
             self._heartbeat_time = get_next_period_time(now, interval_s)
@@ -241,7 +261,8 @@ class BatchReplicator:
                 # Of another site's ledgers, only the active one serves a gateway.
                 if is_heartbeat_due or not self._is_gateway or self.monitor.is_live(peer, now):
                     self._send_advertisement(peer, unfetched, now)
-        self._fetch_missing(now)
+        if has_changed or is_heartbeat_due or self._has_missing:
+            self._fetch_missing(now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         self.monitor.update_view(view)
@@ -311,9 +332,11 @@ class BatchReplicator:
         peer, sequence = self._peers.get(peer_name), batch.manifest.sequence
         if peer is None or sequence in peer.sequences or not self.monitor.is_live(peer_name, now):
             return
-        peer.push_deadlines = {key: time for key, time in peer.push_deadlines.items() if time > now}
-        queued_bytes = estimate_size_bytes(batch) * (len(peer.push_deadlines) + 1)
-        peer.push_deadlines[sequence] = now + self.monitor.get_transfer_timeout_s(peer_name, queued_bytes)
+        deadlines = peer.push_deadlines
+        while deadlines and next(iter(deadlines.values())) <= now:
+            deadlines.popitem(last=False)
+        queued_bytes = estimate_size_bytes(batch) * (len(deadlines) + 1)
+        deadlines[sequence] = now + self.monitor.get_transfer_timeout_s(peer_name, queued_bytes)
         if notice is None:
             self._send_batch(peer_name, batch, now)
         else:
@@ -396,7 +419,7 @@ class BatchReplicator:
         )
 
     def _handle_request(self, source: str, request: BatchRequest, now: float) -> None:
-        push_deadlines = self._peers[source].push_deadlines if source in self._peers else {}
+        push_deadlines = self._peers[source].push_deadlines if source in self._peers else OrderedDict()
         for sequence in request.sequences:
             if push_deadlines.get(sequence, now) <= now and (batch := self._batches.get_batch(sequence)):
                 self._send_batch(source, batch, now)
@@ -409,12 +432,20 @@ class BatchReplicator:
         self.monitor.record_message(source, now)
         self._deliveries.handle_advertisement(source, advertisement)
         if advertisement.sequences is not None:
+            previous = peer.sequences
             _update_peer_sequences(peer, advertisement.sequences, advertisement.fingerprint)
-            self._fetch_missing(now)
+            self._offered |= peer.sequences
+            if previous - peer.sequences:
+                self._offered = reduce(or_, (item.sequences for item in self._peers.values()))
+            if self._has_missing or self._get_missing(source):
+                self._fetch_missing(now)
         if advertisement.sender_time is not None:
             peer.clock_offset_s = advertisement.sender_time - sent_time
         if peer.fingerprint == advertisement.fingerprint:
+            previous = peer.unfetched
             self._record_evidence(source, peer, sent_time)
+            if peer.unfetched != previous:
+                self._unfetched_by_peers = reduce(or_, (item.unfetched for item in self._peers.values()))
 
     def _record_evidence(self, source: str, peer: _Peer, sent_time: float) -> None:
         """Call when `peer.sequences` is the set that `peer.advertisement` describes."""
@@ -501,7 +532,8 @@ class BatchReplicator:
             sequences=None if acknowledged == fingerprint else sequences - base,
             acknowledged=peer.fingerprint if peer else b"",
             is_current=self._has_current_ledger,
-            is_following=self._is_gateway and peer_name in (*self._local_ledgers, self._followed),
+            is_following=peer_name == self._followed
+            or (self._is_gateway and peer_name in self._local_ledgers),
             clock_sample=self.camera_clock.create_sample(now),
             unfetched=EMPTY_SEQUENCES if offers_nothing else unfetched,
             evidence_age_s=now - evidence_time,
@@ -556,6 +588,8 @@ class BatchReplicator:
             is_current, has_current_ledger = followed is not None, followed in self._ledgers
         else:
             is_current = has_current_ledger = any(map(self._is_source_of_commits, sources))
+            if not self._is_voter:
+                self._followed = next(filter(self._is_source_of_commits, sources), None)
         if self.is_current and not is_current:  # However short the outage is, it can hide a commit.
             for peer in self._peers.values():
                 peer.evidence_time = -math.inf
@@ -604,8 +638,10 @@ class BatchReplicator:
 
     def _fetch_missing(self, now: float) -> None:
         """Request the newest batches and, separately, the oldest, so that a backlog delays no fresh batch."""
+        self._has_missing = False
         for index, source in enumerate(self._sources):
             missing = self._get_missing(source)
+            self._has_missing |= bool(missing)
             if missing and self._is_nearer_source_expected(index):
                 missing &= self._overdue
             if not missing:
@@ -623,7 +659,9 @@ class BatchReplicator:
 
     def _request_batches(self, fetch: _Fetch, source: str, missing: SequenceSet, now: float) -> None:
         if missing and not self._poll_fetch(fetch, now):
-            sequences = list(itertools.islice(missing, _FETCH_BATCH_COUNT))
+            are_small = self._small_batch_count >= MAX_BATCHES_PER_REQUEST
+            count = MAX_BATCHES_PER_REQUEST if are_small else _FETCH_BATCH_COUNT
+            sequences = list(itertools.islice(missing, count))
             fetch.source, fetch.progress_time = source, now
             fetch.sequences = SequenceSet.from_numbers(sequences)
             self._outbox.send(source, BatchRequest(sequences))
