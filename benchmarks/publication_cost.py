@@ -13,7 +13,7 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from pathlib import Path
 from statistics import median
 
@@ -42,6 +42,12 @@ RESULT_DELAYS_S = {"base": 0.05, "main": 0.4}
 """From the readout."""
 
 Event = Callable[[float], object]
+
+
+@cache
+def get_delay_s(*sites: str) -> float:
+    start, stop = sorted(map(SITES.index, sites))
+    return sum(LINK_DELAYS_S[start:stop]) + 0.0002
 
 
 class Node:
@@ -87,7 +93,7 @@ class Benchmark:
         self.cpu_s: Counter[str] = Counter()
         self.message_counts: Counter[str] = Counter()
         links = {
-            name: LinkEstimate(LINK_BYTES_PER_S, 2 * self._get_delay_s(*link.sites))
+            name: LinkEstimate(LINK_BYTES_PER_S, 2 * get_delay_s(*link.sites))
             for name, link in config.links.items()
             if link.role == "relay"
         }
@@ -137,16 +143,12 @@ class Benchmark:
         for node in self._nodes.values():
             if isinstance(node.machine, Publisher) and node.site in RESULT_DELAYS_S:
                 image = OpenImage(manifest, ImageState.FRESH, readout_time)
-                manifest_time = readout_time + self._get_delay_s("summit", node.site)
+                manifest_time = readout_time + get_delay_s("summit", node.site)
                 publish = partial(node.machine.publish_image, image, manifest, readout_time)
                 self._schedule_event(manifest_time, partial(self._post_event, node, publish))
                 envelope = Envelope(node.name, ProcessResults(list(results.items())), readout_time)
                 deliver = partial(self._post_event, node, partial(node.machine.handle_message, envelope))
                 self._schedule_event(readout_time + RESULT_DELAYS_S[node.site], deliver)
-
-    def _get_delay_s(self, *sites: str) -> float:
-        start, stop = sorted(map(SITES.index, sites))
-        return sum(LINK_DELAYS_S[start:stop]) + 0.0002
 
     def _schedule_event(self, due_time: float, event: Event) -> None:
         heapq.heappush(self._queue, (due_time, next(self._numbers), event))
@@ -187,7 +189,7 @@ class Benchmark:
         for outgoing in messages:
             peer, data = self._nodes[outgoing.destination], encodings[id(outgoing.message)]
             self.message_counts[type(outgoing.message).__name__] += 1
-            delay_s = self._get_delay_s(node.site, peer.site) + len(data) / LINK_BYTES_PER_S
+            delay_s = get_delay_s(node.site, peer.site) + len(data) / LINK_BYTES_PER_S
             deliver = partial(self._deliver_message, peer, node.name, data, sent_time)
             self._schedule_event(sent_time + delay_s, partial(self._post_event, peer, deliver))
         if node.name == "main-gateway-0":
@@ -201,16 +203,21 @@ def main() -> None:
     parser.add_argument("--duration-s", type=float, default=8.0)
     parser.add_argument("--file-count", type=int, default=1)
     parser.add_argument("--alert-count", type=int, default=10, help="the mean for an image")
-    parser.add_argument("--step-interval-s", type=float, default=0.025, help="0 for a ledger without a backlog")
+    parser.add_argument(
+        "--step-interval-s", type=float, default=0.025, help="0 for a ledger without a backlog"
+    )
     parser.add_argument("--tick-interval-s", type=float, default=0.1)
     with tempfile.TemporaryDirectory() as directory:
         benchmark = Benchmark(parser.parse_args(), Path(directory))
         image_count = benchmark.run_load()
-    for label, totals, scale in (("core_ms", benchmark.cpu_s, 1000), ("messages", benchmark.message_counts, 1)):
+    for label, totals, scale in (
+        ("core_ms", benchmark.cpu_s, 1000),
+        ("messages", benchmark.message_counts, 1),
+    ):
         items = [("total", totals.total()), *totals.most_common()]
         print(f"{label} an image:", *(f"{name}={scale * value / image_count:.2f}" for name, value in items))
     latencies_s = benchmark.latencies_s
-    print(f"{image_count=} from main's results to its gateway: {median(latencies_s)=:.3f} {max(latencies_s)=:.3f}")
+    print(f"{image_count=} main's results to its gateway: {median(latencies_s)=:.3f} {max(latencies_s)=:.3f}")
 
 
 if __name__ == "__main__":

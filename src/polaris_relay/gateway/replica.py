@@ -12,17 +12,21 @@ from pathlib import Path
 from typing import TypeVar
 
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.gateway.state import GatewayState, ServedBatch
+from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.gateway_api.cursor import MAX_UNSKETCHED_EPOCHS
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
+from polaris_relay.protocol.publication_messages import BatchTransfer
+from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.database import open_when_writable
 
 _TICK_INTERVAL_S = 0.05
+_NEWS_LIFETIME_S = 1.0
+"""This long after its last batch, a gateway that lacks nothing ticks only when its workers need an update."""
 _EXPIRY_RESOLUTION_S = 0.125
 
 T = TypeVar("T")
@@ -38,7 +42,7 @@ class BatchReplica:
         self._outbox = Outbox()
         self._events: list[Envelope | NetworkView] = []
         self._has_events = asyncio.Event()
-        self._next_tick_time = 0.0
+        self._next_tick_time = self._wake_time = self._news_time = 0.0
         self._needs_commit = False
         self.is_serving = True
         self.is_ready = False
@@ -71,7 +75,8 @@ class BatchReplica:
 
         Those may be served before `commit_batches`: a committed batch is already durable at two sites.
         """
-        timer = asyncio.get_running_loop().call_later(_TICK_INTERVAL_S, self._has_events.set)
+        delay_s = self._wake_time - time.monotonic()
+        timer = asyncio.get_running_loop().call_later(delay_s, self._has_events.set)
         await self._has_events.wait()
         timer.cancel()
         self._has_events.clear()
@@ -121,14 +126,18 @@ class BatchReplica:
         for event in events:
             if isinstance(event, Envelope):
                 replicator.handle_message(event, now)
+                if isinstance(event.message, BatchTransfer):
+                    self._news_time = now
             else:
                 replicator.handle_view(event, now)
         if is_serving and self.is_ready:
             replicator.record_served_batches(time.time(), now)
         if not events or now >= self._next_tick_time:
             replicator.handle_tick(now)
-            self._next_tick_time = now + _TICK_INTERVAL_S
+            self._next_tick_time = get_next_period_time(now, _TICK_INTERVAL_S)
         fresh_batches = self._take_fresh_batches(now)
+        is_busy = now < self._news_time + _NEWS_LIFETIME_S or replicator.has_pending_work
+        self._wake_time = get_next_period_time(now, _TICK_INTERVAL_S if is_busy else UPDATE_INTERVAL_S)
         self._needs_commit = self._store.is_commit_due(now)
         held, fresh = self._store.sequences, self._fresh
         expiry_time, partial_expiry_time = (

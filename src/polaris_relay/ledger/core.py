@@ -396,7 +396,8 @@ class LedgerCore:
             or self.holdings.has_pending_work
             or self._custodian.has_pending_work
             or self._migration.has_pending_work
-            or not (self.publisher.is_recovered and self.is_ready(now))
+            or self.publisher.has_pending_work
+            or not self.is_ready(now)
         )
 
     def _take_changes(self, now: float) -> None:

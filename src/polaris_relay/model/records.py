@@ -21,6 +21,7 @@ class _ZstandardContexts(threading.local):
 
     def __init__(self) -> None:
         self.compressor = zstandard.ZstdCompressor(level=1)
+        self.fast_compressor = zstandard.ZstdCompressor(level=-5)
         self.decompressor = zstandard.ZstdDecompressor()
 
 
@@ -36,8 +37,10 @@ def _create_header(body: bytes) -> bytes:
     return _VERSION_PREFIX + blake3(body).digest(_CHECKSUM_BYTES)
 
 
-def encode_record(value: object) -> bytes:
-    body = _contexts.compressor.compress(msgspec.msgpack.encode(value))
+def encode_record(value: object, *, is_fast: bool = False) -> bytes:
+    """`is_fast` omits the entropy coding, which gains little on a tiny or an already compressed value."""
+    compressor = _contexts.fast_compressor if is_fast else _contexts.compressor
+    body = compressor.compress(msgspec.msgpack.encode(value))
     return _create_header(body) + body
 
 

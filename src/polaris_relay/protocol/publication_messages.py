@@ -104,6 +104,12 @@ class VoterHeartbeat(Message, frozen=True):
     """Of the sender and its live siblings, those that can neither update nor delete their batch record."""
     awaited_sites: dict[str, tuple[str, ...]] = msgspec.field(default_factory=dict)
     """For the sender and its live siblings at the summit, `VoteLog.awaited_sites` unless it is empty."""
+    is_repeat: bool = False
+    """Whether the previous heartbeat had the same content."""
+
+    @property
+    def is_heartbeat(self) -> bool:
+        return self.is_repeat
 
 
 class ContactProbe(Message, frozen=True):
@@ -112,12 +118,20 @@ class ContactProbe(Message, frozen=True):
     probe_time: float
     """On the sender's monotonic clock."""
 
+    @property
+    def is_heartbeat(self) -> bool:
+        return True
+
 
 class ContactReply(Message, frozen=True):
     probe_time: float
     can_vote: bool = False
     """Whether the sender has caught up with the summit, and does not abstain."""
     site_size: int = 1
+
+    @property
+    def is_heartbeat(self) -> bool:
+        return True
 
 
 class Origin(msgspec.Struct, frozen=True, array_like=True):
@@ -156,6 +170,10 @@ class AcceptRequest(Message, frozen=True):
     batch: CommittedBatch | None
     """None in a repeat."""
     incarnations: tuple[bytes, ...] = ()
+    reference: BatchReference | None = None
+    """Restores the bytes from a ResultPreview."""
+    is_sent_to_all: bool = False
+    """Whether the siblings get the bytes from the proposer, so that nothing is forwarded."""
 
     @property
     def ballot(self) -> Ballot:
@@ -224,6 +242,7 @@ class ResultPreview(Message, frozen=True):
     """The result of a standby site that is waiting for the primary. Nobody votes on it.
 
     Whichever site's result is then committed, a message without bytes usually suffices to tell the other.
+    A large result also goes to the summit, where one ledger forwards it, so that the accept needs no bytes.
     """
 
     batch: CommittedBatch

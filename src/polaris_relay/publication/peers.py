@@ -15,6 +15,8 @@ from polaris_relay.transport.routing import estimate_transfer_s
 HEARTBEATS_PER_TIMEOUT = 4
 TYPICAL_BATCH_BYTES = 1024**2
 """Assumed size of a batch that has not arrived yet."""
+SMALL_BATCH_BYTES = 64 * 1024
+"""Below this size, the messages about a batch cost more than its bytes."""
 _MANIFEST_ENTRY_BYTES = 200
 _REPLY_MARGIN_S = 0.25
 """Allowance for a peer's fsync and scheduling delay."""

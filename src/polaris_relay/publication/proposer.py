@@ -11,12 +11,18 @@ if they see no progress, so no ballot waits for the detection of a failure.
 
 The batch bytes go to one ledger of each other site, which passes them to its siblings. They go to the same
 site again only if a ledger lacks them, and their recipient is silent or the transfer has timed out.
+The summit gets only a reference if it has a preview of them.
+
+With many open images, messages are the limit. An early prepare then goes only to a majority until it times
+out, and a small batch goes to every ledger directly.
 """
 
 import dataclasses
 import math
 from collections.abc import Callable
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.manifest import BatchManifest
@@ -28,6 +34,7 @@ from polaris_relay.protocol.publication_messages import (
     AcceptRequest,
     Ballot,
     BatchHeader,
+    BatchReference,
     PrepareReply,
     PrepareRequest,
     Proposal,
@@ -38,6 +45,7 @@ from polaris_relay.protocol.publication_messages import (
 )
 from polaris_relay.publication.context import VoterContext
 from polaris_relay.publication.peers import (
+    SMALL_BATCH_BYTES,
     TYPICAL_BATCH_BYTES,
     double_timeout,
     estimate_size_bytes,
@@ -48,6 +56,8 @@ from polaris_relay.publication.result_choice import Offer, ResultChooser
 
 _TAKEOVER_MARGIN_S = 0.1
 """A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
+_MAX_QUEUE_S = 2.0
+"""The longest wait for a sibling that is busy with other images, because it may know nothing of this one."""
 _MAX_DEFERRAL_S = 8.0
 """The longest wait for another proposer that keeps sending requests, because its replies may be lost."""
 
@@ -84,6 +94,8 @@ class _Attempt:
     """The last transfer of the bytes to each site."""
     replies: dict[str, bool] = dataclasses.field(default_factory=dict)
     """For each ledger that has answered an accept since the last timeout, whether it has the bytes."""
+    is_referenced: bool = False
+    """Whether the last request has relied on the summit's preview."""
 
 
 class Proposer:
@@ -102,6 +114,12 @@ class Proposer:
         """The result of the other processing site."""
         self.offer: Offer | None = None
         """Set while this site may propose its own result."""
+        self.summit_preview: CommittedBatch | None = None
+        """The result that was sent to the summit, until an accept has referred to it."""
+        self.is_busy = False
+        """Whether the ledger has many open images."""
+        self.sibling_progress_time = -math.inf
+        """When a sibling last asked this ledger for a vote on any image."""
         self.other_request_time = -math.inf
         """When another proposer last asked this ledger for a vote on the image."""
         self._config, self._replicas, self._membership, self._acceptor, self._outbox, self._rng = context
@@ -179,6 +197,8 @@ class Proposer:
         attempt.replies[ledger] = attempt.replies.get(ledger, False) or reply.is_accepted
         if reply.is_accepted:
             attempt.poll.record_reply(reply.origin, reply.number)
+        elif attempt.is_referenced:  # The bytes follow at once.
+            attempt.is_referenced, attempt.timer = False, RetryTimer()
         return attempt.poll.find_confirmed_quorum() is not None
 
     def _create_poll(self) -> Poll:
@@ -216,9 +236,12 @@ class Proposer:
         wait_time, start_time = self._preemption_time, self._retry_time
         if rank := replicas.list_live_ledgers(replicas.site).index(replicas.node_name):
             delay_s = rank * (self._get_reply_timeout_s() + _TAKEOVER_MARGIN_S)
+            progress_time = min(
+                max(self.sibling_progress_time, self._value_time), self._value_time + _MAX_QUEUE_S
+            )
             wait_time, start_time = (
                 max(wait_time, self._value_time),
-                max(start_time, self._value_time + delay_s),
+                max(start_time, progress_time + delay_s),
             )
         # Another proposer's retry interval grows, so the tolerated silence grows with the time it has run.
         if self.other_request_time > wait_time:
@@ -250,27 +273,38 @@ class Proposer:
     def _send_requests(
         self, attempt: _Attempt, priority: Priority, now: float, *, has_timed_out: bool
     ) -> None:
+        is_first, ledgers = attempt.poll.number == 0, attempt.poll.list_repliers()
         attempt.timer.record_request(now)
         fields = self._membership.create_origin(), attempt.poll.start_request(), self._partner
-        ledgers = attempt.poll.list_repliers()
         if has_timed_out:
             ledgers = [ledger for site in self._sites for ledger in self._replicas.list_ledgers(site)]
         if attempt.value is None:
+            if is_first and self.is_busy and self._value_time is None:
+                ledgers = [ledger for site in self._sites for ledger in self._replicas.list_majority(site)]
             prepare = PrepareRequest(*fields, self._image_id, attempt.ballot, self.incarnations)
             for ledger in ledgers:
                 self._outbox.send(ledger, prepare)
             return
-        proposal, batch = Proposal(attempt.ballot, attempt.value.header), attempt.value.batch
-        recipients = self._choose_recipients(attempt, batch, now) if has_timed_out else []
-        with_bytes, without_bytes = (
-            AcceptRequest(*fields, proposal, value, self.incarnations) for value in (batch, None)
+        request = AcceptRequest(
+            *fields, Proposal(attempt.ballot, attempt.value.header), None, self.incarnations
         )
-        for ledger in recipients:
-            self._outbox.send(ledger, with_bytes, priority)
-        for ledger in ledgers:
+        batch, recipients, is_sent_to_all = attempt.value.batch, [], False
+        if has_timed_out:
+            reference, preview, self.summit_preview = None, self.summit_preview, None
+            if preview and (preview.data, preview.manifest) == (batch.data, batch.manifest):
+                reference = BatchReference.from_batch(batch)
+            attempt.is_referenced, request = reference is not None, replace(request, reference=reference)
+            recipients = self._choose_recipients(attempt, batch, now)
+            is_small = estimate_size_bytes(batch) < SMALL_BATCH_BYTES
+            if is_sent_to_all := is_first and self.is_busy and is_small:
+                recipients = ledgers
+            with_bytes = replace(request, batch=batch, reference=None, is_sent_to_all=is_sent_to_all)
+            for ledger in recipients:
+                self._outbox.send(ledger, with_bytes, priority)
+        for ledger in () if is_sent_to_all else ledgers:
             # The reply of a remote recipient shows that it is alive while the bytes are in transit.
             if ledger not in recipients or self._config.nodes[ledger].site != self._replicas.site:
-                self._outbox.send(ledger, without_bytes)
+                self._outbox.send(ledger, request)
 
     def _choose_recipients(self, attempt: _Attempt, batch: CommittedBatch, now: float) -> list[str]:
         """Return the ledgers that get the bytes with the next request, and record the transfers."""
@@ -282,7 +316,7 @@ class Proposer:
                 is_lost = now >= transfer.deadline or not (is_local or transfer.recipient in replies)
                 ledgers = [ledger for ledger in ledgers if is_lost and replies.get(ledger) is False]
             elif not is_local:
-                ledgers = [self._replicas.get_active_ledger(site)]
+                ledgers = [] if attempt.is_referenced else [self._replicas.get_active_ledger(site)]
             if ledgers:
                 self._transfer_count += is_repeat
                 deadline = self._schedule_transfer(ledgers[0], estimate_size_bytes(batch), now)

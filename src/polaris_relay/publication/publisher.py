@@ -137,6 +137,11 @@ class Publisher:
         return not self.unrecovered_sites
 
     @property
+    def has_pending_work(self) -> bool:
+        """Whether it needs every tick, even without an open image."""
+        return not self.is_recovered or (self.vote_log is not None and self.vote_log.is_rebuilding)
+
+    @property
     def known_sequences(self) -> SequenceSet:
         """The committed batches that this ledger holds or that a peer has advertised."""
         return self._replicator.known_sequences
@@ -293,9 +298,12 @@ class Publisher:
             elif image_id in self._early_results or not self._batches.find_header(image_id):
                 results_by_image[image_id] = self._early_results.add_result(image_id, task, result, now)
         for image_id, results in results_by_image.items():
-            self._policy.record_results(image_id, len(results.by_task), now)
+            is_complete = image_id in self._images and not results.missing_tasks
+            # The offer of a lone result says more than a report of it.
+            if not (is_complete and self._role is SiteRole.PRIMARY and len(results.by_task) == 1):
+                self._policy.record_results(image_id, len(results.by_task), now)
             self._result_time = now
-            if image_id in self._images and not results.missing_tasks:
+            if is_complete:
                 self._finished_request_time = self._images[image_id].request_time
                 self._advance_image(self._images[image_id], now)
 

@@ -12,6 +12,8 @@ import math
 from collections.abc import Collection
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import VoterHeartbeat
@@ -66,6 +68,12 @@ class ReplicaMonitor:
         """Return the replica of `site` to address: the active one, or the first if none is live."""
         return (self._live_ledgers[site] or self._ledgers[site])[0]
 
+    def list_majority(self, site: str) -> list[str]:
+        """Return just enough live replicas of `site` to vote, or all replicas if too few are live."""
+        if not self.has_majority(site):
+            return self._ledgers[site]
+        return self._live_ledgers[site][: self._get_site_size(site) // 2 + 1]
+
     def has_majority(self, site: str) -> bool:
         """Return whether enough replicas of `site` are live to vote."""
         return 2 * len(self._live_ledgers[site]) > self._get_site_size(site)
@@ -115,7 +123,7 @@ class ReplicaMonitor:
         if not isinstance(heartbeat, VoterHeartbeat) or source not in self._ledgers[site]:
             return
         self.peers.record_message(source, now)
-        previous = self._reports.get(source)
+        previous, heartbeat = self._reports.get(source), replace(heartbeat, is_repeat=False)
         if previous and envelope.sent_time < previous.sent_time:
             return
         self._reports[source] = _Report(heartbeat, envelope.sent_time)
@@ -141,12 +149,13 @@ class ReplicaMonitor:
         heartbeat = self._create_heartbeat(live_siblings)
         has_new_route, self._view = self.peers.view.has_new_route(self._view), self.peers.view
         if heartbeat != self._heartbeat or now >= self._heartbeat_time or has_new_route:
+            message = replace(heartbeat, is_repeat=heartbeat == self._heartbeat and not has_new_route)
             self._heartbeat = heartbeat
             self._heartbeat_time = get_next_period_time(now, timeout_s / HEARTBEATS_PER_TIMEOUT)
             for site in self._ledgers if self.is_active else [self.site]:
                 for ledger in self._ledgers[site]:
                     if ledger != self.node_name:
-                        self._outbox.send(ledger, heartbeat)
+                        self._outbox.send(ledger, message)
 
     def _get_site_size(self, site: str) -> int:
         """A site knows its own size best."""

@@ -54,6 +54,7 @@ from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.deliveries import DeliveryLog
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
+    SMALL_BATCH_BYTES,
     TYPICAL_BATCH_BYTES,
     PeerMonitor,
     estimate_size_bytes,
@@ -70,8 +71,6 @@ _RECENT_BATCH_COUNT = 2
 """Batches that can be within their deadline at once, at a 35 s cadence and a 60 s deadline."""
 _FETCH_BATCH_COUNT = 8
 """The source loads all batches of a request at once, per requester (journal/decisions/ledger-memory.md)."""
-_SMALL_BATCH_BYTES = 64 * 1024
-"""After MAX_BATCHES_PER_REQUEST batches in a row below this size, a request names that many."""
 _ADVERTISEMENT_INTERVAL_S, _ADVERTISEMENT_BURST_COUNT = 0.5, 8
 _MAX_TIMEOUT_DOUBLINGS = 3
 _GATEWAY_OVERDUE_MARGIN_S = 0.1
@@ -188,6 +187,7 @@ class BatchReplicator:
         self._has_missing = False
         """Whether a source offered a missing batch at the last `_fetch_missing`."""
         self._small_batch_count = 0
+        """Received in a row. After MAX_BATCHES_PER_REQUEST of them, a request names that many."""
         self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
         self._heartbeat_time = self._overdue_time = -math.inf
         self._readouts: ReadoutTracker[SequenceNumber] = ReadoutTracker()
@@ -219,6 +219,11 @@ class BatchReplicator:
         """Until this monotonic time the node learns of new commits, even if it is not current."""
         return self._partial_evidence_time + _EVIDENCE_LINK_TIMEOUTS * self._config.settings.link_timeout_s
 
+    @property
+    def has_pending_work(self) -> bool:
+        """Whether a tick may do more than send the periodic advertisements and notice a silent peer."""
+        return self._has_missing or not self.is_current or self._advertised is not self._batches.sequences
+
     def has_summit_contact(self, now: float) -> bool:
         """Return whether a live peer reports contact with the summit, which may hold any image."""
         return self._has_contact_through(self._peers, now)
@@ -238,7 +243,7 @@ class BatchReplicator:
         elif source in self._ledgers or (self._is_gateway and source in self._upstream_gateways):
             readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
             self.add_batch(message.batch, readout_monotonic, now, message.commit_time, message.delivery)
-            is_small = estimate_size_bytes(message.batch) < _SMALL_BATCH_BYTES
+            is_small = estimate_size_bytes(message.batch) < SMALL_BATCH_BYTES
             self._small_batch_count = self._small_batch_count + 1 if is_small else 0
             for fetch in (self._recent_fetch, self._backlog_fetch, self._watched_fetch):
                 if message.batch.manifest.sequence in fetch.sequences and not (

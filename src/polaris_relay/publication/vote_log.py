@@ -11,6 +11,7 @@ Invariants:
 - The log has the ID before the ledger promises or accepts. No entry is deleted.
 - Each process adds the IDs of its registers and decisions whenever it becomes synchronized with a partner.
   Only then does the log become complete for that partner.
+- Once that is done for both partners, no answer depends on the old entries, and they leave the memory.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -24,7 +25,8 @@ from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
-_REBUILD_PAGE_SIZE = 4096
+_MAX_RECENT_IDS = 8192
+_REBUILD_PAGE_SIZE = 256
 """Limits how long each step of a rebuild delays the ledger's other work."""
 
 
@@ -69,6 +71,9 @@ class VoteLog:
         self.is_attested = False
         self._rebuild_cursors = dict.fromkeys(Partner, "")
         """For each partner whose rebuild is unfinished, the last decided image ID that was added."""
+        self._loss_count = self._log.loss_count
+        self._recent_ids: set[str] = set()
+        """Some that the log has. Every ballot asks for its ID four times."""
 
     @property
     def may_abstain(self) -> bool:
@@ -80,6 +85,10 @@ class VoteLog:
         """Those whose votes the ledger needs for an image that is not fresh, until an operator attests."""
         partners = (partner for partner in Partner if partner not in self._incomplete_partners)
         return tuple(self._catch_ups[partner].site for partner in partners if not self._knows_votes(partner))
+
+    @property
+    def is_rebuilding(self) -> bool:
+        return any(self._catch_ups[partner].is_synchronized for partner in self._rebuild_cursors)
 
     def attest_disks(self) -> list[str]:
         """Trust the registers until this process exits, and return the sites that it still waits for.
@@ -99,18 +108,35 @@ class VoteLog:
     def add_images(self, partner: Partner, image_ids: Iterable[str]) -> bool:
         """Return whether the log has all of `image_ids`. They share one append."""
         new_ids = [image_id for image_id in dict.fromkeys(image_ids) if not self._has_image(image_id)]
-        return not new_ids or self._log.add_keys(_format_entry(partner, image_id) for image_id in new_ids)
+        if new_ids and not self._log.add_keys(_format_entry(partner, image_id) for image_id in new_ids):
+            return False
+        if len(self._recent_ids) > _MAX_RECENT_IDS:
+            self._recent_ids.clear()
+        self._recent_ids.update(new_ids)
+        return True
 
     def advance_rebuild(self) -> None:
         """Registers are added first, because a decision may replace one behind the cursor."""
-        for partner, cursor in list(self._rebuild_cursors.items()):
-            if not self._catch_ups[partner].is_synchronized:
-                continue
-            decided_ids = self._batches.list_decided_ids(cursor, _REBUILD_PAGE_SIZE)
-            if not self.add_images(partner, [*(() if cursor else self._registers.registers), *decided_ids]):
-                return
+        if self._loss_count != self._log.loss_count:
+            self._loss_count, self._rebuild_cursors = self._log.loss_count, dict.fromkeys(Partner, "")
+            self._recent_ids.clear()
+        elif not self._rebuild_cursors:
+            self._log.limit_index()
+        cursors = {
+            partner: cursor
+            for partner, cursor in self._rebuild_cursors.items()
+            if self._catch_ups[partner].is_synchronized
+        }
+        if not cursors:
+            return
+        # The lowest cursor advances, so that both partners soon share one pass.
+        first_partner, start = min(cursors.items(), key=lambda item: item[1])
+        decided_ids = self._batches.list_decided_ids(start, _REBUILD_PAGE_SIZE)
+        if not self.add_images(first_partner, [*(() if start else self._registers.registers), *decided_ids]):
+            return
+        for partner, cursor in cursors.items():
             if len(decided_ids) == _REBUILD_PAGE_SIZE:
-                self._rebuild_cursors[partner] = decided_ids[-1]
+                self._rebuild_cursors[partner] = max(cursor, decided_ids[-1])
             elif self._log.add_keys([_format_completion_marker(partner)]):
                 del self._rebuild_cursors[partner]
 
@@ -141,4 +167,6 @@ class VoteLog:
         return None
 
     def _has_image(self, image_id: str) -> bool:
-        return any(_format_entry(partner, image_id) in self._log for partner in Partner)
+        return image_id in self._recent_ids or any(
+            _format_entry(partner, image_id) in self._log for partner in Partner
+        )

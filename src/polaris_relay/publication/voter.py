@@ -64,6 +64,8 @@ from polaris_relay.publication.membership import Membership
 from polaris_relay.publication.partner_choice import FallbackPolicy, PartnerChooser
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
+    SMALL_BATCH_BYTES,
+    estimate_size_bytes,
     get_proposing_site,
     get_recheck_time,
     list_quorum_sites,
@@ -78,6 +80,7 @@ from polaris_relay.security.generations import GenerationTable
 from polaris_relay.storage.batch_store import BatchStore
 from polaris_relay.storage.register_store import RegisterStore
 
+BUSY_IMAGE_COUNT = 8
 _REQUESTS = PrepareRequest, AcceptRequest, CatchUpRequest
 _REPLIES = PrepareReply, AcceptReply, VoteRejection, CatchUpReply
 
@@ -163,7 +166,7 @@ class Voter:
             if replicas.site in (sites := list_quorum_sites(config, partner))
         }
         """For each partner with which this ledger votes."""
-        self._resolution_time = self._sync_time = -math.inf
+        self._resolution_time = self._sync_time = self._sibling_progress_time = -math.inf
         self._is_attested = False
 
     def attest_disks(self) -> list[str]:
@@ -195,7 +198,7 @@ class Voter:
             commit.sender = CandidateSender(self._context, site, offer.create_batch) if offer else None
 
     def send_preview(self, manifest: BatchManifest, now: float) -> None:
-        """Send this site's result to the primary site, so that a later commit here sends no bytes."""
+        """Send this site's result ahead, so that a later commit here sends no bytes to another site."""
         commit = self._commits.get(manifest.object_id)
         if not (commit and commit.proposer) or commit.preview or commit.readout_monotonic is None:
             return
@@ -203,7 +206,12 @@ class Voter:
         if is_urgent and self._replicas.is_active and (batch := self._find_own_batch(manifest.object_id)):
             ledger = self._replicas.get_active_ledger(self._config.get_site(SiteRole.PRIMARY))
             commit.preview, commit.preview_recipient = batch, ledger
-            self._outbox.send(ledger, ResultPreview(batch), Priority.ALERT)
+            self._outbox.send(ledger, preview := ResultPreview(batch), Priority.ALERT)
+            if estimate_size_bytes(batch) >= SMALL_BATCH_BYTES:
+                commit.proposer.summit_preview = batch
+                self._outbox.send(
+                    self._replicas.get_active_ledger(self._summit_site), preview, Priority.ALERT
+                )
 
     def list_accepted_manifests(self) -> list[BatchManifest]:
         """Return the manifest of each value that this ledger has accepted, or has sent in an accept."""
@@ -236,7 +244,7 @@ class Voter:
             return
         match message:
             case PrepareRequest() | AcceptRequest():
-                self._queue_vote_request(source, message)
+                self._queue_vote_request(source, message, now)
             case PrepareReply() | AcceptReply() | VoteRejection():
                 self._handle_vote_reply(message, now)
             case Candidate():
@@ -244,6 +252,8 @@ class Voter:
             case CandidateOffer():
                 self._handle_offer(envelope, message, now)
             case ResultPreview(batch) if not self._acceptor.find_decision(batch.manifest.object_id):
+                if self._replicas.site == self._summit_site:
+                    self._forward_to_siblings(source, message)
                 self._handle_preview(batch, now)
             case CandidateQuery(image_id) if not self._answer_if_decided(source, image_id, now):
                 proposer = self._commits[image_id].proposer if image_id in self._commits else None
@@ -353,6 +363,8 @@ class Voter:
         priority = select_priority(age_s, commit.deadline_s)
         due_time = get_recheck_time(len(self._commits), now)
         if commit.proposer and may_propose:
+            commit.proposer.is_busy = len(self._commits) >= BUSY_IMAGE_COUNT
+            commit.proposer.sibling_progress_time = self._sibling_progress_time
             due_time = min(due_time, commit.proposer.advance_ballot(age_s, priority, now))
         if commit.sender:
             due_time = min(due_time, commit.sender.advance_transfer(commit.preview, age_s, priority, now))
@@ -444,20 +456,23 @@ class Voter:
         if batch := self._restore_value(header, reference):
             self._replicator.add_batch(batch, commit.readout_monotonic, now, notice.commit_time)
 
-    def _forward_to_siblings(self, source: str, message: Candidate | AcceptRequest) -> None:
+    def _forward_to_siblings(self, source: str, message: Candidate | AcceptRequest | ResultPreview) -> None:
         if self._config.nodes[source].site != self._replicas.site:
             for sibling in self._replicas.siblings:
                 self._outbox.send(sibling, message, Priority.ALERT)
 
-    def _queue_vote_request(self, source: str, request: VoteRequest) -> None:
+    def _queue_vote_request(self, source: str, request: VoteRequest, now: float) -> None:
         image_id = request.image_id
+        if isinstance(request, AcceptRequest):
+            if request.reference and not request.batch:
+                request = replace(
+                    request, batch=self._restore_value(request.proposal.header, request.reference)
+                )
+            elif request.batch and not (request.is_sent_to_all or self._acceptor.find_decision(image_id)):
+                self._forward_to_siblings(source, request)
+            if request.origin.ledger in self._replicas.siblings:
+                self._sibling_progress_time = now
         self._queued_requests.setdefault(image_id, []).append(request)
-        if (
-            isinstance(request, AcceptRequest)
-            and request.batch
-            and not self._acceptor.find_decision(image_id)
-        ):
-            self._forward_to_siblings(source, request)
 
     def _record_queued_votes(self, requests: list[VoteRequest], now: float) -> None:
         """Write in advance, and only once, what `_record_vote` would write for each of `requests`."""

@@ -3,6 +3,8 @@
 The file is a header, with the size and the CRC-32 of the digests, followed by the digests. An append syncs
 its digests before it updates the header. A torn append is therefore ignored, while truncation and corruption
 are detected. Space is preallocated, so that appends continue on a full disk.
+
+The digests are indexed in memory until the owner no longer needs the old ones.
 """
 
 import contextlib
@@ -26,12 +28,15 @@ _MARKER = b"PLRSET\x00\x01"
 """Ends with the format version."""
 _DIGEST_BYTES = 8
 _BUCKET_COUNT = 4096
+MAX_INDEXED_BYTES = 512 * 1024
 _PREALLOCATED_BYTES = 256 * 1024
 
 
 class DigestLog(Protocol):
     write_error: str | None
     """Why the last append failed, or None if it succeeded."""
+    loss_count: int
+    """How often the log has started empty again, because its file was damaged after `limit_index`."""
 
     def __contains__(self, key: str) -> bool: ...
 
@@ -39,6 +44,12 @@ class DigestLog(Protocol):
         """Return whether all of `keys` are durable."""
 
     def had_key_when_opened(self, key: str) -> bool: ...
+
+    def limit_index(self) -> None:
+        """Permit the log to forget which keys its file has.
+
+        `in` may then be False, and `had_key_when_opened` True, for any key, and a key may be stored twice.
+        """
 
 
 def _compute_digest(key: str) -> bytes:
@@ -54,7 +65,9 @@ class FileDigestLog:
 
     def __init__(self, path: Path) -> None:
         self.write_error: str | None = None
+        self.loss_count = 0
         self._path = path
+        self._unindexed_bytes = 0
         self._buckets = [bytearray() for _ in range(_BUCKET_COUNT)]
         """The digests by their first bytes. A set would take ten times the memory."""
         self._size_bytes, self._checksum = 0, self._compute_checksum(b"")
@@ -89,7 +102,13 @@ class FileDigestLog:
     def had_key_when_opened(self, key: str) -> bool:
         digest = _compute_digest(key)
         index = _get_bucket_index(digest)
-        return self._buckets[index].find(digest, 0, self._initial_sizes[index]) >= 0
+        is_forgotten = bool(self._unindexed_bytes or self.loss_count)
+        return is_forgotten or self._buckets[index].find(digest, 0, self._initial_sizes[index]) >= 0
+
+    def limit_index(self) -> None:
+        if self._size_bytes - self._unindexed_bytes > MAX_INDEXED_BYTES:
+            self._buckets = [bytearray() for _ in range(_BUCKET_COUNT)]
+            self._unindexed_bytes = self._size_bytes
 
     def _has_digest(self, digest: bytes) -> bool:
         return digest in self._buckets[_get_bucket_index(digest)]
@@ -128,10 +147,24 @@ class FileDigestLog:
             return False
 
     def _rewrite_file(self) -> None:
-        digests = b"".join(self._buckets)
+        digests = self._recover_digests() if self._unindexed_bytes else b"".join(self._buckets)
         checksum = self._compute_checksum(digests)
         durable.write_atomically(self._path, _HEADER.pack(_MARKER, len(digests), checksum) + digests)
         self._checksum = checksum
+
+    def _recover_digests(self) -> bytes:
+        """Return the digests of the file, whatever its header says. If they are damaged, empty the log."""
+        try:
+            digests = self._path.read_bytes()[_HEADER.size : _HEADER.size + self._size_bytes]
+        except FileNotFoundError:
+            digests = b""
+        if (len(digests), self._compute_checksum(digests)) == (self._size_bytes, self._checksum):
+            return digests
+        logger.error("discarding a log that was deleted or replaced: path=%s", self._path)
+        self.loss_count += 1
+        self._buckets = [bytearray() for _ in range(_BUCKET_COUNT)]
+        self._size_bytes, self._unindexed_bytes, self._checksum = 0, 0, self._compute_checksum(b"")
+        return b""
 
     def _append_digests(self, digests: bytes) -> None:
         offset = _HEADER.size + self._size_bytes

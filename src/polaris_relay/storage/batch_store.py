@@ -109,7 +109,7 @@ class _Entry(msgspec.Struct, gc=False):
         return cls(header, remove_listing_fields(header), readout, location)
 
     def encode_row(self) -> bytes:
-        return encode_record((*astuple(self.listed_header), self.readout, self.location))
+        return encode_record((*astuple(self.listed_header), self.readout, self.location), is_fast=True)
 
 
 class BatchStore(Protocol):
@@ -451,12 +451,14 @@ class FileBatchStore(BatchStore):
             # A full disk fails the first append, so its retries do not encode every batch in memory.
             for start in range(0, len(small), _MAX_APPENDED_BATCHES):
                 entries, batches = zip(*small[start : start + _MAX_APPENDED_BATCHES], strict=True)
-                locations = self._segments.append_records(list(map(encode_record, batches)))
+                locations = self._segments.append_records(
+                    [encode_record(batch, is_fast=True) for batch in batches]
+                )
                 for entry, location in zip(entries, locations, strict=True):
                     entry.location = location
                 self._index_entries(list(entries))
         for sequence, (entry, batch) in list(self._unwritten.items()):
-            write_atomically(get_batch_path(self._directory, sequence), encode_record(batch))
+            write_atomically(get_batch_path(self._directory, sequence), encode_record(batch, is_fast=True))
             self._index_entries([entry])
 
     def _commit_index(self) -> None:

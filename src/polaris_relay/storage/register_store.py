@@ -14,6 +14,7 @@ import logging
 import os
 import struct
 from collections.abc import Iterator, Mapping
+from operator import attrgetter
 from pathlib import Path
 from typing import Protocol
 
@@ -130,7 +131,7 @@ class FileRegisterStore:
         durable.write_at_offset(self._descriptor, _FILE_HEADER, 0)
         gaps, extents = list(self._list_gaps()), {}
         for image_id in self._changed_ids & self.registers.keys():
-            record = encode_record(self.registers[image_id])
+            record = encode_record(self.registers[image_id], is_fast=True)
             size_bytes = _round_up_to_blocks(_HEADER.size + len(record))
             index = next(index for index, gap in enumerate(gaps) if len(gap) >= size_bytes)
             extents[image_id], gaps[index] = gaps[index][:size_bytes], gaps[index][size_bytes:]
@@ -146,7 +147,7 @@ class FileRegisterStore:
     def _list_gaps(self) -> Iterator[range]:
         """Yield the free ranges in order. The last one extends beyond the end of the file."""
         offset = _BLOCK_BYTES
-        for extent in sorted(self._extents.values(), key=lambda extent: extent.start):
+        for extent in sorted(self._extents.values(), key=attrgetter("start")):
             if extent.start > offset:
                 yield range(offset, extent.start)
             offset = extent.stop

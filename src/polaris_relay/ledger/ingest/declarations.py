@@ -307,7 +307,12 @@ class DeclarationResolver:
             submission.get_label(file) not in submission.assignments for file in declaration.files
         )
         submission.is_single_host &= declaration.is_single_host
-        if is_open and not has_new_files:
+        is_closing = (  # The next check would close the object before the client's files arrive.
+            is_open
+            and objects[key].contents.is_sealed
+            and now >= objects[key].progress_time + self._context.config.settings.seal_timeout_s
+        )
+        if is_open and not has_new_files and not is_closing:
             return
         if (
             key not in objects

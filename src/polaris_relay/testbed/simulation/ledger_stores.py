@@ -155,6 +155,7 @@ class MemoryRegisterStore:
 class MemoryDigestLog:
     def __init__(self) -> None:
         self.write_error: str | None = None
+        self.loss_count = 0
         self._keys: set[str] = set()
         self._initial_keys: frozenset[str] = frozenset()
 
@@ -173,6 +174,9 @@ class MemoryDigestLog:
 
     def had_key_when_opened(self, key: str) -> bool:
         return key in self._initial_keys
+
+    def limit_index(self) -> None:
+        """A simulated log is never large."""
 
 
 class MemoryMembershipRecords(MembershipRecords):
