@@ -173,3 +173,15 @@ def test_image_that_is_resubmitted_to_a_restored_summit_host_gets_no_second_batc
     cluster.camera.resubmit_object(submission)
     cluster.scheduler.advance_clock(45.0)
     assert not cluster.ledgers[BASE].batches.sequences
+
+
+def test_log_that_has_lost_its_entries_is_rebuilt_by_the_running_ledger():
+    cluster = RecordingCluster()
+    cluster.publish_image()
+    cluster.wait_for_convergence()
+    (log,) = cluster.ledgers[SUMMIT].membership_records.logs.values()
+    keys = set(log._keys)
+    log._keys.clear()
+    log.loss_count += 1
+    cluster.scheduler.advance_clock(1.0)
+    assert len(log._keys) == len(keys) == 3 and {"complete/primary", "complete/standby"} < log._keys

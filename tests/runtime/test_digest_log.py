@@ -1,10 +1,11 @@
 import errno
 import os
 import tracemalloc
+from unittest import mock
 
 import pytest
 
-from polaris_relay.runtime import durable
+from polaris_relay.runtime import digest_log, durable
 from polaris_relay.runtime.digest_log import FileDigestLog
 
 HEADER_BYTES, DIGEST_BYTES = 24, 8
@@ -100,3 +101,34 @@ def test_log_distinguishes_the_keys_that_it_had_when_it_was_opened(path):
     log, new_keys = FileDigestLog(path), [f"new-{index}" for index in range(20_000)]
     assert log.add_keys(new_keys)
     assert log.had_key_when_opened("old") and not any(map(log.had_key_when_opened, new_keys))
+
+
+@pytest.fixture
+def unindexed_log(path, monkeypatch):
+    monkeypatch.setattr(digest_log, "MAX_INDEXED_BYTES", 80)
+    log = FileDigestLog(path)
+    assert log.add_keys(f"old-{index}" for index in range(11))
+    log.limit_index()
+    return log
+
+
+def test_limited_index_forgets_keys_only_in_memory(path, unindexed_log):
+    assert "old-0" not in unindexed_log and unindexed_log.had_key_when_opened("any")
+    assert unindexed_log.add_keys(["new"]) and "new" in unindexed_log
+    assert all(key in FileDigestLog(path) for key in ("old-0", "old-10", "new"))
+
+
+def test_unindexed_log_keeps_its_keys_after_a_failed_append(path, unindexed_log):
+    with mock.patch.object(durable, "sync_file", side_effect=[None, OSError(errno.EIO, "injected")]):
+        assert not unindexed_log.add_keys(["failed"])
+    assert unindexed_log.add_keys(["new"]) and unindexed_log.loss_count == 0
+    assert [key in FileDigestLog(path) for key in ("old-0", "failed", "new")] == [True, False, True]
+
+
+@pytest.mark.parametrize("is_deleted", [True, False])
+def test_unindexed_log_reports_the_loss_of_its_file(path, unindexed_log, is_deleted):
+    snapshot = path.read_bytes()
+    assert unindexed_log.add_keys(["later"])
+    path.unlink() if is_deleted else path.write_bytes(snapshot)
+    assert unindexed_log.add_keys(["later", "new"]) and unindexed_log.loss_count == 1
+    assert [key in FileDigestLog(path) for key in ("old-0", "later", "new")] == [False, True, True]

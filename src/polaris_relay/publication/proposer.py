@@ -57,7 +57,7 @@ from polaris_relay.publication.result_choice import Offer, ResultChooser
 _TAKEOVER_MARGIN_S = 0.1
 """A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
 _MAX_QUEUE_S = 2.0
-"""The longest wait for a sibling that is busy with other images, because it may know nothing of this one."""
+"""The longest wait for an active replica that is busy with other images, but may not know this one."""
 _MAX_DEFERRAL_S = 8.0
 """The longest wait for another proposer that keeps sending requests, because its replies may be lost."""
 
@@ -118,8 +118,8 @@ class Proposer:
         """The result that was sent to the summit, until an accept has referred to it."""
         self.is_busy = False
         """Whether the ledger has many open images."""
-        self.sibling_progress_time = -math.inf
-        """When a sibling last asked this ledger for a vote on any image."""
+        self.active_progress_time = -math.inf
+        """When the active replica last sent this ledger an accept for any image."""
         self.other_request_time = -math.inf
         """When another proposer last asked this ledger for a vote on the image."""
         self._config, self._replicas, self._membership, self._acceptor, self._outbox, self._rng = context
@@ -237,7 +237,7 @@ class Proposer:
         if rank := replicas.list_live_ledgers(replicas.site).index(replicas.node_name):
             delay_s = rank * (self._get_reply_timeout_s() + _TAKEOVER_MARGIN_S)
             progress_time = min(
-                max(self.sibling_progress_time, self._value_time), self._value_time + _MAX_QUEUE_S
+                max(self.active_progress_time, self._value_time), self._value_time + _MAX_QUEUE_S
             )
             wait_time, start_time = (
                 max(wait_time, self._value_time),

@@ -166,7 +166,7 @@ class Voter:
             if replicas.site in (sites := list_quorum_sites(config, partner))
         }
         """For each partner with which this ledger votes."""
-        self._resolution_time = self._sync_time = self._sibling_progress_time = -math.inf
+        self._resolution_time = self._sync_time = self._active_progress_time = -math.inf
         self._is_attested = False
 
     def attest_disks(self) -> list[str]:
@@ -364,7 +364,7 @@ class Voter:
         due_time = get_recheck_time(len(self._commits), now)
         if commit.proposer and may_propose:
             commit.proposer.is_busy = len(self._commits) >= BUSY_IMAGE_COUNT
-            commit.proposer.sibling_progress_time = self._sibling_progress_time
+            commit.proposer.active_progress_time = self._active_progress_time
             due_time = min(due_time, commit.proposer.advance_ballot(age_s, priority, now))
         if commit.sender:
             due_time = min(due_time, commit.sender.advance_transfer(commit.preview, age_s, priority, now))
@@ -470,8 +470,8 @@ class Voter:
                 )
             elif request.batch and not (request.is_sent_to_all or self._acceptor.find_decision(image_id)):
                 self._forward_to_siblings(source, request)
-            if request.origin.ledger in self._replicas.siblings:
-                self._sibling_progress_time = now
+            if request.origin.ledger == self._replicas.get_active_ledger(self._replicas.site):
+                self._active_progress_time = now
         self._queued_requests.setdefault(image_id, []).append(request)
 
     def _record_queued_votes(self, requests: list[VoteRequest], now: float) -> None:

@@ -8,6 +8,7 @@ The digests are indexed in memory until the owner no longer needs the old ones.
 """
 
 import contextlib
+import itertools
 import logging
 import os
 import struct
@@ -83,12 +84,13 @@ class FileDigestLog:
         return self._has_digest(_compute_digest(key))
 
     def add_keys(self, keys: Iterable[str]) -> bool:
-        digests = b"".join(digest for digest in map(_compute_digest, keys) if not self._has_digest(digest))
-        if not digests:
+        requested = list(map(_compute_digest, keys))
+        if all(map(self._has_digest, requested)):
             return True
         try:
             if not self._has_current_header():
                 self._rewrite_file()
+            digests = b"".join(itertools.filterfalse(self._has_digest, requested))
             self._append_digests(digests)
         except OSError as error:
             if self.write_error is None:
