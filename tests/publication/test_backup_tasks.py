@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.custody.relay.instructions import RunTask
-from polaris_relay.testbed.simulation import camera
+from polaris_relay.testbed.simulation import camera, relay_process
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
@@ -54,7 +54,8 @@ def test_image_of_one_file_meets_its_deadline_on_a_slow_relay(monkeypatch):
     assert sorted(publish_at_base(delays_s)[1] for delays_s in [(0, 100), (100, 0)]) == [0, 1]
 
 
-def test_sibling_repeats_the_tasks_of_a_silent_relay_before_its_connection_times_out():
+def test_sibling_repeats_the_tasks_of_a_silent_relay_before_its_connection_times_out(monkeypatch):
+    monkeypatch.setattr(relay_process, "_MEAN_TASK_S", 0.01)  # A random run time has no upper bound.
     cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=4))
     base, silent_relay = cluster.ledgers[BASE], cluster.relays["base-relay-1"]
     cluster.wait_until(lambda: not base.machine.holdings.misplaced, "the reference")
@@ -68,5 +69,5 @@ def test_sibling_repeats_the_tasks_of_a_silent_relay_before_its_connection_times
     assert len(results.missing_tasks) == 2
     view = replace(cluster.network.compute_view(BASE), stalled_peers=frozenset([silent_relay.name]))
     base.run_event(base.machine.handle_view, view, cluster.scheduler.now)
-    cluster.wait_until(lambda: len(results.missing_tasks) == 1, "the backup task", timeout_s=1.0)
+    cluster.wait_until(lambda: len(results.missing_tasks) == 1, "the backup task", timeout_s=0.5)
     assert base.machine.publisher.counters["backup_tasks"] == 1

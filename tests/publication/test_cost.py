@@ -14,11 +14,11 @@ from polaris_relay.protocol.publication_messages import (
     ResultPreview,
     VoteRejection,
 )
-from polaris_relay.publication import voter
+from polaris_relay.publication import candidate, voter
 from polaris_relay.publication.proposer import Proposer
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope
 from polaris_relay.testbed.simulation.schedule import run_rollback_schedule, run_schedule
-from tests.publication.recording import RecordingCluster, carries_batch
+from tests.publication.recording import MAIN_GATEWAY, RecordingCluster, carries_batch
 
 
 @pytest.fixture
@@ -138,6 +138,21 @@ def test_differing_result_of_main_goes_to_the_summit_whole(monkeypatch):
     cluster.delay_results("main", 0.4)
     assert cluster.publish_image()[0] == "main"
     assert list_summit_transfers(cluster) == [ResultPreview, AcceptRequest]
+
+
+def test_gateway_of_main_gets_a_large_candidate_ahead_and_stores_only_the_committed_batch(monkeypatch):
+    monkeypatch.setattr(candidate, "SMALL_BATCH_BYTES", 0)
+    cluster = RecordingCluster(ledger_count=3)
+    previews = cluster.network.add_filter(ResultPreview, destination=MAIN_GATEWAY)
+    cluster.submit_object()
+    cluster.wait_until(lambda: previews.withheld, "the preview")
+    ((_, envelope),) = previews.withheld
+    cluster.network.release_filter(previews)
+    cluster.scheduler.advance_clock(0.1)
+    store = cluster.gateways[MAIN_GATEWAY].batches
+    assert not store.sequences
+    wait_for_batches(cluster, 1)
+    assert store.get_batch(*store.sequences) == envelope.message.batch
 
 
 @pytest.mark.usefixtures("large_batches")

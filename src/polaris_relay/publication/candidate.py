@@ -9,15 +9,17 @@ import math
 from collections.abc import Callable
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.protocol.network import Priority
 from polaris_relay.protocol.publication_messages import (
     BatchReference,
     Candidate,
     CandidateOffer,
     CandidateQuery,
+    ResultPreview,
 )
 from polaris_relay.publication.context import VoterContext
-from polaris_relay.publication.peers import double_timeout, estimate_size_bytes
+from polaris_relay.publication.peers import SMALL_BATCH_BYTES, double_timeout, estimate_size_bytes
 from polaris_relay.publication.poll import RetryTimer
 from polaris_relay.publication.proposer import Value
 
@@ -26,7 +28,7 @@ class CandidateSender:
     def __init__(self, context: VoterContext, site: str, create_batch: Callable[[], CommittedBatch]) -> None:
         self.value: Value | None = None
         """Created for the first transfer, and kept so that the commit notice needs no bytes."""
-        self._replicas, self._outbox = context.replicas, context.outbox
+        self._config, self._replicas, self._outbox = context.config, context.replicas, context.outbox
         self._site = site
         self._create_batch = create_batch
         self._timer = RetryTimer()
@@ -57,6 +59,8 @@ class CandidateSender:
             candidate = Candidate(value.batch, age_s)
             for sibling in replicas.siblings:
                 self._outbox.send(sibling, candidate, priority)
+            if priority is Priority.ALERT and estimate_size_bytes(value.batch) >= SMALL_BATCH_BYTES:
+                self._send_gateway_previews(ResultPreview(value.batch))
         if ledger != self._recipient:
             timeout_s = replicas.peers.get_transfer_timeout_s(ledger, estimate_size_bytes(value.batch))
             self._recipient, self._deadline = ledger, now + double_timeout(timeout_s, self._transfer_count)
@@ -67,3 +71,9 @@ class CandidateSender:
             self._timer.record_request(now)
             self._outbox.send(ledger, CandidateQuery(value.header.image_id))
         return self._timer.get_due_time(replicas.peers.get_reply_timeout_s(ledger))
+
+    def _send_gateway_previews(self, preview: ResultPreview) -> None:
+        """The site's gateways encode a large batch during the commit, and serve it only afterwards."""
+        for gateway in self._config.list_nodes(self._replicas.site, NodeRole.GATEWAY):
+            if gateway in self._replicas.peers.view.live_peers:
+                self._outbox.send(gateway, preview, Priority.ALERT)
