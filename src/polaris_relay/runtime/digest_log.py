@@ -8,7 +8,6 @@ The digests are indexed in memory until the owner no longer needs the old ones.
 """
 
 import contextlib
-import itertools
 import logging
 import os
 import struct
@@ -90,7 +89,7 @@ class FileDigestLog:
         try:
             if not self._has_current_header():
                 self._rewrite_file()
-            digests = b"".join(itertools.filterfalse(self._has_digest, requested))
+            digests = b"".join(digest for digest in requested if not self._has_digest(digest))
             self._append_digests(digests)
         except OSError as error:
             if self.write_error is None:
