@@ -86,12 +86,16 @@ class SenderFilter:
             name: (local if node.site == site else remote).get(node.role, Sender.GATEWAY)
             for name, node in config.nodes.items()
         }
+        self._permitted: set[tuple[str, type[Message]]] = set()
         self._logged_refusals: set[tuple[str, type[Message]]] = set()
 
     def is_permitted(self, envelope: Envelope) -> bool:
         """Return whether the source of `envelope` may send it. The first refusal of each kind is logged."""
         source, message_type = envelope.source, type(envelope.message)
+        if (source, message_type) in self._permitted:
+            return True
         if self._senders[source] in PERMITTED_SENDERS.get(message_type, Sender.LEDGER):
+            self._permitted.add((source, message_type))
             return True
         if (source, message_type) not in self._logged_refusals:
             self._logged_refusals.add((source, message_type))

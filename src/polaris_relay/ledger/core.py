@@ -16,7 +16,7 @@ from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.ledger.backup_tasks import BackupScheduler
 from polaris_relay.ledger.context import LedgerContext
-from polaris_relay.ledger.custodian import CUSTODIAN_MESSAGES, Custodian
+from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
@@ -73,8 +73,14 @@ from polaris_relay.protocol.flow_control import MAX_WINDOW_IMAGES
 from polaris_relay.protocol.gateway_messages import RevocationQuery
 from polaris_relay.protocol.ingest_messages import PipelineUpdate, UploadReport
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox
-from polaris_relay.protocol.publication_messages import ContactProbe, ContactReply, VoterHeartbeat
+from polaris_relay.protocol.publication_messages import (
+    BatchAdvertisement,
+    ContactProbe,
+    ContactReply,
+    VoterHeartbeat,
+)
 from polaris_relay.protocol.timers import get_next_period_time
+from polaris_relay.protocol.wire import MESSAGE_TYPES
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.publication.publisher import Publisher
 from polaris_relay.security.generations import GenerationTable
@@ -86,6 +92,9 @@ _MAX_USUAL_FRESH_IMAGES = 4
 _MIN_BACKLOG_OBJECTS = 16
 _NEWS_LIFETIME_S = 1.0
 """A ledger takes every tick for this long after a change. Then it sleeps, unless it has pending work."""
+_PUBLICATION_MESSAGES = frozenset(
+    [ProcessResults, *(item for item in MESSAGE_TYPES if item.__module__ == BatchAdvertisement.__module__)]
+)
 _PERIODIC_MESSAGES = frozenset(
     [ContactProbe, ContactReply, PipelineUpdate, RelayReport, RevocationQuery, ShareReply, VoterHeartbeat]
 )
@@ -245,7 +254,9 @@ class LedgerCore:
         source = envelope.source
         if not (type(envelope.message) in _PERIODIC_MESSAGES or envelope.message.is_heartbeat):
             self._record_news(now)
-        self.deliveries.record_message(envelope, now)
+        if type(envelope.message) in _PUBLICATION_MESSAGES:
+            self._handle_publication_message(envelope, now)
+            return
         self._custodian.handle_message(envelope, now)
         match envelope.message:
             case message if self.ingest is not None and isinstance(message, INGEST_MESSAGES):
@@ -266,8 +277,6 @@ class LedgerCore:
                 self.offers.standby_relays.handle_list(source, manifest_list)
             case FilesLost() as loss if manifest := self.manifests.get_manifest(loss.sequence):
                 self.share_queries.start_query(manifest, partial(self._fail_lost_detectors, loss))
-            case message if not isinstance(message, CUSTODIAN_MESSAGES):
-                self._handle_publication_message(envelope, now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         if view.has_new_route(self.context.view):
@@ -354,9 +363,13 @@ class LedgerCore:
         return RetirementReply(reference_id, True, sorted(accepted_ids), sorted(pending_ids))
 
     def _handle_publication_message(self, envelope: Envelope, now: float) -> None:
+        if not isinstance(envelope.message, BatchAdvertisement):
+            self.publisher.handle_message(envelope, now)
+            self._restorer.handle_message(envelope.message, now)
+            return
         instrument_count = self.publisher.camera_clock.instrument_count
+        self.deliveries.record_message(envelope, now)
         self.publisher.handle_message(envelope, now)
-        self._restorer.handle_message(envelope.message, now)
         if self.publisher.camera_clock.instrument_count > instrument_count:
             # The ages of the images opened so far may come from this host's wall clock.
             for image in self.images.open_images.values():

@@ -42,17 +42,6 @@ from polaris_relay.protocol.object_store_messages import BucketFault, BucketRepl
 
 _MIN_BACKLOG_IMAGES = 8
 """With this many overdue images, or no credit left, a site that is overloaded throttles other work."""
-CUSTODIAN_MESSAGES = (
-    RelayReport,
-    ShareReply,
-    FilesStored,
-    InventoryUpdate,
-    InventoryAcknowledgement,
-    VerificationRequest,
-    VerificationReply,
-    BucketReply,
-    BucketFault,
-)
 
 
 class Custodian:

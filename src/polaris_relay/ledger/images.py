@@ -32,6 +32,8 @@ from polaris_relay.storage.batch_store import BatchStore
 
 CREDIT_TIMEOUT_S = 60.0
 """An open image returns its credit this long after it, or the last image that was opened before it, moved."""
+_MAX_CHECK_INTERVAL_S = 3.0
+"""The age of an open image changes when the camera's clock becomes known."""
 _MAX_OPEN_SAMPLE_S = 10.0
 _DRAIN_WINDOW_S = 30.0
 _MIN_DRAIN_S = 5.0
@@ -70,6 +72,7 @@ class ImageTracker:
         self._required: SequenceSet | None = EMPTY_SEQUENCES
         self._opened = EMPTY_SEQUENCES
         self._absent_sites: list[str] = []
+        self._check_times: dict[SequenceNumber, float] = {}
         self._queue: FairQueue[SequenceNumber] = FairQueue(context.config)
         self._queue_entries: dict[SequenceNumber, _QueueEntry] = {}
         self._queue_deadlines: list[tuple[float, SequenceNumber]] = []
@@ -277,14 +280,26 @@ class ImageTracker:
         for sequence, image in list(self.open_images.items()):
             if (credit := self._credits.get(sequence)) and credit.order > finished_order:
                 credit.progress_time = now
-            if image.state is ImageState.FRESH and not self._context.is_fresh(image.manifest, now):
+            if image.state is ImageState.FRESH and self._has_missed_deadline(image.manifest, now):
                 image.state, self.fresh = ImageState.LATE, self.fresh.without_number(sequence)
                 del self.fresh_manifests[sequence]
                 if not self._is_processing_site:
                     self._close_image(sequence)
             is_expired = credit is not None and now >= credit.progress_time + CREDIT_TIMEOUT_S
-            if is_expired or (image.state is ImageState.FRESH and self._awaits_absent_site(image.manifest)):
+            if is_expired or (
+                self._absent_sites
+                and image.state is ImageState.FRESH
+                and self._awaits_absent_site(image.manifest)
+            ):
                 self._return_credit(sequence)
+
+    def _has_missed_deadline(self, manifest: BatchManifest, now: float) -> bool:
+        if now < self._check_times.get(manifest.sequence, now):
+            return False
+        remaining_s = self._context.config.get_deadline_s(manifest.exposure.instrument)
+        remaining_s -= self._context.timeline.estimate_manifest_age(manifest, now)
+        self._check_times[manifest.sequence] = now + min(remaining_s, _MAX_CHECK_INTERVAL_S)
+        return remaining_s <= 0
 
     def _awaits_absent_site(self, manifest: BatchManifest) -> bool:
         """An image from before a summit restart may wait without limit, and must not delay new ones."""
@@ -317,6 +332,7 @@ class ImageTracker:
     def _close_image(self, sequence: SequenceNumber) -> None:
         self.record_inputs(self.open_images.pop(sequence), EMPTY_SEQUENCES)
         self.fresh_manifests.pop(sequence, None)
+        self._check_times.pop(sequence, None)
         self._opened = self._opened.without_number(sequence)
         self._return_credit(sequence)
 

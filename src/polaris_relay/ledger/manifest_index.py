@@ -34,6 +34,8 @@ class ManifestIndex:
         self._sequences_by_key: OrderedDict[ObjectKey, tuple[SequenceNumber, ...]] = OrderedDict()
         """The recently used keys, also those without a manifest."""
         self._new_manifests: list[Manifest] = []
+        self.reference_version = 0
+        """Rises with each manifest that adds or retires a reference."""
 
     @property
     def sequences(self) -> SequenceSet:
@@ -61,6 +63,7 @@ class ManifestIndex:
             self._sets.references = self._sets.references.with_membership(
                 sequence, manifest.object_key.kind is ObjectKind.REFERENCE
             )
+            self.reference_version += manifest.object_key.kind is ObjectKind.REFERENCE
             self._new_manifests.append(self._cache_manifest(manifest))
 
     def record_committed_manifest(self, manifest: Manifest) -> None:

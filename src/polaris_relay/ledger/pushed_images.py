@@ -15,7 +15,7 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.share_queries import ShareQueryTracker
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interval
-from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.timers import Timers
 
 PUSH_GRACE_S = 1.0
@@ -90,18 +90,16 @@ class PushedImages:
     def expect_no_push(self, manifest: Manifest) -> None:
         """Leave the missing files of `manifest` to the acquisition."""
         if self.list_missing_entries(manifest):
-            self._release_image(manifest.sequence)
+            self._release_images([manifest.sequence])
 
     def handle_disruption(self, now: float) -> None:
         """Pushes and reports may have been lost, so forget every image."""
         self._disruption_time, self._total_size = now, 0
         self._records.clear()
-        for sequence in self.awaited:
-            self._release_image(sequence)
+        self._release_images(list(self.awaited))
 
     def handle_tick(self, now: float) -> None:
-        for sequence in (*(self.awaited & self._holdings.receipts), *self._timeouts.take_due_items(now)):
-            self._release_image(sequence)
+        self._release_images([*(self.awaited & self._holdings.receipts), *self._timeouts.take_due_items(now)])
 
     def _await_image(self, manifest: Manifest, now: float) -> None:
         sequence = manifest.sequence
@@ -113,10 +111,11 @@ class PushedImages:
         self._file_count += self._file_counts[sequence]
         self.awaited = self.awaited.with_membership(sequence, True)
 
-    def _release_image(self, sequence: SequenceNumber) -> None:
-        self._timeouts.cancel_item(sequence)
-        self._file_count -= self._file_counts.pop(sequence, 0)
-        self.awaited = self.awaited.without_number(sequence)
+    def _release_images(self, sequences: list[SequenceNumber]) -> None:
+        for sequence in sequences:
+            self._timeouts.cancel_item(sequence)
+            self._file_count -= self._file_counts.pop(sequence, 0)
+        self.awaited -= SequenceSet.from_numbers(sequences)
 
     def _take_record(self, key: ObjectKey) -> _Record:
         record = self._records.pop(key, None) or _Record()

@@ -89,6 +89,8 @@ class BatchRestorer:
                 self._context.outbox.send(relay, request)
 
     def handle_message(self, message: Message, now: float) -> None:
+        if not self._window:
+            return
         match message:
             case BatchTransfer(batch) if restoration := self._window.get(batch.manifest.sequence):
                 has_same_inputs = get_batch_inputs(batch.manifest) == get_batch_inputs(restoration.manifest)

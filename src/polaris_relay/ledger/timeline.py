@@ -16,8 +16,8 @@ from polaris_relay.protocol.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracke
 logger = logging.getLogger(__name__)
 
 _MAX_PENDING_OBJECTS = 1024
-_LOG_INTERVAL_S = 0.05
-_LOG_BURST_COUNT = 200
+_LOG_INTERVAL_S = 0.2
+_LOG_BURST_COUNT = 100
 """Stages beyond this burst and rate are logged at DEBUG. `polaris status` has those of every object."""
 
 

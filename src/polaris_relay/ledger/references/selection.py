@@ -26,6 +26,8 @@ from polaris_relay.model.manifest import (
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.batch_listing import get_batch_inputs
 
+_MAX_CACHED_LOOK_UPS = 16_384
+
 
 class ReferenceIndex:
     def __init__(
@@ -35,12 +37,21 @@ class ReferenceIndex:
         self._manifests = manifests
         self._inventories = inventories
         self.order = ReferenceOrder(context, manifests)
+        self._cached_version = manifests.reference_version
+        self._retirements: dict[str, bool] = {}
+        self._instruments: dict[tuple[str | None, str | None], list[str]] = {}
 
     def list_manifests(self, reference_id: str) -> list[Manifest]:
         return self._manifests.list_manifests(ObjectKey(ObjectKind.REFERENCE, reference_id))
 
     def is_retired(self, reference_id: str) -> bool:
-        return any(isinstance(manifest, RetirementManifest) for manifest in self.list_manifests(reference_id))
+        self._validate_caches()
+        if (is_retired := self._retirements.get(reference_id)) is None:
+            is_retired = any(
+                isinstance(item, RetirementManifest) for item in self.list_manifests(reference_id)
+            )
+            self._retirements[reference_id] = is_retired
+        return is_retired
 
     def is_delivered(self, sequence: SequenceNumber) -> bool:
         """Return whether a processing site holds the reference, so that no image waits for its files."""
@@ -136,5 +147,14 @@ class ReferenceIndex:
             versions = self.order.list_versions(replace(exposure, instrument=instrument))
             return not all(self.is_retired(version.reference_id) for version in versions)
 
-        instruments = self._context.catalog.list_reference_instruments(exposure.field, exposure.band)
-        return list(islice(filter(has_reference, instruments), 2))
+        self._validate_caches()
+        if (labels := (exposure.field, exposure.band)) not in self._instruments:
+            self._instruments[labels] = self._context.catalog.list_reference_instruments(*labels)
+        return list(islice(filter(has_reference, self._instruments[labels]), 2))
+
+    def _validate_caches(self) -> None:
+        is_full = len(self._retirements) + len(self._instruments) > _MAX_CACHED_LOOK_UPS
+        if is_full or self._cached_version != self._manifests.reference_version:
+            self._cached_version = self._manifests.reference_version
+            self._retirements.clear()
+            self._instruments.clear()
