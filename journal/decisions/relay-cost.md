@@ -76,7 +76,8 @@ A fresh frame of 189 files of 315 kB, stand-in profile, median of four frames. T
 
 ## 10,000 files of 10 kB
 
-GOODPUT
+`goodput.py polaris rsync:processes=32 --file-count 10000 --file-mb 0.01` on a RAM disk, at e316aab7: 100 Mb/s overall and 150 sustained, against 144 and 514 for rsync in the same run.
+One rsync process reached 54 in an earlier run on ext4, against our 68. All nine nodes and the emulator shared the three cores, and the summit was making second copies meanwhile, so the sustained rate says little.
 
 After the link came up, the relays had a view at 0.45 s, the first answer to a query at 0.9 s and the first stored file at 1.35 s. Until 3 s, the transport's window and TCP's slow start
 allowed 700 to 1,000 files a second. Twice the 218 Mb/s of 32 rsync processes means 1.8 s in all, of which the link needs 0.8 s, so no saving in the relays can reach it. Sending the

@@ -111,3 +111,10 @@ async def test_batch_is_forwarded_before_its_sync_except_for_wrong_bytes(open_st
     with fail_system_calls("fdatasync"):
         errors = await store.write_files(files, announcements)
     assert list(map(type, errors)) == [CorruptDataError, RetryableError] and announcements == [4, 0]
+
+
+async def test_upload_whose_stated_digest_changes_is_refused_and_withdrawn(open_store):
+    store, announcements, other = await open_store(), UploadRecorder(), SampleFile(seed=1)
+    with pytest.raises(CorruptDataError, match="digest changed"):
+        await store.write_file(SAMPLE.key, other.stream_content(), lambda: other.key, announcements)
+    assert announcements == [1, 3, 0] and await list_held_blocks(store, other) == []

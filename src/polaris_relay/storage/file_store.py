@@ -328,6 +328,8 @@ class FileStore:
                 await asyncio.shield(last_call)
             if identify_file is not None:
                 upload.file = identify_file()
+                if upload.is_identified and upload.file != file:
+                    raise CorruptDataError(f"the digest changed during the upload: file={file}")
             if last_call is None and file.size < MIN_DIRECT_BYTES:
                 if error := (await self.write_files([(upload.file, last_part)], listener))[0]:
                     raise error
