@@ -53,6 +53,7 @@ verifications afterwards showed no gain beyond the noise in a test of the store 
 - **A manifest table has fixed slots.** An append-only segment needs an index of offsets, a search for the next record after bit rot, and a rule for a torn end. A slot of 1 KiB needs none of them, and holds
   about ten files. The cost: a rebuild of the catalog reads 1 MB for each 1,000 manifests, where it read only names. Hard links to one shared file would have kept that, but not saved the directory's sync.
 - **The catalog is still committed for each batch of confirmations.** Without it a restart would withdraw up to a second of claims, which looks like a rollback.
+- **A sleeping relay must be woken by a loss.** The first version reported a revoked claim with the next period, up to 0.5 s later where it had been 0.1 s. The index now notifies the driver.
 - **A timer of uvloop can fire a millisecond early.** A tick on the report period then found the report not yet due, and the next tick was 0.5 s away. The driver passes the later of the two times.
 
 Three syncs remain for a single-file image: its file, its directory and its shard. The first 4,096 images of a relay also create their shards.
@@ -73,6 +74,8 @@ A fresh frame of 189 files of 315 kB, stand-in profile, median of four frames. T
 | --- | --- | --- | --- | --- |
 | ca900d3b | 0.08 | 0.96 | 1.24 | 0.54, 0.74, 0.75 |
 | After 42f6da39 | 0.05 | 0.74 | 0.94 | 0.44, 0.66, 0.63 |
+
+One fresh file of 100 MB, which the client hashes first, reached `base` after 0.92 s and `main` after 1.17 s, against 1.11 and 1.99 s (medians of three, load average 215). The link alone takes 0.8 s.
 
 ## 10,000 files of 10 kB
 

@@ -7,6 +7,7 @@ import pytest
 
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.protocol.custody_messages import (
     CustodySignal,
     FileCustody,
@@ -25,7 +26,9 @@ PUSH = Forwarding(0, None), Urgency.FRESH, 0.0, 0.0
 class SummitRelay:
     def __init__(self):
         config, self.outbox = plan_cluster(ClusterOptions(relays_per_site=1)).config, Outbox()
-        self.core = RelayCore(config, "summit-relay-0", SimpleNamespace(), [], self.outbox, random.Random(0))
+        self.core = RelayCore(
+            config, "summit-relay-0", SimpleNamespace(claims=NO_CLAIMS), [], self.outbox, random.Random(0)
+        )
         self.core.handle_view(NetworkView(frozenset([PEER]), {"summit-base": LinkEstimate(None, 0.002)}), 0.0)
 
     def take_blocks(self):

@@ -448,3 +448,12 @@ async def test_verification_reports_a_deleted_file_that_is_not_repaired_yet(open
     await store.write_chunk(*samples[1].create_chunk())
     await store.delete_files([sample.key for sample in samples])
     assert await store.confirm_share(manifest, True, {}) == Share([], [])
+
+
+async def test_loss_that_the_audit_finds_is_announced(open_store):
+    store, claims = await open_store(), []
+    samples, _ = await store_image(store)
+    store.set_revocation_listener(lambda: claims.append(store.claims.stored))
+    store.get_usual_path(samples[0].key).unlink()
+    await wait_until(lambda: claims)
+    assert not claims[0]

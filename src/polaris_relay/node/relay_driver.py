@@ -126,6 +126,7 @@ class RelayDriver:
         self._unfinished_lookups: dict[Hashable, set[FileKey]] = defaultdict(set)
 
     def start(self) -> None:
+        self._store.set_revocation_listener(self._request_dispatch)
         self._tasks.create_task(self._run_ticks())
 
     def is_ready(self) -> bool:

@@ -10,6 +10,7 @@ import itertools
 import math
 import time
 from collections.abc import AsyncIterator, Callable, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -229,6 +230,10 @@ class FileStore:
             yield True
         finally:
             self._unsynced.end_write(write)
+
+    def set_revocation_listener(self, listener: Callable[[], None]) -> None:
+        """Call `listener` on the event loop whenever claims have ended, whatever found the loss."""
+        self._store.index.on_revocation = partial(asyncio.get_running_loop().call_soon_threadsafe, listener)
 
     def set_forwarding(self, is_forwarding: bool) -> None:
         """While `is_forwarding`, the first read of a chunk that was pushed here is served from memory."""

@@ -107,7 +107,12 @@ class RelayCore:
     @property
     def has_pending_work(self) -> bool:
         """Whether a timer may be shorter than the interval of the reports, so that ticks must be frequent."""
-        return self._tasks.has_unfinished_tasks or self._sender.has_transfers or self._reporter.is_overloaded
+        return (
+            self._tasks.has_unfinished_tasks
+            or self._sender.has_transfers
+            or self._reporter.is_overloaded
+            or self._reporter.has_unreported_claims
+        )
 
     def send_to_ledgers(self, message: Message) -> None:
         """Queue `message` for every ledger replica of this site."""

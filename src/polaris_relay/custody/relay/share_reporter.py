@@ -117,6 +117,10 @@ class ShareReporter:
         """By the inputs of the placement function, which the images of a camera share."""
         self._running_deletions: dict[ObjectKey, _Deletion] = {}
 
+    @property
+    def has_unreported_claims(self) -> bool:
+        return self._store.claims != self._broadcast_claims
+
     def handle_ledger_connected(self, ledger: str, now: float) -> None:
         for key in [key for key, query in self._latest_queries.items() if query.ledger == ledger]:
             del self._latest_queries[key]

@@ -18,7 +18,7 @@ import os
 import sqlite3
 import threading
 from collections import defaultdict
-from collections.abc import Collection, Container, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Container, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -120,6 +120,8 @@ class FileIndex:
     def __init__(self, layout: StoreLayout, stale_marker_path: Path | None = None) -> None:
         self.summary = Summary()
         self.rebuild_count = 0
+        self.on_revocation: Callable[[], object] = lambda: None
+        """Called in the thread that has removed claims. It must not use the index."""
         self._layout = layout
         self._stale_marker_path = stale_marker_path
         self._has_stale_marker = stale_marker_path is not None and os.path.exists(stale_marker_path)
@@ -351,6 +353,8 @@ class FileIndex:
     def _revoke_sequences(self, sequences: SequenceSet) -> None:
         self._revocation_count += bool(sequences)
         self.summary = replace(self.summary, claims=self.summary.claims.without_shares(sequences))
+        if sequences:
+            self.on_revocation()
 
     def _revoke_row(self, row: ObjectRow) -> None:
         self._revoke_sequences(row.sequences)
@@ -428,3 +432,4 @@ class FileIndex:
         manifests = scan_manifests(self._layout)
         with self._mutex:
             self.summary = replace(self.summary, manifests=manifests)
+        self.on_revocation()
