@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import dataclass
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -51,9 +52,15 @@ class SkyLevel:
         return 2 if self.noise > 1e-4 * abs(self.level) and not self.step else 5
 
 
+def replace_nan(values: Any) -> NDArray[Any]:
+    """Return `values` with 0 for each that is not finite. numpy.nan_to_num takes ten times as long."""
+    return np.where(np.isfinite(values), values, 0)
+
+
 def compute_median(values: NDArray[Any]) -> Any:
     """Return the median along the last axis. Sorting is several times faster than numpy.median here."""
-    ordered, count = np.sort(values), values.shape[-1]
+    ordered, count = values.copy(), values.shape[-1]
+    ordered.sort()
     if values.ndim == 1:  # Arithmetic on scalars is cheaper than on arrays without an axis.
         return (ordered[(count - 1) // 2] + ordered[count // 2]) / 2
     return (ordered[..., (count - 1) // 2] + ordered[..., count // 2]) / 2
@@ -92,6 +99,7 @@ def measure_sky_level(pixels: Pixels) -> SkyLevel:
     return SkyLevel(level, noise, step)
 
 
+@lru_cache(maxsize=4)
 def _get_sample_indexes(length: int) -> NDArray[np.intp]:
     cell_count = min(max(length // _MIN_CELL_PIXELS, 1), _MAX_CELLS_PER_AXIS)
     sample_count = cell_count * _CELL_SAMPLES_PER_AXIS
@@ -107,7 +115,10 @@ def _group_by_cell(samples: NDArray[Any]) -> NDArray[Any]:
 def _compute_cell_medians(samples: NDArray[np.float64]) -> NDArray[np.float32]:
     """A cell with too few finite `samples` takes the median of the nearest cell that has enough."""
     cells = np.sort(_group_by_cell(samples.astype(np.float32)))
-    counts = np.count_nonzero(cells == cells, axis=2)  # NaN sorts last.
+    if np.isfinite(cells[..., -1]).all():  # NaN sorts last.
+        middle = cells.shape[2] // 2
+        return np.asarray((cells[..., middle - 1] + cells[..., middle]) / 2)
+    counts = np.count_nonzero(cells == cells, axis=2)
     medians = np.take_along_axis(cells, np.dstack([(counts - 1) // 2, counts // 2]), axis=2).sum(axis=2) / 2
     is_measured = counts >= min(_MIN_CELL_SAMPLES, counts.max())
     if not is_measured.all():

@@ -14,17 +14,22 @@ _MIN_WING_FACTOR = 1.01
 
 @compile_loop
 def _sum_profiles(
-    points: Points, heights: Column, samples: Points, ranges: NDArray[np.intp], exponent: float
+    points: Points, heights: Column, samples: Points, keys: Column, stride: float, exponent: float
 ) -> NDArray[np.float64]:
-    """`points` and `samples` are in sigma. `ranges` has (start, stop) indexes of each source's neighbors."""
-    sums = np.zeros(samples.shape)
+    """`points` and `samples` are in sigma, and in the order of `keys`."""
+    sums, starts = np.zeros(samples.shape), np.zeros(3, np.int64)
     for index in range(len(points)):
         for band in range(3):
-            for other in range(ranges[index, band, 0], ranges[index, band, 1]):
+            low, high = (band - 1) * stride - _REACH_SIGMA, (band - 1) * stride + _REACH_SIGMA
+            while starts[band] < len(keys) and keys[starts[band]] < keys[index] + low:
+                starts[band] += 1
+            other = starts[band]
+            while other < len(keys) and keys[other] < keys[index] + high:
                 for column in range(samples.shape[1] if other != index else 0):
                     offset = samples[index, column] - points[other]
                     base = 1 + (offset.real**2 + offset.imag**2) / (2 * exponent)
                     sums[index, column] += heights[other] * base**-exponent
+                other += 1
     return sums
 
 
@@ -42,9 +47,7 @@ def estimate_neighbor_light(
     stride = points.real.max(initial=0) + 3 * _REACH_SIGMA
     keys = points.imag // _REACH_SIGMA * stride + points.real
     order = np.argsort(keys)
-    bounds = np.add.outer((-stride, 0, stride), (-_REACH_SIGMA, _REACH_SIGMA))
-    ranges = np.searchsorted(keys[order], keys[order, None, None] + bounds)
     exponent = 1 + 1 / (max(wing_factor, _MIN_WING_FACTOR) - 1)
     light = np.empty(samples.shape)
-    light[order] = _sum_profiles(points[order], heights[order], samples[order], ranges, exponent)
+    light[order] = _sum_profiles(points[order], heights[order], samples[order], keys[order], stride, exponent)
     return light

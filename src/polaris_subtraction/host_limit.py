@@ -20,8 +20,9 @@ def estimate_host_fraction(
     """
     excesses = np.abs(peaks.scores) - 2 * settings.threshold_sigma * np.sqrt(peaks.noise)
     is_hidden = (excesses > 0) & (np.abs(peaks.scores) <= peaks.limits) & np.isfinite(peaks.limits)
-    hidden = peaks.select_rows(is_hidden)
-    brightness = measure_surroundings(difference, hidden.x, hidden.y)[1]
-    fractions = (excesses[is_hidden] / brightness)[brightness > np.abs(hidden.scores)]
     absorbed = settings.threshold_sigma * stars.scale_error if match.is_measured else 0
+    if not is_hidden.any():
+        return float(settings.min_relative_change + absorbed)
+    brightness = measure_surroundings(difference, peaks.x[is_hidden], peaks.y[is_hidden])[1]
+    fractions = (excesses[is_hidden] / brightness)[brightness > np.abs(peaks.scores[is_hidden])]
     return float(fractions.max(initial=settings.min_relative_change) + absorbed)

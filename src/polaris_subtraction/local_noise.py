@@ -30,14 +30,18 @@ _MAX_TESTED_SNR = 60
 def _sample_curvatures(pixels: Pixels, x: Column, y: Column, windows: NDArray[np.int64]) -> Pixels:
     """Return the samples of each window at each position. They are 0 at undefined pixels."""
     (height, width), samples = pixels.shape, np.zeros((x.size, len(windows), windows.shape[2]), np.float32)
-    for index, window in np.ndindex(x.size, len(windows)):
-        for sample in range(windows.shape[2] if min(height, width) > 2 else 0):
-            column = min(max(int(x[index] + 0.5) + windows[window, 0, sample], 1), width - 2)
-            row, total = min(max(int(y[index] + 0.5) + windows[window, 1, sample], 1), height - 2), 0.0
-            for dy in range(-1, 2):
-                sides = pixels[row + dy, column - 1] + pixels[row + dy, column + 1]
-                total += (sides - 2.0 * pixels[row + dy, column]) * (1 if dy else -2)
-            samples[index, window, sample] = abs(total) if total == total else 0
+    for index in range(x.size if min(height, width) > 2 else 0):
+        left, top = int(x[index] + 0.5) - 1, int(y[index] + 0.5) - 1
+        for window in range(len(windows)):
+            for sample in range(windows.shape[2]):
+                # Unsigned indexes need no check for a negative value.
+                column = np.uint64(min(max(left + windows[window, 0, sample], 0), width - 3))
+                row, total = min(max(top + windows[window, 1, sample], 0), height - 3), 0.0
+                for dy in range(3):
+                    line = np.uint64(row + dy)
+                    sides = pixels[line, column] + pixels[line, column + np.uint64(2)]
+                    total += (sides - 2.0 * pixels[line, column + np.uint64(1)]) * (-2 if dy == 1 else 1)
+                samples[index, window, sample] = abs(total) if total == total else 0
     return samples
 
 

@@ -41,11 +41,11 @@ def _fill_region(
     region[0], seen[start >> 3] = start, 1 << (start & 7)
     count, next_index, is_valid = 1, 0, True
     while is_valid and next_index < count:
-        y, x = region[next_index] // width, region[next_index] % width
+        y, x = divmod(region[next_index], width)
         next_index += 1
         for row in range(max(y - 1, 0), min(y + 2, height)):
             for column in range(max(x - 1, 0), min(x + 2, width)):
-                value, index = sign * score[row, column], row * width + column
+                value, index = sign * score[np.uint64(row), np.uint64(column)], row * width + column
                 if value <= level or seen[index >> 3] & (1 << (index & 7)):
                     continue
                 if value > ceiling or (value == ceiling and index < start) or count == region.size:
@@ -134,8 +134,10 @@ def _measure_peaks(
             continue
         x, y, peak = locate_peak(score, region[:area])
         area = _fill_region(score, start, value / 2, math.inf, region, seen)
-        rows, columns = region[:area] // width, region[:area] % width
-        is_cut_off = ((rows % (height - 1) == 0) | (columns % (width - 1) == 0)).sum() > math.sqrt(area)
+        border_count = 0
+        for index in region[: area if area >= extended_area else 0]:
+            border_count += index // width % (height - 1) == 0 or index % width % (width - 1) == 0
+        is_cut_off = border_count > math.sqrt(area)
         if area > 0 and (area < extended_area or (value > extended_limit and not is_cut_off)):
             peaks[row, 0], peaks[row, 1], peaks[row, 2] = x, y, peak
 

@@ -6,6 +6,7 @@ Gaussian with its height and width. See journal/decisions/variance-model.md.
 """
 
 import math
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +14,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
-from polaris_subtraction.background import compute_median
+from polaris_subtraction.background import compute_median, replace_nan
 from polaris_subtraction.blends import estimate_neighbor_light
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match, Vector
@@ -89,13 +90,18 @@ class Profile(NamedTuple):
     """Whether several sources have this width, unlike galaxies, and no more wings than the rings measure."""
 
 
+@compile_loop
 def _read_pixels(pixels: Pixels, x: Column, y: Column, offsets: Points) -> NDArray[np.float64]:
     """Return a row for each position. A sample beyond the border is taken from the opposite side."""
-    (height, width), x, y = pixels.shape, np.rint(x)[:, None], np.rint(y)[:, None]
-    columns, rows = x + offsets.real, y + offsets.imag
-    is_inside = (columns >= 0) & (columns < width) & (rows >= 0) & (rows < height)
-    indexes = y * width + x + np.where(is_inside, 1, -1) * (offsets.imag * width + offsets.real)
-    return np.asarray(pixels.take(indexes.astype(np.intp), mode="clip"), np.float64)
+    (height, width), samples = pixels.shape, np.empty((x.size, offsets.size))
+    for index in range(x.size):
+        column, row = int(np.rint(x[index])), int(np.rint(y[index]))
+        for sample in range(offsets.size):
+            dx, dy = int(offsets[sample].real), int(offsets[sample].imag)
+            sign = 1 if 0 <= column + dx < width and 0 <= row + dy < height else -1
+            flat_index = min(max(row * width + column + sign * (dy * width + dx), 0), pixels.size - 1)
+            samples[index, sample] = pixels.flat[flat_index]
+    return samples
 
 
 def _fit_cores(cores: NDArray[np.float64], variance: Vector) -> tuple[Points, Column, Column]:
@@ -108,9 +114,11 @@ def _fit_cores(cores: NDArray[np.float64], variance: Vector) -> tuple[Points, Co
     return dx + 1j * dy, heights, np.where(is_peak, widths, np.nan)
 
 
-def _list_offsets(variance: Vector) -> Points:
+@lru_cache(maxsize=1)
+def _list_offsets(variance_x: float, variance_y: float) -> Points:
+    """Callers share the result."""
     rings = np.append(_HALO_OFFSETS, _RING_OFFSETS)
-    rings = rings.real * variance[0] ** 0.5 + 1j * rings.imag * variance[1] ** 0.5
+    rings = rings.real * variance_x**0.5 + 1j * rings.imag * variance_y**0.5
     return np.append(_CORE_OFFSETS, rings.round())
 
 
@@ -120,7 +128,7 @@ def _fit_shapes(samples: NDArray[np.float64], variance: Vector) -> Shapes:
     (halo, distant_sky), rings = compute_median(rings[:, :2]).T, rings[:, 2:]
     sky = compute_median(rings[:, -2:]).sum(axis=1, keepdims=True) / 2
     centers, heights, widths = _fit_cores(cores - sky, variance)
-    offsets = _list_offsets(variance)[-_RING_OFFSETS.size :] - centers[:, None]
+    offsets = _list_offsets(*variance)[-_RING_OFFSETS.size :] - centers[:, None]
     exponents = (offsets.real**2 / variance[0] + offsets.imag**2 / variance[1]) / (-2 * widths[:, None])
     rings = rings - (heights[:, None] * np.exp(exponents)).reshape(rings.shape)
     levels, fluxes = compute_median(rings), heights * widths
@@ -154,8 +162,8 @@ def _measure_extra_light(shapes: Shapes) -> ExtraLight:
 
 def measure_constant_stars(difference: Difference, match: Match) -> list[Shapes]:
     """Measure the filtered science image and the template. Call this before the score is corrected."""
-    x, y = (match.profile_positions[:_MAX_SOURCE_COUNT] - difference.origin).T
-    offsets = _list_offsets(variance := difference.point_variance)
+    x, y = (match.profile_positions[:_MAX_SOURCE_COUNT] - difference.origin).T.copy()
+    offsets = _list_offsets(*(variance := difference.point_variance))
     template, score = (_read_pixels(item, x, y, offsets) for item in (difference.template, difference.score))
     shapes = _fit_shapes(np.vstack([template + score, template]), variance)
     return [shapes[:, : len(x)], shapes[:, len(x) :]]
@@ -193,13 +201,13 @@ def _estimate_profile(difference: Difference, stars: Shapes, changes: Peaks, snr
     """Combine the narrowest of `stars` and `changes`. Galaxies and blends are wider, and often brighter."""
     rows = np.argsort(-snrs, kind="stable")[: min(int((snrs > 10).sum()), _MAX_SOURCE_COUNT)]
     variance = difference.point_variance
-    samples = _read_pixels(difference.score, changes.x[rows], changes.y[rows], _list_offsets(variance))
+    samples = _read_pixels(difference.score, changes.x[rows], changes.y[rows], _list_offsets(*variance))
     shapes = _fit_shapes(samples, variance)
     ratios = difference.point_sigma**2 / difference.filter_variances / 2
     width_errors = math.sqrt(difference.noise_shares @ (2 * ratios**2 - 2 * ratios + 1)) / snrs[rows]
     shapes[WING_ERROR] = np.maximum(shapes[WING_ERROR], _WING_ERROR_PER_NOISE / 2 * width_errors)
     # A change that is much narrower than the others is an artifact.
-    typical_width = compute_median(np.nan_to_num(shapes[WIDTH])) if len(rows) else 0
+    typical_width = compute_median(replace_nan(shapes[WIDTH])) if len(rows) else 0
     shapes = np.hstack([stars, shapes[:, shapes[WIDTH] > 0.85 * typical_width]])
     shapes = shapes[:, shapes[WING_ERROR] < _WING_ERROR_PER_NOISE / 5]
     if shapes.size == 0:
@@ -242,7 +250,7 @@ def _estimate_widths(
     variances = np.fmax(profile.width_error**2 + shape, deviations**2 - _OUTLIER_SIGMA**2 * noise_variances)
     covariances = np.where(np.isfinite(deviations), variances + noise * (mean_ratio - 1), 0)
     weights = covariances / (variances + noise_variances)
-    corrections = weights * np.nan_to_num(deviations)
+    corrections = weights * replace_nan(deviations)
     # The filter hides less of the wings of a wider source.
     wing_errors = corrections * (0.05 + abs(profile.wing_factor - 1))
     is_blend = deviations > _BLEND_SIGMA * np.sqrt(profile.width_error**2 + shape + noise_variances)

@@ -15,9 +15,38 @@ from polaris_subtraction.stars import estimate_local_background
 from polaris_subtraction.variance import VarianceModel
 
 _SEARCH_RADIUS_PIXELS = 30
+_SCAN_PIXELS = 64
+"""At least the width of a search window."""
 _MIN_SNR = 5.0
 _MIN_NOISE_SHARE = 1e-4
 """Applies to a reference without noise. That of a deep reference is nearly as low under thick cloud."""
+
+
+@compile_loop
+def _is_peak(flat: Pixels, index: int, width: int, limit: np.float32) -> bool:
+    """This has no branch and no signed index, which would prevent vectorization."""
+    value = flat[np.uint64(index)]
+    is_in_row = (value > flat[np.uint64(index - 1)]) & (value > flat[np.uint64(index + 1)])
+    is_in_column = (value > flat[np.uint64(index - width)]) & (value >= flat[np.uint64(index + width)])
+    return bool((value > limit) & is_in_row & is_in_column)
+
+
+@compile_loop
+def _list_peaks(
+    pixels: Pixels, top: int, left: int, shape: tuple[int, int], limit: np.float32, peaks: NDArray[np.int64]
+) -> int:
+    """List in `peaks` each (row, column) of a window that is a maximum above `limit`. Return their count."""
+    count, flat, width = 0, pixels.reshape(-1), pixels.shape[1]
+    for row in range(1, shape[0] - 1):
+        start, has_peak = (top + row) * width + left, True
+        if start + width + _SCAN_PIXELS + 1 < flat.size:
+            has_peak = False
+            for column in range(1, _SCAN_PIXELS + 1):  # The compiler vectorizes a loop of constant length.
+                has_peak |= _is_peak(flat, start + column, width, limit)
+        for column in range(1, shape[1] - 1 if has_peak else 0):
+            if _is_peak(flat, start + column, width, limit):
+                peaks[count, 0], peaks[count, 1], count = row, column, count + 1
+    return count
 
 
 @compile_loop
@@ -25,27 +54,26 @@ def _search_windows(
     template: Pixels, x: Column, y: Column, reach: int, noise: float, variance_per_level: float
 ) -> NDArray[np.float64]:
     results, radius = np.full((4, x.size), math.nan), _SEARCH_RADIUS_PIXELS + 1
+    peaks = np.empty((4 * radius**2, 2), np.int64)
     for index in range(x.size):
         window, nearest = get_window(template, x[index], y[index], radius), float(_SEARCH_RADIUS_PIXELS)
         left, top = max(round(x[index]) - radius, 0), max(round(y[index]) - radius, 0)
         floor, center = window[::8, ::8].min(), complex(x[index] - left, y[index] - top)
         limit = np.float32(floor + (_MIN_SNR + 1) * noise)
-        for row in range(1, len(window) - 1):
-            above, line, below = window[row - 1], window[row], window[row + 1]
-            for column in range(1, line.size - 1):
-                value = line[column]
-                if value <= limit or value <= max(line[column - 1], line[column + 1], above[column]):
-                    continue
-                if value < below[column] or abs(complex(column, row) - center) > nearest + 1:
-                    continue
-                level = estimate_local_background(get_window(template, left + column, top + row, reach))
-                core = window[row - 1 : row + 2, column - 1 : column + 2] - np.float32(level)
-                dx, dy, height = locate_peak(core, np.full(1, 4))
-                distance = abs(complex(column - 1 + dx, row - 1 + dy) - center)
-                variance = noise**2 + variance_per_level * max(level - floor, 0)
-                if distance < nearest and core[1, 1] > _MIN_SNR * math.sqrt(variance):
-                    nearest, results[0, index], results[1, index] = distance, distance, height
-                    results[2, index], results[3, index] = left + column, top + row
+        for peak in range(_list_peaks(template, top, left, window.shape, limit, peaks)):
+            row, column = peaks[peak, 0], peaks[peak, 1]
+            if abs(complex(column, row) - center) > nearest + 1:
+                continue
+            level = estimate_local_background(get_window(template, left + column, top + row, reach))
+            variance = noise**2 + variance_per_level * max(level - floor, 0)
+            if not window[row, column] - np.float32(level) > _MIN_SNR * math.sqrt(variance):
+                continue
+            core = window[row - 1 : row + 2, column - 1 : column + 2] - np.float32(level)
+            dx, dy, height = locate_peak(core, np.full(1, 4))
+            distance = abs(complex(column - 1 + dx, row - 1 + dy) - center)
+            if distance < nearest:
+                nearest, results[0, index], results[1, index] = distance, distance, height
+                results[2, index], results[3, index] = left + column, top + row
     return results
 
 

@@ -77,6 +77,8 @@ def _measure_sharpness(
     column_profile = np.exp((np.arange(width) - x) ** 2 / (-2 * narrow_variance))
     product = norm = 0.0
     for row in range(height):
+        if (row - y) ** 2 >= 4 * psf_variance + 4:
+            continue
         row_profile = math.exp((row - y) ** 2 / (-2 * narrow_variance))
         for column in range(width):
             if (column - x) ** 2 + (row - y) ** 2 < 4 * psf_variance + 4:
@@ -95,21 +97,24 @@ def _measure_elongation(score: Pixels, x: int, y: int, peak: float, offsets: NDA
     `offsets` holds (x, y) of each sample of each ray, nearest first.
     """
     (height, width), inverse_peak = score.shape, 1 / peak
-    near, far, negated_lowest = np.zeros(_RAY_COUNT), np.zeros(_RAY_COUNT), np.empty(3)
+    near, far = np.zeros(_RAY_COUNT), np.zeros(_RAY_COUNT)
     for ray in range(_RAY_COUNT):
         # A neighboring source raises some samples of a ray, and a trail nearly all: the third lowest counts.
-        negated_lowest[0] = negated_lowest[1] = negated_lowest[2] = -math.inf
+        first = second = third = math.inf
         for sample in range(offsets.shape[1]):
             column, row = x + offsets[ray, sample, 0], y + offsets[ray, sample, 1]
             if not (0 <= column < width and 0 <= row < height):
                 break
-            value = score[row, column] * inverse_peak
+            value = score[np.uint64(row), np.uint64(column)] * inverse_peak
             if sample == 0:
                 near[ray] = value
-            if -value > negated_lowest[0]:
-                _replace_lowest(negated_lowest, -value)
-            is_low = -negated_lowest[0] < _ELONGATION_LIMIT / 2
-            far[ray] = 0.0 if is_low or sample < 4 else -negated_lowest[0]
+            first, second, third = (
+                min(first, value),
+                min(second, max(first, value)),
+                min(third, max(second, value)),
+            )
+            is_low = third < _ELONGATION_LIMIT / 2
+            far[ray] = 0.0 if is_low or sample < 4 else third
             if is_low:
                 break
     highest, quarter = 0.0, _RAY_COUNT // 4
@@ -122,8 +127,26 @@ def _measure_elongation(score: Pixels, x: int, y: int, peak: float, offsets: NDA
 
 
 @compile_loop
+def _may_have_deficit(pixels: Pixels, x: int, y: int, tolerance: float) -> bool:
+    """A pixel is below its 3 x 3 median by over `tolerance` only if it is that far below five neighbors."""
+    if not (2 <= x < pixels.shape[1] - 2 and 2 <= y < pixels.shape[0] - 2):
+        return True
+    for row in range(y - 1, y + 2):
+        for column in range(x - 1, x + 2):
+            value, count = pixels[np.uint64(row), np.uint64(column)], 0
+            for dy in range(-1, 2):
+                for dx in range(-1, 2):
+                    count += not pixels[np.uint64(row + dy), np.uint64(column + dx)] - value <= tolerance
+            if count >= 5:
+                return True
+    return False
+
+
+@compile_loop
 def _sum_deficits(pixels: Pixels, x: int, y: int, noise: float) -> float:
     """Return the counts that the 3 x 3 pixels around (`x`, `y`) lack, each against its 3 x 3 median."""
+    if not _may_have_deficit(pixels, x, y, _DEFICIT_SIGMA * noise):
+        return 0.0
     window, top, left = get_window(pixels, x, y, 2).copy(), min(max(y - 1, 0), 1), min(max(x - 1, 0), 1)
     deficits = (filter_median(window) - window)[top : 3 + top, left : 3 + left]
     return float(np.maximum(deficits - _DEFICIT_SIGMA * noise, 0).sum())

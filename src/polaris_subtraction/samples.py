@@ -56,11 +56,13 @@ def create_stencils(sigma: float) -> NDArray[np.float64]:
 def _sample_pixels(score: Pixels, template: Pixels, x: Column, y: Column, step: int, share: float) -> Samples:
     (height, width), samples = score.shape, np.empty((10, x.size))
     for index in range(x.size):
-        for tap in (0, 1, 2, 3, 5, 6, 7, 8, 4):  # The center's score is stored last.
-            row = min(max(int(y[index] + 0.5) + (tap // 3 - 1) * step, 0), height - 1)
-            column = min(max(int(x[index] + 0.5) + (tap % 3 - 1) * step, 0), width - 1)
-            samples[0, index] = score[row, column]
-            samples[tap + 1, index] = template[row, column] + share * score[row, column]
+        for dy in range(3):
+            row = np.uint64(min(max(int(y[index] + 0.5) + (dy - 1) * step, 0), height - 1))
+            for dx in range(3):
+                column = np.uint64(min(max(int(x[index] + 0.5) + (dx - 1) * step, 0), width - 1))
+                samples[3 * dy + dx + 1, index] = template[row, column] + share * score[row, column]
+                if dy == dx == 1:
+                    samples[0, index] = score[row, column]
     return samples
 
 
@@ -95,36 +97,49 @@ def _weigh_wings(distances_squared: Column, sigma: float) -> Column:
 
 
 @compile_loop
+def _find_maximum(values: Pixels) -> float:
+    """Values of at least 0 have the order of their bits, and only a maximum of integers is vectorized."""
+    bits, highest = values.view(np.int32), np.int32(0)
+    for index in range(bits.size):
+        highest = max(highest, bits[index])
+    return float(np.int32(highest).view(np.float32))
+
+
+@compile_loop
 def _measure_surroundings(
     template: Pixels, x: Column, y: Column, reach: float, sigma: float, step: int
 ) -> NDArray[np.float64]:
     (height, width), results, radius = template.shape, np.empty((3, x.size)), int(4 * reach / step)
     distances_squared = (np.arange(-radius, radius + 1.0) * step) ** 2
-    weights = _weigh_wings(distances_squared + distances_squared.reshape(-1, 1), reach).astype(np.float32)
-    side, unit = len(weights) + 2, np.float32(0.25 / (1 - math.exp(-0.5 * (step / sigma) ** 2)))
-    stamp, columns = np.empty((side, side), np.float32), np.empty(side, np.uint64)
+    side, unit = 2 * radius + 3, np.float32(0.25 / (1 - math.exp(-0.5 * (step / sigma) ** 2)))
+    # The stamp is flat, and its border has the weight 0, so one loop without branches covers it.
+    stamp, weights = np.empty(side * side, np.float32), np.zeros(side * side, np.float32)
+    for dy in range(side - 2):
+        line_weights = _weigh_wings(distances_squared + distances_squared[dy], reach)
+        for dx in range(side - 2):
+            weights[(dy + 1) * side + dx + 1] = line_weights[dx]
+    above, below, weights = stamp[: -2 * side], stamp[2 * side :], weights[side:-side]
+    left, center, right = stamp[side - 1 :], stamp[side:], stamp[side + 1 :]
+    columns, values = np.empty(side, np.uint64), np.empty((2, weights.size), np.float32)
+    brightness, sharpness, zero = values[0], values[1], np.float32(0)
     for index in range(x.size):
-        floor, brightness, sharpness = np.float32(math.inf), np.float32(0), np.float32(0)
         for dx in range(side):
             columns[dx] = min(max(round(x[index]) + (dx - radius - 1) * step, 0), width - 1)
+        floor = np.float32(math.inf)
         for dy in range(side):
             line = template[min(max(round(y[index]) + (dy - radius - 1) * step, 0), height - 1)]
             for dx in range(side):
-                stamp[dy, dx] = line[columns[dx]]
-        for dy in range(1, side, 2):  # The template is smooth, so a quarter of its pixels suffice.
-            for dx in range(1, side, 2):
-                floor = min(floor, stamp[dy, dx])
-        for dy in range(side - 2):
-            above, center, below, line_weights = stamp[dy], stamp[dy + 1], stamp[dy + 2], weights[dy]
-            for dx in range(side - 2):
-                value = center[dx + 1]
-                weighted = (value - floor) * line_weights[dx]
-                if weighted > sharpness:
-                    curvature = np.float32(4) * value - above[dx + 1] - below[dx + 1] - center[dx]
-                    curvature = (curvature - center[dx + 2]) * unit * line_weights[dx]
-                    brightness = max(brightness, weighted)
-                    sharpness = max(sharpness, min(curvature, weighted))
-        results[0, index], results[1, index], results[2, index] = floor, brightness, sharpness
+                stamp[np.uint64(dy * side + dx)] = line[columns[dx]]
+            for dx in range(1, side if dy % 2 else 0, 2):  # A quarter of the smooth template suffices.
+                floor = min(floor, line[columns[dx]])
+        for flat in range(weights.size):
+            weighted = (center[flat] - floor) * weights[flat]
+            curvature = np.float32(4) * center[flat] - above[flat] - below[flat] - left[flat] - right[flat]
+            curvature = min(curvature * unit * weights[flat], weighted)
+            brightness[flat] = weighted if weighted > zero else zero
+            sharpness[flat] = curvature if curvature > zero else zero
+        results[0, index], results[1, index] = floor, _find_maximum(brightness)
+        results[2, index] = _find_maximum(sharpness)
     return results
 
 

@@ -34,14 +34,14 @@ def _list_pixels(
     for index in range(x.size):
         left, top = max(round(x[index]) - radius, 0), max(round(y[index]) - radius, 0)
         for row in range(top, min(round(y[index]) + radius + 1, height)):
-            line, has_bright = pixels[row, left : round(x[index]) + radius + 1], False
-            for offset in range(line.size):  # No branch, so that the compiler vectorizes it.
-                has_bright |= line[offset] >= limit
-            for offset in range(line.size if has_bright else 0):
-                if limit <= line[offset] < math.inf and (
-                    line[offset] >= saturation or is_plateau(pixels, left + offset, row, min_count)
+            right, has_bright = min(round(x[index]) + radius + 1, width), False
+            for column in range(left, right):  # No branch, so that the compiler vectorizes it.
+                has_bright |= pixels[np.uint64(row), np.uint64(column)] >= limit
+            for column in range(left, right if has_bright else 0):
+                if limit <= pixels[row, column] < math.inf and (
+                    pixels[row, column] >= saturation or is_plateau(pixels, column, row, min_count)
                 ):
-                    indexes.append(row * width + left + offset)
+                    indexes.append(row * width + column)
     return np.array(indexes, np.int64)
 
 
@@ -64,9 +64,9 @@ class SaturatedPixels:
     def flag_nearby(self, x: Column, y: Column, radius: int) -> NDArray[np.bool_]:
         """Flag the positions within `radius` of a saturated pixel along both axes."""
         indexes = np.sort(self._list_pixels(x, y, radius)) if self._recorded is None else self._recorded
-        starts = (
-            np.rint(y)[:, None] + np.arange(-radius, radius + 1 if indexes.size else -radius)
-        ) * self._shape[1]
+        if indexes.size == 0:
+            return np.zeros(len(x), np.bool_)
+        starts = (np.rint(y)[:, None] + np.arange(-radius, radius + 1)) * self._shape[1]
         first, end = (np.clip(np.rint(x) + dx, 0, self._shape[1])[:, None] for dx in (-radius, radius + 1))
         ranks = indexes.searchsorted(np.array([starts + first, starts + end], np.int64))
         return np.asarray((ranks[0] < ranks[1]).any(axis=1))

@@ -86,6 +86,9 @@ def find_unsearched_boxes(difference: Difference, shape: tuple[int, ...]) -> Col
     """
     cell_size = np.array(shape[::-1]) / _SAMPLES_PER_AXIS
     centers = ((np.arange(_SAMPLES_PER_AXIS)[:, None] + 0.5) * cell_size).astype(int) - difference.origin
+    is_covered = centers[0].min() >= 0 and (centers[-1] < difference.score.shape[::-1]).all()
+    if is_covered and difference.is_undefined is None:
+        return None
     x, y = np.meshgrid(centers[:, 0], centers[:, 1])
     is_unsearched = ~difference.flag_searched(x, y, 0)
     if not is_unsearched.any():

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction import samples as rows
-from polaris_subtraction.background import measure_noise, sample_cells
+from polaris_subtraction.background import measure_noise, replace_nan, sample_cells
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
 from polaris_subtraction.refinement import Refinement
@@ -153,7 +153,7 @@ class VarianceModel:
         levels = sample_cells(difference.template)
         defined_levels = np.sort((levels + difference.undefined_samples)[::4, ::4], None)  # NaN sorts last.
         rank = int(_SKY_QUANTILE * np.count_nonzero(defined_levels == defined_levels))
-        self._sky_level = float(np.nan_to_num(defined_levels[rank]))
+        self._sky_level = float(replace_nan(defined_levels[rank]))
         sky_variance, self._mismatch = self._fit_residuals(stars, probes, gains[0] is not None)
         photons = self._photon_variances.sum() / sky_variance * np.maximum(levels - self._sky_level, 0)
         scores = sample_cells(difference.score) / np.sqrt(1 + photons) + difference.undefined_samples

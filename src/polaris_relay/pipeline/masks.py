@@ -92,18 +92,31 @@ def _measure_run(
 
 
 @compile_loop
+def _probe_row(pixels: Pixels, errors: Pixels, row: int, dy: int, dx: int, columns: NDArray[np.int64]) -> int:
+    """List in `columns` the probes that may equal the pixel (`dy`, `dx`) away, and return their count."""
+    # Unsigned indexes need no check for a negative value.
+    y, other_y, step, count = np.uint64(row), np.uint64(row + dy), max(dx, 1), 0
+    error_y, other_error_y = np.uint64(row % len(errors)), np.uint64((row + dy) % len(errors))
+    for index in range(-((dx - pixels.shape[1]) // step)):
+        x, other_x = np.uint64(index * step), np.uint64(index * step + dx)
+        if (
+            abs(pixels[y, x] - pixels[other_y, other_x])
+            <= errors[error_y, x] + errors[other_error_y, other_x]
+        ):
+            columns[count], count = x, count + 1
+    return count
+
+
+@compile_loop
 def _list_runs(pixels: Pixels, errors: Pixels, min_length: int) -> NDArray[np.float64]:
     """Return a flat index, the length, and the lowest and highest possible value of each run."""
     height, width = pixels.shape
-    runs, count = np.empty((_MAX_RUN_COUNT, 4)), 0
+    runs, count, columns = np.empty((_MAX_RUN_COUNT, 4)), 0, np.empty(width, np.int64)
     for dy, dx in ((0, _PROBE_STEP), (_PROBE_STEP, 0)):
         run_ends = np.zeros(max(height, width), np.int64)
         for row in range(0, height - dy, max(dy, 1)):
-            line, other_line = pixels[row], pixels[row + dy, dx:]
-            line_errors, other_errors = errors[row % len(errors)], errors[(row + dy) % len(errors), dx:]
-            for column in range(0, width - dx, max(dx, 1)):
-                if not abs(line[column] - other_line[column]) <= line_errors[column] + other_errors[column]:
-                    continue
+            for index in range(_probe_row(pixels, errors, row, dy, dx, columns)):
+                column = columns[index]
                 line_index, position = (column, row) if dy else (row, column)
                 if position < run_ends[line_index] or count == _MAX_RUN_COUNT:
                     continue
