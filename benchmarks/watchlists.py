@@ -33,6 +33,7 @@ from polaris_relay.gateway_api.stream import (
 )
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alert_values import list_alerts
+from polaris_relay.model.avro import BlockSplitter
 from polaris_relay.model.batch import Batch
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.host import get_core_count, raise_open_file_limit
@@ -50,7 +51,7 @@ CASES = {
 POSITION_COUNT = 10_000
 RADIUS_RANGE_ARCSEC = (1, 30)
 TIMEOUT_S = 120
-MAX_HEARTBEAT_BYTES = 200
+MAX_HEARTBEAT_BYTES = 160
 
 
 def compute_vectors(ra: np.ndarray, dec: np.ndarray) -> np.ndarray:
@@ -79,6 +80,8 @@ class Reader:
         self._headers = {"Authorization": f"Bearer {token}", SCHEMA_VERSION_HEADER: str(STREAM_VERSION)}
         self._decoder = StreamDecoder()
         self._chunks: list[tuple[float, bytes]] = []
+        self._splitter = BlockSplitter()
+        self.batch_count = 0
 
     async def upload_document(self, document: bytes) -> str:
         body = aiohttp.BytesPayload(memoryview(document))
@@ -87,17 +90,14 @@ class Reader:
 
     async def open_stream(self, **query: str) -> None:
         response = await self._session.get(STREAM_PATH, params=BINARY_QUERY | query, headers=self._headers)
-        self._decoder.decode_events(await response.content.readany())  # The header is no batch.
         self.task = asyncio.create_task(self._read_chunks(response))
 
     async def _read_chunks(self, response: aiohttp.ClientResponse) -> None:
         async with response:
             while data := await response.content.readany():
                 self._chunks.append((time.monotonic(), data))
-
-    def has_batch(self) -> bool:
-        """Return whether a batch has begun to arrive since the last delivery. A heartbeat is shorter."""
-        return any(len(data) > MAX_HEARTBEAT_BYTES for _, data in self._chunks)
+                sizes = map(len, self._splitter.split_blocks(data))
+                self.batch_count += sum(size > MAX_HEARTBEAT_BYTES for size in sizes)
 
     async def take_delivery(self) -> tuple[float, BatchDelivery]:
         while True:
@@ -183,9 +183,8 @@ async def measure_case(
         (start_cpu_s, _), commit_time = measure_processes(pids), time.monotonic()
         harness.commit_batch(committed)
         async with asyncio.timeout(TIMEOUT_S):  # Decoding would delay the reads of the other streams.
-            while not all(reader.has_batch() for reader in readers):
+            while not all(reader.batch_count > index for reader in readers):
                 await asyncio.sleep(0.05)
-        await asyncio.sleep(0.1)
         cpu_times.append(round(measure_processes(pids)[0] - start_cpu_s, 2))
         async with asyncio.timeout(TIMEOUT_S):
             times, deliveries = zip(*[await reader.take_delivery() for reader in readers], strict=True)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import importlib.util
 import ipaddress
 import logging
 import math
@@ -32,6 +33,7 @@ from polaris_relay.gateway_api.alert_search import COMPLETE_HEADER, WARNING_HEAD
 from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER
 from polaris_relay.gateway_api.stream import (
+    DEFAULT_STREAM_VERSION,
     IMAGES_PATH,
     SCHEMA_VERSION_HEADER,
     STANDBY_PATHS,
@@ -52,6 +54,8 @@ from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES, create_http_er
 from polaris_relay.model.times import decode_time
 
 EXPIRY_PATTERN = re.compile(r"token \w+ expired at (\d{4}-\d\d-\d\dT[\d:.]+Z)$")
+_REQUESTED_VERSION = STREAM_VERSION if importlib.util.find_spec("numpy") else DEFAULT_STREAM_VERSION
+"""The small installation lacks numpy, with which columns are decoded."""
 _REQUEST_STAGGER_S = 1.0
 """Time that a gateway has to answer before the next one is tried in parallel (as in RFC 8305)."""
 _RECONNECTION_STAGGER_RANGE_S = (1.0, 3.0)
@@ -164,7 +168,7 @@ class GatewayPool:
         self.delays = ConnectionDelays()
         self._headers = {
             "Authorization": f"Bearer {parse_header_value(token, 'token')}",
-            SCHEMA_VERSION_HEADER: str(STREAM_VERSION),
+            SCHEMA_VERSION_HEADER: str(_REQUESTED_VERSION),
         }
         self._token = token
         self._contexts = (
