@@ -11,7 +11,10 @@ import contextlib
 import logging
 import os
 import struct
+import sys
 import zlib
+from array import array
+from collections import deque
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Protocol
@@ -57,7 +60,16 @@ def _compute_digest(key: str) -> bytes:
 
 
 def _get_bucket_index(digest: bytes) -> int:
-    return (digest[0] << 8 | digest[1]) % _BUCKET_COUNT
+    return int.from_bytes(digest[:2], sys.byteorder) % _BUCKET_COUNT
+
+
+def _create_buckets(digests: bytes) -> list[bytearray]:
+    """No Python code runs for each digest, because a start waits for millions of them."""
+    view, arrays = memoryview(digests), [array("Q") for _ in range(_BUCKET_COUNT)]
+    arrays_by_prefix = arrays * (2**16 // _BUCKET_COUNT)
+    prefixes = view.cast("H")[:: _DIGEST_BYTES // 2]
+    deque(map(array.append, map(arrays_by_prefix.__getitem__, prefixes), view.cast("Q")), maxlen=0)
+    return [bytearray(arrays.pop(0)) for _ in range(_BUCKET_COUNT)]
 
 
 class FileDigestLog:
@@ -68,15 +80,16 @@ class FileDigestLog:
         self.loss_count = 0
         self._path = path
         self._unindexed_bytes = 0
-        self._buckets = [bytearray() for _ in range(_BUCKET_COUNT)]
-        """The digests by their first bytes. A set would take ten times the memory."""
-        self._size_bytes, self._checksum = 0, self._compute_checksum(b"")
+        digests = b""
         try:
-            self._index_digests(self._read_digests())
+            digests = self._read_digests()
         except FileNotFoundError:
             pass
         except (OSError, struct.error, CorruptDataError) as error:
             logger.error("discarding an unreadable log: path=%s: %s", path, error)
+        self._buckets = _create_buckets(digests)
+        """The digests by their first bytes. A set would take ten times the memory."""
+        self._size_bytes, self._checksum = len(digests), self._compute_checksum(digests)
         self._initial_sizes = list(map(len, self._buckets))
 
     def __contains__(self, key: str) -> bool:
@@ -108,7 +121,7 @@ class FileDigestLog:
 
     def limit_index(self) -> None:
         if self._size_bytes - self._unindexed_bytes > MAX_INDEXED_BYTES:
-            self._buckets = [bytearray() for _ in range(_BUCKET_COUNT)]
+            self._buckets = _create_buckets(b"")
             self._unindexed_bytes = self._size_bytes
 
     def _has_digest(self, digest: bytes) -> bool:
@@ -163,7 +176,7 @@ class FileDigestLog:
             return digests
         logger.error("discarding a log that was deleted or replaced: path=%s", self._path)
         self.loss_count += 1
-        self._buckets = [bytearray() for _ in range(_BUCKET_COUNT)]
+        self._buckets = _create_buckets(b"")
         self._size_bytes, self._unindexed_bytes, self._checksum = 0, 0, self._compute_checksum(b"")
         return b""
 
