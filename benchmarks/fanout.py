@@ -13,6 +13,7 @@ import os
 import random
 import signal
 import statistics
+import sys
 import tempfile
 import time
 from collections.abc import Collection
@@ -50,10 +51,16 @@ CASES = (
     "pause",
 )
 DELIVERY_TIMEOUT_S = 60
+IDLE_INTERVAL_S = 2
+"""With one gateway no subscriber has a standby, so `gateway_cpu_s` includes a heartbeat a second."""
 BURST_BATCH_COUNT = 15
 """Batches committed at once in the burst case, as after an outage. Every seventh is crowded."""
 SMALL_BATCHES_PER_S = 22
 """In the case small-late, every second one is past its deadline, as while a backlog drains."""
+
+
+def log_progress(message: str) -> None:
+    print(time.strftime("%H:%M:%S"), message, file=sys.stderr, flush=True)
 
 
 def list_processes(group_ids: Collection[int]) -> list[int]:
@@ -113,7 +120,7 @@ class FanoutRun:
         """In a failover, every subscriber starts at the first gateway, and learns of the second from it."""
         access = self.harness.access
         access = access._replace(urls=access.urls[:1]) if self.is_failover else access
-        return SubscriberLoad(access, filters, process_count=process_count, start=start)
+        return SubscriberLoad(access, filters, process_count=process_count, start=start, is_loopback=True)
 
     def create_filters(self) -> list[LoadFilter]:
         count, seed = self.options.subscribers, self.options.seed
@@ -138,6 +145,7 @@ class FanoutRun:
     async def wait_for_deliveries(self, load: SubscriberLoad, start_cpu_s: float) -> None:
         assert await load.wait_for_batches(len(self.commit_times), DELIVERY_TIMEOUT_S), "a batch is missing"
         self.cpu_times.append(measure_processes(self.pids)[0] - start_cpu_s)
+        log_progress(f"delivered: gateway_cpu_s={self.cpu_times[-1]:.2f}")
 
     async def deliver_large_batches(self, load: SubscriberLoad) -> None:
         """A failover case has one image, interrupted by the fault."""
@@ -192,15 +200,21 @@ class FanoutRun:
     async def measure_case(self) -> dict[str, object]:
         filters, is_small = self.create_filters(), self.case.startswith("small")
         _, idle_bytes = measure_processes(self.pids)
+        log_progress(f"connecting {len(filters)} subscribers")
         checker = SubscriberLoad(self.harness.access, [])
         async with contextlib.AsyncExitStack() as stack:
             replay = await self.start_interference(stack) if self.case == "interference" else None
             load = await stack.enter_async_context(
                 self.create_load(filters, self.options.load_processes, "latest")
             )
+            log_progress("connected")
+            start_cpu_s, _ = measure_processes(self.pids)
+            await asyncio.sleep(IDLE_INTERVAL_S)
+            idle_cores = (measure_processes(self.pids)[0] - start_cpu_s) / IDLE_INTERVAL_S
             await (self.deliver_small_batches if is_small else self.deliver_large_batches)(load)
             _, resident_bytes = measure_processes(self.pids)
             logs, replay_logs = await load.collect_logs(), await replay.collect_logs() if replay else []
+        log_progress("checking every delivery")
         problems = await checker.find_problems(logs) + await checker.find_wrong_deliveries(replay_logs)
         assert not problems, problems[:5]
         receive_times = group_receive_times(logs)
@@ -213,6 +227,7 @@ class FanoutRun:
             result["last_subscriber_s"] = latencies
         if not self.is_failover:
             connection_count = len(filters) * (1.3 if replay else 1)
+            result["idle_cores"] = round(idle_cores, 2)
             result["gateway_cpu_s"] = [round(cpu_s, 3) for cpu_s in self.cpu_times]
             result["gateway_kb_per_connection"] = round(
                 (resident_bytes - idle_bytes) / connection_count / 1e3
@@ -237,7 +252,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--subscribers", type=int, default=5000)
-    parser.add_argument("--gateways", type=int, default=1, help="one takes 28,000 loopback connections")
+    parser.add_argument("--gateways", type=int, default=1)
     parser.add_argument("--workers", type=int, default=8, help="stream workers of each gateway")
     parser.add_argument("--load-processes", type=int, default=8)
     parser.add_argument("--images", type=int, default=7)

@@ -166,6 +166,7 @@ class GatewayPool:
             raise InvalidInputError("expected at least one gateway URL")
         self.ranking = GatewayRanking([parse_gateway_url(url) for url in urls])
         self.delays = ConnectionDelays()
+        self.source_address: tuple[str, int] | None = None
         self._headers = {
             "Authorization": f"Bearer {parse_header_value(token, 'token')}",
             SCHEMA_VERSION_HEADER: str(_REQUESTED_VERSION),
@@ -442,7 +443,9 @@ class GatewayPool:
 
     def _get_session(self) -> aiohttp.ClientSession:
         if self._session is None:
-            connector = aiohttp.TCPConnector(keepalive_timeout=_KEEPALIVE_TIMEOUT_S)
+            connector = aiohttp.TCPConnector(
+                keepalive_timeout=_KEEPALIVE_TIMEOUT_S, local_addr=self.source_address
+            )
             self._session = aiohttp.ClientSession(connector=connector, timeout=_NO_TIMEOUT)
         return self._session
 

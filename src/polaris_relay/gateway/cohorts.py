@@ -1,7 +1,8 @@
 """The sets of streams that share work. gateway.stream_groups has their invariants.
 
 A *cohort* has the streams with one cursor and one selection of instruments, which need the same batches. A
-*group* has those of them that need the same bytes.
+*group* has those of them that need the same bytes. A group spans tokens, so whatever a token may not see must
+be part of its AlertSelector's `key` or `instruments`.
 """
 
 import asyncio

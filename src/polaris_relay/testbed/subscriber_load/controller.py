@@ -47,7 +47,12 @@ class SubscriberLoad:
         process_count: int = 8,
         start: str = "earliest",
         path: str = STREAM_PATH,
+        is_loopback: bool = False,
     ) -> None:
+        """With `is_loopback` each process has its own source address, because one has only 28,232 ports."""
+        self._source_hosts = [
+            f"127.0.9.{index + 1}" if is_loopback else None for index in range(process_count)
+        ]
         self.processes: list[asyncio.subprocess.Process] = []
         self._access = access
         self._request = path, start
@@ -61,8 +66,12 @@ class SubscriberLoad:
             self._channels = [await self._start_process(stack) for share in self._shares if share]
             await asyncio.gather(
                 *(
-                    channel.call_method(LoadWorker.start_subscribers, self._access, *self._request, share)
-                    for channel, share in zip(self._channels, self._shares, strict=False)
+                    channel.call_method(
+                        LoadWorker.start_subscribers, self._access, *self._request, share, host
+                    )
+                    for channel, share, host in zip(
+                        self._channels, self._shares, self._source_hosts, strict=False
+                    )
                 )
             )
             self._stack = stack.pop_all()

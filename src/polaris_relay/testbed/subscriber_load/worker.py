@@ -70,13 +70,19 @@ class LoadWorker:
         )
 
     async def start_subscribers(
-        self, access: GatewayAccess, path: str, start: str, filters: dict[int, LoadFilter]
+        self,
+        access: GatewayAccess,
+        path: str,
+        start: str,
+        filters: dict[int, LoadFilter],
+        source_host: str | None,
     ) -> None:
         """Return when each subscriber, keyed by its index in the load, has connected or failed."""
         urls, token, ca_path = access
         self._contexts = TlsContexts(ca_path)
         for index, load_filter in filters.items():
             gateways = GatewayPool([*urls[index % len(urls) :], *urls], token, self._contexts)
+            gateways.source_address = (source_host, 0) if source_host else None
             query = BINARY_QUERY | {"start": start, "filter": load_filter.text}
             stream = EventStream(
                 gateways, path, query, None, create_decoder=lambda: StreamDecoder(self._decode_block)
