@@ -24,6 +24,13 @@ def test_random_fault_schedules_keep_every_promise(scope, schedule_count):
         assert any(result.counts.get(outcome) for result in results)
 
 
+@pytest.mark.parametrize(("scope", "schedule_count"), [(Scope.SYSTEM, 4), (Scope.COMMIT, 20)])
+def test_schedules_with_faults_of_whole_bundles_keep_every_promise(scope, schedule_count):
+    results = [run_schedule(seed, scope, has_bundles=True) for seed in range(schedule_count)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert results[0].fingerprint != run_schedule(0, scope).fingerprint
+
+
 @pytest.mark.parametrize(
     ("bug", "scope", "expected"),
     [

@@ -18,7 +18,7 @@ _MEAN_EXTRA_DELAY_S = 2.0
 
 
 class MessageFaults(NamedTuple):
-    """Probabilities for each message."""
+    """Probabilities for each message, or for each bundle."""
 
     loss: float = 0.0
     duplication: float = 0.0
@@ -44,6 +44,13 @@ class SimulatedNetwork:
         self, config: ClusterConfig, scheduler: Scheduler, deliver_message: Callable[[str, Envelope], None]
     ) -> None:
         self.message_faults = MessageFaults()
+        self.has_bundles = False
+        """Whether the messages that a node sends to another at one time share their faults.
+
+        That is the usual case between nodes. Separate faults cover large messages and peers of release 0.6.0.
+        """
+        self._bundle_faults: dict[tuple[str, str], tuple[float, list[float]]] = {}
+        """The time and the extra delays of the last bundle, by source and destination."""
         self.filters: list[MessageFilter] = []
         self.cuts: list[tuple[str, str]] = []
         """(link, sending site) pairs that carry nothing. Call `update_routes` after a change."""
@@ -101,7 +108,7 @@ class SimulatedNetwork:
         return NetworkView(peers, {name: self._get_estimate(name) for name in relay_links})
 
     def send_message(self, source: str, outgoing: Outgoing) -> None:
-        scheduler, faults, nodes = self._scheduler, self.message_faults, self._config.nodes
+        scheduler, nodes = self._scheduler, self._config.nodes
         destination, envelope = outgoing.destination, Envelope(source, outgoing.message, scheduler.now)
         for message_filter in self.filters:
             if message_filter.matches_message(destination, envelope):
@@ -110,12 +117,24 @@ class SimulatedNetwork:
         delay_s = self._delays_s[nodes[source].site, nodes[destination].site]
         if delay_s == math.inf and (link := self.find_direct_link(source, destination)):
             delay_s = link.rtt_s / 2
-        if delay_s == math.inf or scheduler.rng.random() < faults.loss:
+        if delay_s == math.inf:
             return
-        for _ in range(1 + (scheduler.rng.random() < faults.duplication)):
-            is_delayed = scheduler.rng.random() < faults.extra_delay
-            extra_delay_s = scheduler.rng.expovariate(1 / _MEAN_EXTRA_DELAY_S) if is_delayed else 0.0
+        bundle_time, extra_delays_s = self._bundle_faults.get((source, destination), (None, []))
+        if not (self.has_bundles and bundle_time == scheduler.now):
+            extra_delays_s = self._draw_extra_delays()
+            self._bundle_faults[source, destination] = scheduler.now, extra_delays_s
+        for extra_delay_s in extra_delays_s:
             scheduler.call_later(delay_s + extra_delay_s, self.deliver_message, destination, envelope)
+
+    def _draw_extra_delays(self) -> list[float]:
+        """Return the extra delay of each copy that arrives."""
+        rng, faults = self._scheduler.rng, self.message_faults
+        if rng.random() < faults.loss:
+            return []
+        return [
+            rng.expovariate(1 / _MEAN_EXTRA_DELAY_S) if rng.random() < faults.extra_delay else 0.0
+            for _ in range(1 + (rng.random() < faults.duplication))
+        ]
 
     def add_filter(
         self, *types: type[Message], source: str | None = None, destination: str | None = None

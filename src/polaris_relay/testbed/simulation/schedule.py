@@ -129,6 +129,8 @@ def run_schedule(
     bug: SeededBug | None = None,
     write_trace: Callable[[str], None] | None = None,
     extra_fault: ExtraFault | None = None,
+    *,
+    has_bundles: bool = False,
 ) -> ScheduleResult:
     """Run the schedule of `seed`. An exception in a state machine counts as a violation."""
     scheduler = Scheduler(random.Random(seed), write_trace)
@@ -141,6 +143,7 @@ def run_schedule(
     cluster = SimulatedCluster(options, scheduler)
     injector = FaultInjector(cluster)
     injector.allows_host_death = extra_fault not in HOST_LOSS_FAULTS
+    cluster.network.has_bundles = has_bundles
     cluster.camera.renames_files = extra_fault is ExtraFault.RENAMED_FILES
     site_sizes = {len(cluster.config.list_ledgers(site)) for site in ("summit", "base", "main")}
     injector.counts["mixed_site_sizes"] += len(site_sizes) > 1
