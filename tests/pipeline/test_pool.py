@@ -238,6 +238,13 @@ async def test_cached_reference_is_not_read_again(pairs, is_prepared):
         assert await pool.run_task(task, *pairs[0], (0, 0)) == expected
 
 
+async def test_worker_with_a_full_cache_leaves_the_preparations_to_the_others(pairs):
+    async with start_pool(2, reference_cache_bytes=2 * 500_000) as pool:  # Two references for each worker.
+        for count, pair in enumerate(pairs[:4], 1):
+            pool.prepare_reference(create_task(*pair).reference, pair[1], None)
+            await wait_until(lambda count=count: pool.counters["prepared_references"] == count)
+
+
 async def test_transient_faults_are_retried_and_persistent_ones_fail_the_detector(tmp_path, pairs):
     parameters = {
         f"{fault}-{count}": {

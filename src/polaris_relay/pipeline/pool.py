@@ -61,6 +61,8 @@ _MAX_CALL_BYTES = 2_000_000
 _REQUEUE_DELAY_S = 1.0
 """After this time, the running job of a call may hang, so the others return to the queue."""
 _MAX_TRACKED_REFERENCES = 8192
+_FULL_CACHE_DELAY_S = 5.0
+"""A worker in whose cache a reference did not fit leaves the preparations to the others for this long."""
 
 Order = tuple[int, float]
 
@@ -98,8 +100,13 @@ class WorkerPool:
         """A stack: under light load, the same few workers stay in the processor's caches."""
         self._queue: list[_QueuedJob] = []
         """Sorted."""
-        self._preparations: TTLCache[bytes, Job] = TTLCache(_MAX_TRACKED_REFERENCES, REFERENCE_TTL_S)
-        """By digest of the reference, those that no worker has started."""
+        self._preparations: TTLCache[bytes, tuple[Job, int]] = TTLCache(
+            _MAX_TRACKED_REFERENCES, REFERENCE_TTL_S
+        )
+        """By digest of the reference, those that no worker has started, and their earlier attempts."""
+        self._full_workers: TTLCache[WorkerProcess, bool] = TTLCache(
+            max(worker_count, 1), _FULL_CACHE_DELAY_S
+        )
         self._used_references: TTLCache[bytes, bool] = TTLCache(_MAX_TRACKED_REFERENCES, REFERENCE_TTL_S)
         self._holders: TTLCache[bytes, WorkerProcess] = TTLCache(_MAX_TRACKED_REFERENCES, REFERENCE_TTL_S)
         """By digest, the last worker that was told to cache a reference. Only speed depends on this."""
@@ -169,8 +176,7 @@ class WorkerPool:
         if self._has_cache and not self._is_closed and reference.digest not in self._holders:
             task = DetectorTask(reference, reference, "", "", Exposure(0))
             job = Job(task, "", str(path), keywords=self._get_keywords(instrument), is_preparation=True)
-            self._preparations[reference.digest] = job
-            self._wake_worker(job)
+            self._queue_preparation(job)
 
     async def run_task(
         self,
@@ -305,14 +311,31 @@ class WorkerPool:
                     for entry in entries:
                         entry.future.cancel()
                     raise
-            elif digest := next(iter(self._preparations), None):
-                if job := self._preparations.pop(digest, None):
-                    self._holders[digest] = worker
+            elif worker not in self._full_workers and (digest := next(iter(self._preparations), None)):
+                if preparation := self._preparations.pop(digest, None):
                     with contextlib.suppress(RetryableError):  # The job that needs it reports any failure.
-                        reply = (await worker.run_jobs([job], self._get_timeout_s(job), 0))[0]
-                        self.counters["prepared_references"] += reply.is_reference_cached
+                        await self._run_preparation(worker, *preparation)
             else:
                 return self._idle_workers.append(worker)
+
+    async def _run_preparation(self, worker: WorkerProcess, job: Job, attempt_count: int) -> None:
+        digest = job.task.reference.digest
+        self._holders[digest] = worker
+        reply = (await worker.run_jobs([job], self._get_timeout_s(job), 0))[0]
+        if reply.is_reference_cached:
+            self.counters["prepared_references"] += 1
+        elif self._holders.pop(digest, None) and not (reply.failure or reply.corrupt_file):
+            self._full_workers[worker] = True
+            self._queue_preparation(job, attempt_count + 1)
+
+    def _queue_preparation(self, job: Job, attempt_count: int = 0) -> None:
+        if max(attempt_count, len(self._full_workers)) >= len(self._workers):
+            self._preparations.clear()
+            return
+        self._preparations[job.task.reference.digest] = job, attempt_count
+        if available := [worker for worker in self._idle_workers if worker not in self._full_workers]:
+            self._idle_workers.remove(available[-1])
+            self._tasks.start_task(self._drain_queue(available[-1]))
 
     def _take_jobs(self, worker: WorkerProcess) -> list[_QueuedJob]:
         """Remove the jobs of the next call of `worker` from the queue: at most an equal share."""
