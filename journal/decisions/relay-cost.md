@@ -1,6 +1,6 @@
 # A relay's cost for each file and each image
 
-**Result.** A small file costs a relay 0.35 to 0.57 ms, against 0.59 to 0.83 ms before and a budget of 0.7. A single-file image costs 1.4 to 1.9 ms,
+**Result.** Between relays alone, a small file costs a relay 0.35 to 0.57 ms, against 0.59 to 0.83 ms before and a budget of 0.7. A single-file image costs 1.4 to 1.9 ms,
 against 4.8 to 5.7 ms and a budget of 1.25. Uploads and chunks are forwarded during their writes. The target for 10 kB files over the ocean is missed, and
 so is the one for a 6 GB image; the last two sections say why.
 
@@ -57,6 +57,10 @@ verifications afterwards showed no gain beyond the noise in a test of the store 
 - **A timer of uvloop can fire a millisecond early.** A tick on the report period then found the report not yet due, and the next tick was 0.5 s away. The driver passes the later of the two times.
 
 Three syncs remain for a single-file image: its file, its directory and its shard. The first 4,096 images of a relay also create their shards.
+
+**In a whole cluster** (`image_cost.py --file-count 189`, 22 nodes on the three cores), the relays went from 2,377 to 1,265 core-ms an image and the rate from 0.48 to 0.92 a second,
+with every change to the other roles in that hour. That is 1.7 ms a file and site, three times the probe's. At so low a rate, heartbeats and forwarded messages count heavily:
+the transport had over half of a relay's event loop, and a relay of `main` decoded 31 file keys for each file that it stored. Syncs fell only from 1,146 to 1,032, because each of the five copies of a file has one.
 
 ## Forwarding before the sync
 
