@@ -127,7 +127,7 @@ A cluster on one machine runs 16 workers at each of two sites beside the relays,
 cores and memory bandwidth both fit this, and the machine has no counters to separate them. A worker's first use of its memory
 adds 0.66 s, or 11 core-seconds for 16 workers, to the first image and to one after two idle minutes.
 
-Not built: filtering in strips that stay in the cache, which would show whether bandwidth is the limit; and decoding the
+Not built: filtering in strips that stay in the cache, which would show whether bandwidth is the limit. [Built later](worker-cost.md): decoding the
 reference before its science file arrives, which would take a quarter of a job off the critical path for 64 MB a detector.
 
 ## Earlier benchmark figures

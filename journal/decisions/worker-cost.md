@@ -1,0 +1,101 @@
+# The workers' cost: shared calls, fixed costs and prepared references
+
+**Result.** An empty pipeline costs 1.4 ms a file in a mosaic and 2.8 ms for a single-file image, where it cost 4 to 10 and 14. The budget of 0.3 ms is missed.
+The built-in pipeline costs what it did in release 0.6.0 again, with unchanged results. With its field announced, a 6 GB image takes 20 to 21 core-seconds after the readout
+instead of 28. The target of 15 is missed.
+
+All figures are CPU times from three cores of a shared virtual machine at load average 70 to 190. One command varied twofold within a minute, so
+compared versions ran **at the same time on one core**, which gave ratios that repeat within about 7%. Figures from different tables cannot be compared.
+
+## Shared calls
+
+Each file needed a turn of the relay's loop and a wake-up of a worker, whose caches were cold by then. A call now has up to 64 jobs and 2 MB, and one reply.
+
+| Option | Why not, or how |
+| --- | --- |
+| A reply for each job, with the next job already sent | The culprit is known, but the relay still wakes for each file. Not built. |
+| One reply, and after a failure every job runs alone | A hang would cost a fourth timeout, and the three attempts just fit the deadline. Not built. |
+| Progress in shared memory | Needs a memfd or a temporary file. Not built. |
+| **One reply, and a byte in a pipe before each job** | The relay does not poll the pipe. It counts the bytes after a crash or a timeout. |
+
+- The worker ends a call after 40 ms, so no estimate of a job's duration is needed, and a slow pipeline gets single jobs.
+- A call takes at most the queue's length divided by the workers, so the last jobs of an image spread over all of them.
+- After 1 s the other jobs of a call return to the queue. The first draft returned the running one too, which would have let one hanging file occupy every worker.
+- A crash loses up to 40 ms of finished results, which run again without a charge.
+- Issuing twice as many small runs from the task scheduler was written and dropped unmeasured. It would double the work that a fresh image cannot pass.
+
+| `image_cost.py`, one ledger a site, workers of both sites | Core-ms an image | For each run |
+| --- | --- | --- |
+| 189 files | 536 | 1.4 |
+| One file, 31 images a second | 5.5 | 2.8 |
+
+These include the next section's gains; the shared calls were not measured alone. At 31 images a second most calls presumably have one job.
+
+## Fixed costs
+
+Median milliseconds for a job in one process. The inputs are stored files, so each is hashed twice.
+
+| Frame, pipeline | 0.6.0 | ca900d3b | Now | Now, with a cached reference |
+| --- | --- | --- | --- | --- |
+| 110 pixels a side, empty | 1.77 | 1.82 | 1.25 | 1.15 |
+| 200, 9 alerts, built-in | 10.1 | 10.1 | 9.1 | 9.0 |
+| 400, 52 alerts, two runs | 13.8, 14.0 | 15.6, 14.3 | 14.2, 13.3 | 12.9, 12.8 |
+| 560, 315 alerts | 24.6 | 27.1 | 23.2 | 22.2 |
+| 4,000, 53 alerts, before the last changes to the loops | 164 | | 163 | |
+
+The immediate predecessor of this work, which has the later fixes of the subtraction, took 16.4 ms at 400 pixels beside 12.5 for 0.6.0.
+The profile is flat: no line had over 7%, and about 3,000 small numpy calls take most of the time. Every change keeps the order of the arithmetic.
+The detections of 400 seeded frames of `subtraction_rates.py`, of all kinds, have equal hashes before and after.
+
+| Change, in microseconds under cProfile | Before | After |
+| --- | --- | --- |
+| `_measure_surroundings` as one flat loop, with a maximum over integer bits (400 pixels) | 400 | 160 |
+| `_search_windows` with a vector test of 64 pixels for a peak (560 pixels) | 1,630 | 820 |
+| `_sample_curvatures` with unsigned indexes (400 pixels) | 260 | 175 |
+| `_measure_shapes` without arrays for three values (400 pixels) | 340 | 220 |
+| `_list_runs` without row views (400 pixels); no gain seen at full size, which is bound by memory | 235 | 180 |
+| Validation without `numpy.isin` and `numpy.any` (400 pixels) | 630 | 350 |
+| WCS keywords classified once (two headers) | 980 | 620 |
+
+Early returns without saturated pixels, hidden peaks or unsearched areas, and a compiled `_read_pixels`, were not measured singly.
+
+Wrong guesses: a vector test of each row against the limit alone gained nothing, twice, presumably because nearly every row passes it. With row views, the full test gained nothing either.
+numba on Python 3.11 failed to type two assignment expressions in loops, with "Type of variable cannot be determined".
+
+## Prepared references
+
+| Option | Assessment |
+| --- | --- |
+| Shared memory for all workers of a relay | Any worker could use it. It adds a copy and 16,000 page mappings a file, and the parsed headers would still be private. Not built. |
+| The file's bytes beside its pixels | Half as much memory again. Not built: the file is opened and verified only if a pipeline asks for `path`. |
+| **A cache in each worker, and a preference in the pool** | A job goes to the holder if that is idle or reaches it first. Otherwise another worker reads the file, which is no slower than before. |
+
+- A job consumes an announced reference without a copy. Only one that recurs within 120 s is kept and copied, so a survey of new fields pays nothing for the cache.
+- A full cache admits nothing. Eviction of the oldest would give no hit at all when 1,200 cameras cycle through too small a budget.
+- An entry is added after the second hash of its job, and is valid only for the same inode, size and modification time. Bit rot of a cached file is left to the scrubber.
+- `LossyRegions` reads the pixels after the pipeline, which may have overwritten them. It is bound to the pipeline's copy, or results would depend on the cache.
+- The summit's ledger sends `ReferenceNotice` straight to the relay that placement names. The summit is upgraded last, so no relay of 0.6.0 gets one. If that relay is down, nothing is prepared.
+- The benchmark found that a worker with a full cache took all queued preparations and cached none. It now passes them on.
+
+`pipeline.py --profile full --detectors 6 --workers 2 [--announce]`, one run each, in core-seconds scaled to 189 detectors:
+
+| Image | Not announced | Announced: before the readout | After it |
+| --- | --- | --- | --- |
+| First | 48.5 | 33.4 | 47.3 |
+| Second, third | 28.4, 27.7 | 6.0, 7.2 | 20.2, 21.1 |
+
+The benchmark hashes the science file twice, for about 2 core-seconds that a relay's memory copy avoids. The first image pays for the first touch of each page,
+which is slow on this machine, and six files exaggerate that for the working arrays but not for the cache. **Preparation at the declaration therefore costs the first
+image CPU time**, and gains only where cores are idle during the upload. A full-size image has not run through a cluster with it. `reference_cache_gb = 0` turns it off.
+
+## What remains
+
+| Item | Cost | Idea |
+| --- | --- | --- |
+| Both filters of a full detector | 36 ms | Non-temporal stores were [tried](pipeline-vectors.md). |
+| Decoding and masking the science file | 21 + 6 ms | Probe for runs while a tile is in the cache. |
+| Refinement, background and peak search | 11 + 7 + 3 ms | Subtract the stencil and the levels in one pass, which needs the levels from a corrected sample. |
+| The reference's sky level and stars | Under 2 ms, 5% of a small job | They are not cached: the plug-in interface has no state for a reference. |
+| An empty job: WCS, time, band and header of the science file | About 0.6 of 1.15 ms | Compiled header parsing, or reuse among the files of an image. |
+| A new exposure time through `astropy.time` | 0.22 ms | ERFA directly takes 0.006 ms. `image_cost.py` repeats three times, and does not show this. |
+| A task and two `Path` objects for each run in the relay | About 0.06 ms | A callback in place of the task. |
