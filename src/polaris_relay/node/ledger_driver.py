@@ -190,7 +190,9 @@ class LedgerDriver:
             and not context.replicas.is_active
             and context.replicas.has_majority(context.config.get_site(SiteRole.STANDBY))
         )
-        interval_s = math.inf if is_passive else _STEP_INTERVAL_SHARE * self._core.images.mean_open_s
+        # A step admits only a few queued share queries, so long steps would limit the rate of a catch-up.
+        may_wait = is_passive and not self._core.share_queries.has_queued_queries
+        interval_s = math.inf if may_wait else _STEP_INTERVAL_SHARE * self._core.images.mean_open_s
         step_interval_s = min(max(interval_s, _MIN_STEP_INTERVAL_S), _MAX_STEP_INTERVAL_S)
         return (
             step_interval_s,
