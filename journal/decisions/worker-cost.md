@@ -59,7 +59,8 @@ The detections of 400 seeded frames of `subtraction_rates.py`, of all kinds, hav
 
 Early returns without saturated pixels, hidden peaks or unsearched areas, and a compiled `_read_pixels`, were not measured singly.
 
-Wrong guesses: a vector test of each row against the limit alone gained nothing, twice, presumably because nearly every row passes it. With row views, the full test gained nothing either.
+Wrong guesses in `_search_windows`: a test of each row through row views gained under a fifth, and a vector test against the limit alone gained nothing over a scalar one,
+presumably because nearly every row passes it.
 numba on Python 3.11 failed to type two assignment expressions in loops, with "Type of variable cannot be determined".
 
 ## Prepared references
