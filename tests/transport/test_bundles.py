@@ -121,6 +121,15 @@ def test_message_of_an_unknown_type_is_dropped_alone():
     assert receiver.router.counters["invalid_messages"] == 1
 
 
+@pytest.mark.parametrize(("messages", "size"), [([bytes(99)], 1), ([bytes(99_000)], 99_000), ([b""] * 99, 0)])
+def test_relay_forwards_no_bundle_that_could_overfill_a_frame(messages, size):
+    [frame], _ = send_from_ledger(MESSAGES[:1])
+    [bundle], relay = decode_bundles(frame.header), VirtualNode("base-relay-0")
+    with pytest.raises(ProtocolError, match="invalid bundle size"):
+        relay.router.handle_bundle(replace(bundle, messages=messages, size=size), 0.0, 0.0)
+    assert take_link_frames(relay) == [[], []]
+
+
 def test_bundle_in_a_routing_loop_is_dropped():
     [frame], _ = send_from_ledger(MESSAGES)
     [bundle], relay = decode_bundles(frame.header), VirtualNode("base-relay-0")

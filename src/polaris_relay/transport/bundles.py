@@ -44,6 +44,16 @@ def decode_bundles(header: BundleList) -> list[Bundle]:
     return decode_untrusted(_decoder, data)
 
 
+def validate_size(bundle: Bundle) -> None:
+    """A false size could make a forwarded frame too large, which would close the next channel."""
+    size = sum(map(len, bundle.messages))
+    if not len(bundle.messages) <= size == bundle.size <= fragments.SMALL_MESSAGE_BYTES:
+        raise ProtocolError(
+            f"invalid bundle size: source={bundle.source} declared={bundle.size} actual={size} "
+            f"limit={fragments.SMALL_MESSAGE_BYTES}"
+        )
+
+
 def validate_digest(bundle: Bundle) -> None:
     if fragments.compute_digest(b"".join(bundle.messages)) != bundle.digest:
         raise ProtocolError(f"bundle digest mismatch: source={bundle.source} size={bundle.size}")

@@ -28,7 +28,7 @@ from polaris_relay.protocol.network import Envelope, Message, NetworkView, Prior
 from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES, decode_message, encode_message
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport import fragments
-from polaris_relay.transport.bundles import BundleBuilder, BundleWriter, validate_digest
+from polaris_relay.transport.bundles import BundleBuilder, BundleWriter, validate_digest, validate_size
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 from polaris_relay.transport.frames import Bundle, Fragment, Frame
@@ -174,6 +174,7 @@ class MessageRouter:
             return []
         self._validate_source(bundle.source)
         if bundle.destination != self._node_name:
+            validate_size(bundle)
             self._mark_finished(bundle.bundle_id, now)
             bundle.sent_time = sent_time
             bundle.hop_count += 1
@@ -193,6 +194,7 @@ class MessageRouter:
         """Write the new and the forwarded bundles. Returns the time at which to call again, or infinity."""
         by_peer: defaultdict[str, list[Bundle]] = defaultdict(list)
         forwarded, self._forwarded_bundles = self._forwarded_bundles, []
+        self._last_encoding = None, b""
         for bundle in forwarded + self._builder.take_bundles(now):
             hops = self._get_next_hops(bundle.destination)
             if not hops or bundle.hop_count > self._max_hop_count:
