@@ -1,6 +1,7 @@
 """What images share under load, and the shortcuts that depend on the load or on the size of a batch."""
 
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 
@@ -10,6 +11,8 @@ from polaris_relay.protocol.publication_messages import (
     AcceptRequest,
     BatchAdvertisement,
     BatchRequest,
+    BatchTransfer,
+    CommitNotice,
     PrepareRequest,
     ResultPreview,
     VoteRejection,
@@ -176,3 +179,20 @@ def test_priority_follows_the_deadline_of_the_instrument(deadline_s, instrument_
     cluster.camera.submit_until_finished(submission)
     cluster.wait_until(lambda: cluster.ledgers[ARCHIVE].batches.sequences, "the batch")
     assert {item.priority for _, item in cluster.sent if carries_batch(item.message)} == {expected}
+
+
+def test_voter_that_lags_behind_the_commits_writes_its_batch_record_once(monkeypatch):
+    cluster, name = RecordingCluster(ledger_count=3), "summit-ledger-1"
+    ledger, records = cluster.ledgers[name], cluster.ledgers[name].membership_records
+    withheld = cluster.network.add_filter(AcceptRequest, CommitNotice, BatchTransfer, destination=name)
+    submit_images(cluster, 20, 0.001)
+    cluster.wait_until(lambda: len(cluster.checker.published) == 20, "the commits")
+    cluster.scheduler.advance_clock(0.01)
+    assert len(ledger.disk.registers) == 20 and not ledger.batches.sequences
+    monkeypatch.setattr(records, "store_record", store_record := Mock(wraps=records.store_record))
+    ledger.pause_process()
+    cluster.network.release_filter(withheld)
+    cluster.scheduler.advance_clock(0.01)
+    ledger.resume_process()
+    cluster.scheduler.advance_clock(0.01)
+    assert len(ledger.batches.sequences) == 20 and store_record.call_count == 1

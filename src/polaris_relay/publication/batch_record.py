@@ -73,7 +73,7 @@ class BatchRecord:
         """The values that were accepted for the images without a batch."""
         self._recorded_acceptances: frozenset[_Acceptance] = frozenset()
         """Those of this process's last successful update."""
-        self._has_recovered = False
+        self._has_recovered = self._lacks_batch = False
         self._retry_time: float | None = None
         self.update_acceptances()
 
@@ -128,20 +128,22 @@ class BatchRecord:
             self._write_record(now)
         return acceptances <= self._recorded_acceptances
 
-    def record_batches(self, manifests: Iterable[BatchManifest], now: float) -> None:
-        """Add the new batches of `manifests` that have a register, unless their acceptance is recorded."""
-        is_recorded = True
+    def record_batches(self, manifests: Iterable[BatchManifest]) -> None:
+        """`finish_step` adds each new batch that has a register, unless its acceptance is recorded."""
         for manifest in manifests:
             acceptances = {_Acceptance(manifest.object_id, site, manifest.sequence) for site in self._sites}
             self._acceptances -= acceptances
             if manifest.object_id in self._registers.registers:
-                is_recorded &= not acceptances.isdisjoint(self._recorded_acceptances)
-        if not is_recorded:
+                self._lacks_batch |= acceptances.isdisjoint(self._recorded_acceptances)
+
+    def finish_step(self, now: float) -> None:
+        if self._lacks_batch:
             self._write_record(now)
 
     def _write_record(self, now: float) -> None:
         """Update the record, or else delete it, which needs no free space."""
         acceptances, is_stored = frozenset(self._acceptances), False
+        self._lacks_batch = False
         if self._sequences is not None:
             self._sequences |= self._batches.sequences
             record = encode_record(_Record(self._sequences, acceptances))

@@ -159,7 +159,7 @@ class Publisher:
             self._replicator.handle_message(envelope, now)
         elif self._voter:
             self._voter.handle_message(envelope, now)
-        self._resolve_images(now)
+        self._resolve_images()
 
     def handle_tick(self, now: float) -> None:
         self.replicas.is_recovered = self.is_recovered
@@ -172,7 +172,7 @@ class Publisher:
             self._record.handle_tick(now)
         self._replicator.handle_tick(now)
         self._policy.send_reports()
-        self._resolve_images(now)
+        self._resolve_images()
         due_ids = self._timers.take_due_items(now)
         conditions = self.replicas.revision, self._live_relays, self.replicas.peers.view.live_links.keys()
         if conditions != self._conditions:
@@ -184,6 +184,7 @@ class Publisher:
         """Cast the step's votes, and advance the ballots that it has changed."""
         if self._voter:
             self._voter.finish_step(now)
+            self._voter.batch_record.finish_step(now)
 
     def handle_view(self, view: NetworkView, now: float) -> None:
         live_relays = [relay for relay in self._relays if relay in view.live_peers]
@@ -393,13 +394,13 @@ class Publisher:
             image.stages.add(stage)
             self._events.append(PublicationEvent(image.manifest.object_id, stage))
 
-    def _resolve_images(self, now: float) -> None:
+    def _resolve_images(self) -> None:
         """Discard the working state of each image whose batch has just been stored."""
         if not (new_batches := self._replicator.take_new_batches()):
             return
         batches = [new.batch for new in new_batches]
         if self._record:
-            self._record.record_batches((batch.manifest for batch in batches), now)
+            self._record.record_batches(batch.manifest for batch in batches)
         for batch in batches:
             image_id = batch.manifest.object_id
             self._events.append(PublicationEvent(image_id, "committed"))
