@@ -59,6 +59,12 @@ def create_bucket_cluster(monkeypatch):
 
         # The simulator's checker knows no bucket.
         monkeypatch.setattr(cluster.checker, "check_deletion", check_deletion)
+        find_sites = cluster.checker._find_counted_sites
+        monkeypatch.setattr(
+            cluster.checker,
+            "_find_counted_sites",
+            lambda file: find_sites(file) | ({site} if file in verified_files else set()),
+        )
 
         def serve_requests():
             contents, now = ledger.machine.bucket, cluster.scheduler.now
