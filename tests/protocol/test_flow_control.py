@@ -12,7 +12,12 @@ from polaris_relay.protocol.flow_control import (
 )
 from polaris_relay.protocol.scheduling import SchedulingKey
 
-CONFIG = ClusterConfig({}, {}, {}, instruments={"heavy": InstrumentConfig(weight=4.0)})
+INSTRUMENTS = {
+    "heavy": InstrumentConfig(weight=4.0),
+    "urgent": InstrumentConfig(deadline_s=20.0),
+    "fast": InstrumentConfig(deadline_s=20.0, weight=13.0),
+}
+CONFIG = ClusterConfig({}, {}, {}, instruments=INSTRUMENTS)
 
 
 def add_items(queue, instrument, count, urgency=Urgency.FRESH):
@@ -53,6 +58,32 @@ def test_each_of_many_instruments_is_served_before_a_burst_is_served_twice():
     for index in range(1250):
         add_items(queue, f"camera-{index}", 1)
     assert len({order.instrument for order in serve_items(queue, 1251)}) == 1251
+
+
+def test_backlog_of_many_instruments_delays_no_image_of_one_that_is_within_its_share():
+    """K506. The other instruments have one image each, and those arrive twice as fast as they are served."""
+    queue, names = FairQueue(CONFIG), map(str, itertools.count())
+    for _ in range(10):
+        for name in itertools.islice(names, 200):
+            add_items(queue, name, 1)
+        add_items(queue, "fast", 1)
+        assert serve_items(queue, 100)[0].instrument == "fast"
+
+
+def test_short_deadline_gives_an_instrument_the_first_turn_but_no_larger_share():
+    queue = FairQueue(CONFIG)
+    for instrument in ("first", "second", "urgent"):
+        add_items(queue, instrument, 100)
+    served = [order.instrument for order in serve_items(queue, 90)]
+    assert served[0] == "urgent" and set(Counter(served).values()) == {30}
+
+
+def test_late_work_of_an_instrument_is_displaced_only_for_its_own_deadline():
+    queue = FairQueue(CONFIG)
+    add_items(queue, "urgent", 100, Urgency.UNPROCESSED)
+    add_items(queue, "fresh", 1000)
+    shares = [Counter(order.instrument for order in serve_items(queue, 100, now)) for now in (0, 19, 20)]
+    assert [share["urgent"] for share in shares] == [0, 0, 20]
 
 
 def test_late_work_gets_a_fifth_once_fresh_work_has_displaced_it_for_a_deadline():

@@ -103,20 +103,30 @@ class ImageWindow(Generic[_Key]):
 
 
 class _Class(Generic[_Key]):
-    """The items of one urgency, under start-time fair queuing (Goyal, Vin and Cheng, 1996)."""
+    """The items of one urgency, under rate-controlled static priorities (Zhang and Ferrari, 1993).
+
+    An instrument is eligible while it is within its share, which the virtual time measures as in WF2Q+
+    (Bennett and Zhang, 1997). Each instrument of `items` is in one of the two heaps.
+    """
 
     def __init__(self) -> None:
         self.items: dict[str, list[tuple[float, int, int, _Key]]] = {}
         """By instrument, a heap of readout, rank, entry number and item. It may have removed items."""
-        self.turns: list[tuple[float, int, str]] = []
-        """A heap with the virtual start time of each instrument of `items`. It may be outdated."""
+        self.eligible: list[tuple[float, int, float, str]] = []
+        """A heap of deadline divided by weight, entry number, finish time at the entry, and instrument."""
+        self.ineligible: list[tuple[float, int, str]] = []
+        """A heap by `finish_times`."""
         self.finish_times: dict[str, float] = {}
+        """By instrument, the virtual time at which its share covers the service that it has had."""
         self.virtual_time = 0.0
+        self.total_weight = 0.0
+        """Of the instruments of `items`."""
 
 
 class FairQueue(Generic[_Key]):
     """Serves the most urgent class, in it the instruments by weight, and of each the oldest readout.
 
+    Among the instruments that are within their shares, a short deadline and a large weight go first.
     Each operation takes logarithmic time, amortized, in the numbers of items and instruments.
     """
 
@@ -142,7 +152,9 @@ class FairQueue(Generic[_Key]):
         self._is_drained = False
         if instrument not in queue.items:
             start_time = max(queue.virtual_time, queue.finish_times.get(instrument, 0.0))
-            heapq.heappush(queue.turns, (start_time, number, instrument))
+            queue.finish_times[instrument] = start_time
+            queue.total_weight += self._get_weight(instrument)
+            heapq.heappush(queue.ineligible, (start_time, number, instrument))
         heapq.heappush(queue.items.setdefault(instrument, []), (order.readout_monotonic, rank, number, item))
 
     def remove_item(self, item: _Key) -> None:
@@ -153,7 +165,7 @@ class FairQueue(Generic[_Key]):
         if self._is_drained:
             return None
         for urgency, queue in self._classes.items():
-            if queue.turns and urgency >= highest_urgency and (item := self._find_first(queue)) is not None:
+            if queue.items and urgency >= highest_urgency and (item := self._find_first(queue)) is not None:
                 return item
         self._is_drained = highest_urgency is Urgency.FRESH
         return None
@@ -165,9 +177,11 @@ class FairQueue(Generic[_Key]):
     def record_service(self, order: SchedulingKey, cost: float, now: float) -> None:
         """Charge `cost` to the instrument of the item that was served with `order`."""
         queue, instrument = self._classes[order.urgency], order.instrument
-        queue.virtual_time = max(queue.virtual_time, queue.finish_times.get(instrument, 0.0))
-        weight = self._config.get_instrument(instrument).weight
-        queue.finish_times[instrument] = queue.virtual_time + cost / weight
+        weight = self._get_weight(instrument)
+        # An instrument that has waited for its turn may catch up by one item.
+        finish_time = queue.finish_times.get(instrument, queue.virtual_time) + cost / weight
+        queue.finish_times[instrument] = max(finish_time, queue.virtual_time)
+        queue.virtual_time += cost / max(queue.total_weight, weight)
         late_class, fresh_class = self._classes[Urgency.UNPROCESSED], self._classes[Urgency.FRESH]
         if self._find_first(late_class) is None or self._find_first(fresh_class) is None:
             self._starvation_time, self._late_credit = math.inf, 0.0
@@ -176,20 +190,34 @@ class FairQueue(Generic[_Key]):
         elif now >= self._starvation_time:
             self._late_credit += cost * LATE_SHARE / (1 - LATE_SHARE)
         else:
-            self._starvation_time = min(self._starvation_time, now + self._config.settings.deadline_s)
+            deadline_s = self._config.get_deadline_s(late_class.eligible[0][-1])
+            self._starvation_time = min(self._starvation_time, now + deadline_s)
+
+    def _get_weight(self, instrument: str) -> float:
+        return self._config.get_instrument(instrument).weight
 
     def _find_first(self, queue: _Class[_Key]) -> _Key | None:
-        while queue.turns:
-            start_time, _, instrument = queue.turns[0]
+        eligible, ineligible = queue.eligible, queue.ineligible
+        while queue.items:
+            if not eligible:
+                queue.virtual_time = max(queue.virtual_time, ineligible[0][0])
+            while ineligible and ineligible[0][0] <= queue.virtual_time:
+                finish_time, _, instrument = heapq.heappop(ineligible)
+                priority = self._config.get_deadline_s(instrument) / self._get_weight(instrument)
+                heapq.heappush(eligible, (priority, next(self._counter), finish_time, instrument))
+            _, number, finish_time, instrument = eligible[0]
             items = queue.items[instrument]
             while items and self._entry_numbers.get(items[0][-1]) != items[0][-2]:
                 heapq.heappop(items)
             if not items:
-                heapq.heappop(queue.turns)
+                heapq.heappop(eligible)
                 del queue.items[instrument]
-            elif start_time < (finish_time := queue.finish_times.get(instrument, 0.0)):
-                heapq.heapreplace(queue.turns, (finish_time, next(self._counter), instrument))
+                queue.total_weight -= self._get_weight(instrument)
+            elif finish_time != queue.finish_times[instrument]:
+                heapq.heappop(eligible)
+                heapq.heappush(ineligible, (queue.finish_times[instrument], number, instrument))
             else:
                 return items[0][-1]
         queue.finish_times.clear()
+        queue.virtual_time = queue.total_weight = 0.0
         return None
