@@ -47,6 +47,12 @@ def create_backlog():
     return cluster
 
 
+@pytest.fixture
+def large_objects(monkeypatch):
+    """Every object counts as one of real size, although its files are small."""
+    monkeypatch.setattr("polaris_relay.protocol.flow_control.MIN_LOAD", 1.0)
+
+
 def list_queried_ids(messages, ledger="base-ledger"):
     return {
         message.manifest.object_id
@@ -60,6 +66,7 @@ def list_queried_ids(messages, ledger="base-ledger"):
     [((), MAX_RUNNING_QUERIES_WITHOUT_ALERTS), ((ProcessResults,), MAX_RUNNING_QUERIES[Urgency.UNPROCESSED])],
     ids=["published", "overdue"],
 )
+@pytest.mark.usefixtures("large_objects")
 def test_relay_that_is_slow_to_reply_gets_few_backlog_queries_and_each_fresh_one(
     withheld_types, expected_count
 ):
@@ -99,6 +106,7 @@ def test_neighbor_that_lacks_the_backlog_is_asked_only_for_its_first_objects():
 
 
 @pytest.mark.parametrize("is_overloaded", [False, True])
+@pytest.mark.usefixtures("large_objects")
 def test_overloaded_archive_slows_its_queries_until_the_backlog_has_batches(monkeypatch, is_overloaded):
     cluster = create_backlog()
     if is_overloaded:
@@ -112,6 +120,34 @@ def test_overloaded_archive_slows_its_queries_until_the_backlog_has_batches(monk
     assert (len(list_queried_ids(messages, "archive-ledger")) < BACKLOG_COUNT / 2) == is_overloaded
     cluster.network.release_filter(results)
     cluster.wait_for_convergence()
+
+
+def test_overloaded_sites_save_small_images_whose_claims_were_lost(monkeypatch):
+    """K505. The images have their batches, and other images are overdue."""
+    cluster = create_backlog()
+    handle_tick = RelayCore.handle_tick
+    monkeypatch.setattr(RelayCore, "handle_tick", lambda core, now, lag_s: handle_tick(core, now, 0.1))
+    overdue_ids = {item.key.object_id for item in cluster.camera.submissions}
+
+    class OverdueResultFilter(MessageFilter):
+        def matches_message(self, destination, envelope):
+            results = envelope.message.results if isinstance(envelope.message, ProcessResults) else ()
+            return any(task.image_key.object_id in overdue_ids for task, _ in results)
+
+    cluster.network.filters.append(OverdueResultFilter())
+    cut_links(cluster, [])
+    cluster.scheduler.advance_clock(10.0)
+    saved_count = len(cluster.checker.saved_sequences)
+    claim_filters = [
+        cluster.network.add_filter(ShareQuery, source=f"{site}-ledger")
+        for site in ("base", "main", "archive")
+    ]
+    for _ in range(40):
+        cluster.camera.submit_once(cluster.camera.create_submission(file_sizes=SMALL_FILES))
+    cluster.wait_until(lambda: len(cluster.checker.published) == 40, "the batches")
+    for claim_filter in claim_filters:
+        cluster.network.filters.remove(claim_filter)
+    cluster.wait_until(lambda: len(cluster.checker.saved_sequences) == saved_count + 40, "saving", 10.0)
 
 
 def test_ledger_batches_its_events_for_a_backlog_and_not_while_a_fresh_image_is_open():

@@ -7,9 +7,10 @@ Invariant: the work that a ledger queues at its relays does not grow with the ba
 transfers wait for a slot of their urgency. Callers limit the number of the other queries themselves.
 """
 
+import functools
 import itertools
 import math
-from collections import Counter, deque
+from collections import deque
 from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 
@@ -21,17 +22,23 @@ from polaris_relay.model.manifest import FileEntry, Manifest, scale_retry_interv
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import StorageFault
 from polaris_relay.protocol.custody_messages import ShareQuery, ShareReply, Urgency
+from polaris_relay.protocol.flow_control import estimate_load
 
 QUERY_INTERVAL_S = 1.0
 """A query is repeated when its relay has answered none for this long, or one sent this much later."""
 MAX_RUNNING_QUERIES = {Urgency.UNPROCESSED: 4, Urgency.REFERENCE: 2, Urgency.BACKLOG: 1, Urgency.REFILL: 1}
-"""After the loss of its catalog a relay reads every file, and the last two must leave threads for alerts."""
+"""After the loss of its catalog a relay reads every file, and the last two must leave threads for alerts.
+
+In this limit and the next two, a query counts as the `estimate_load` of its object.
+"""
 MAX_RUNNING_QUERIES_WITHOUT_ALERTS = 8
 """For each urgency, while no overdue batch needs the relays."""
-MAX_RUNNING_VERIFICATIONS = 4
-"""The claims that wait for a verification get no further one while this many are running."""
 THROTTLED_QUERY_INTERVAL_S = 2.0
 """Between the queries of a throttled urgency. A real-size object needs longer for its transfer anyway."""
+_MAX_RUNNING_COUNT = 64
+"""For each urgency, however small the objects are."""
+MAX_RUNNING_VERIFICATIONS = 4
+"""The claims that wait for a verification get no further one while this many are running."""
 _CLAIM_INTERVAL_S, _AWAITED_CLAIM_INTERVAL_S = 0.25, 0.04
 """The least time between two groups of claims. Cameras wait for those of the source and standby sites."""
 READ_TIMEOUT_S = 600.0
@@ -72,6 +79,10 @@ class _Query:
     """By relay and incarnation, so that a restarted relay is asked again at once."""
     read_deadlines: dict[tuple[str, bytes], float] = field(default_factory=dict)
 
+    @functools.cached_property
+    def load(self) -> float:
+        return estimate_load(self.manifest)
+
 
 class ShareQueryTracker:
     def __init__(self, context: LedgerContext, holdings: SiteHoldings) -> None:
@@ -89,6 +100,7 @@ class ShareQueryTracker:
         is_awaited = context.role in (SiteRole.SOURCE, SiteRole.STANDBY)
         self._claim_interval_s = _AWAITED_CLAIM_INTERVAL_S if is_awaited else _CLAIM_INTERVAL_S
         self._admission_times = dict.fromkeys(MAX_RUNNING_QUERIES, -math.inf)
+        """By urgency, the earliest time of the next throttled query."""
 
     def start_query(
         self,
@@ -161,17 +173,12 @@ class ShareQueryTracker:
                 replies = {relay: query.replies[relay] for relay in reports}
                 result = ShareQueryResult(query.manifest, query_id, replies)
                 query.callback(result, now)
-        running = self._queries.values() if self.has_queued_queries else ()
-        running_counts = Counter(query.urgency for query in running)
-        for urgency, queued in self._queued.items():
+        for urgency in (urgency for urgency, queued in self._queued.items() if queued):
             limit = MAX_RUNNING_QUERIES[urgency] if has_overdue_alerts else MAX_RUNNING_QUERIES_WITHOUT_ALERTS
             if urgency in throttled:
-                limit = int(now >= self._admission_times[urgency] + THROTTLED_QUERY_INTERVAL_S)
-            while queued and running_counts[urgency] < limit:
-                if (query := queued.popleft()).is_needed():
-                    self._admission_times[urgency] = now
-                    running_counts[urgency] += 1
-                    self._admit_query(query)
+                self._admit_queued_queries(urgency, 1, THROTTLED_QUERY_INTERVAL_S, now)
+            else:
+                self._admit_queued_queries(urgency, limit, 0.0, now)
         changed, self._changed = self._changed, {}
         for query_id, query in changed.items():
             for relay, report in reports.items():
@@ -181,6 +188,19 @@ class ShareQueryTracker:
                     acknowledged, absent = (report.incarnation, report.version), self._holdings.absent_relays
                     message = ShareQuery(query_id, query.manifest, acknowledged, query.verify, absent)
                     self._context.outbox.send(relay, message)
+
+    def _admit_queued_queries(self, urgency: Urgency, max_load: float, interval_s: float, now: float) -> None:
+        """`interval_s` is the least time for each unit of load."""
+        queued, times = self._queued[urgency], self._admission_times
+        loads = [query.load for query in self._queries.values() if query.urgency is urgency]
+        while queued and sum(loads) < max_load and len(loads) < _MAX_RUNNING_COUNT:
+            if interval_s and now < times[urgency]:
+                return
+            if (query := queued.popleft()).is_needed():
+                times[urgency] = max(times[urgency], now - interval_s * (1 - query.load))
+                times[urgency] += interval_s * query.load
+                loads.append(query.load)
+                self._admit_query(query)
 
     def _send_claims(self, now: float) -> None:
         claims, self._claims, self._claim_time = self._claims, {}, now + self._claim_interval_s
