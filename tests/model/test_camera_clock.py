@@ -21,6 +21,13 @@ def test_only_a_newer_sample_replaces_the_offset():
     assert clock.estimate_time(None, wall_time=0, now=60) == 2000
 
 
+def test_sample_that_returns_from_a_peer_does_not_add_its_delay_to_the_offset():
+    clock = CameraClock()
+    clock.set_time(1000, monotonic_time=50)
+    clock.merge_sample(clock.create_sample(now=51), sent_time=54)
+    assert clock.estimate_time(None, wall_time=0, now=60) == 1010
+
+
 def test_sample_applies_only_to_its_instrument_and_an_attachment_does_not_displace_it():
     sender, receiver = CameraClock(), CameraClock()
     sender.set_time(1000, 5, "A")

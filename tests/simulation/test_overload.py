@@ -97,3 +97,14 @@ def test_burst_of_one_instrument_makes_no_image_of_another_late(cluster):
             lambda image_id=image_id: image_id in cluster.checker.published, "the batch", 0.75 * DEADLINE_S
         )
     assert cluster.backlog_count > 20
+
+
+def test_age_at_the_gateways_includes_the_time_that_messages_wait_for_the_end_of_a_step():
+    """K507. A step of a ledger lasts up to 0.6 s."""
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, max_sync_s=0.6))
+    readout_monotonic = cluster.scheduler.now
+    cluster.camera.submit_until_finished(cluster.camera.create_submission())
+    for gateway in cluster.gateways.values():
+        cluster.wait_until(lambda gateway=gateway: gateway.batches.sequences, "the batch")
+        (sequence,) = gateway.batches.sequences
+        assert gateway.machine.get_readout_monotonic(sequence) == pytest.approx(readout_monotonic, abs=0.06)

@@ -1,6 +1,7 @@
 """Small urgent messages share frames, and race through relays and links."""
 
 import math
+import random
 
 import msgspec
 import pytest
@@ -10,7 +11,7 @@ from msgspec.structs import replace
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.protocol.network import Priority
 from polaris_relay.runtime.framing import MAX_HEADER_BYTES
-from polaris_relay.transport.bundles import SPARE_INTERVAL_S, decode_bundles
+from polaris_relay.transport.bundles import SPARE_INTERVAL_S, BundleBuilder, decode_bundles
 from polaris_relay.transport.fragments import compute_digest
 from polaris_relay.transport.frames import BundleList, Fragment
 from tests.transport.harness import PRIMARY, create_message
@@ -34,6 +35,13 @@ def send_from_ledger(messages, destinations=("main-ledger",)):
 
 def take_link_frames(relay, peer="main-relay-0"):
     return [relay.take_frames(channel) for channel in relay.table.by_peer[peer]]
+
+
+def test_bundle_has_the_sent_time_of_its_messages_however_long_the_iteration_of_the_loop_is():
+    builder = BundleBuilder("base-ledger", 0, random.Random(0))
+    for now in (1.0, 1.05, 3.0):
+        builder.add_message("main-ledger", b"message", Priority.ALERT, now, is_heartbeat=False)
+    assert [(item.sent_time, len(item.messages)) for item in builder.take_bundles()] == [(1.0, 2), (3.0, 1)]
 
 
 def test_messages_for_several_sites_share_one_frame_on_each_hop_and_keep_their_order():

@@ -121,6 +121,7 @@ class BatchReplica:
 
     def _apply_events(self, events: list[Envelope | NetworkView]) -> tuple[GatewayState, list[ServedBatch]]:
         now, replicator = time.monotonic(), self._replicator
+        self._outbox.now = now
         is_serving = self.is_serving and time.time() < (self._certificate_expiry_time or math.inf)
         replicator.set_serving(is_serving)
         for event in events:

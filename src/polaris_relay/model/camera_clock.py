@@ -11,7 +11,7 @@ import msgspec
 from cachetools import LRUCache
 
 _MIN_SAMPLE_INTERVAL_S = 1.0
-"""A peer's sample must be newer by this much, so that one which returns over a cycle is not adopted."""
+"""A peer's sample must differ and be newer by this much, so that none returns over a cycle with its delay."""
 _MAX_INSTRUMENT_COUNT = 4096
 
 UnixTime = Annotated[float, msgspec.Meta(ge=0, le=1e11)]
@@ -55,7 +55,10 @@ class CameraClock:
 
     def merge_sample(self, sample: ClockSample, sent_time: float) -> None:
         monotonic_time, known = sent_time - sample.age_s, self._readings.get(sample.instrument)
-        if known is None or monotonic_time > known.monotonic_time + _MIN_SAMPLE_INTERVAL_S:
+        if known is None or (
+            sample.camera_time != known.camera_time
+            and monotonic_time > known.monotonic_time + _MIN_SAMPLE_INTERVAL_S
+        ):
             self.set_time(sample.camera_time, monotonic_time, sample.instrument)
 
     def estimate_time(self, instrument: str | None, wall_time: float, now: float) -> float:

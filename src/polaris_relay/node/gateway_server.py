@@ -62,7 +62,13 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
                 catch_up_timeout_s = _CATCH_UP_LINK_TIMEOUTS * config.settings.link_timeout_s
                 with monitor_progress("batch store") as report_progress:
                     await _replicate_batches(
-                        backend, mesh, supervisors, catch_up_timeout_s, report_progress, key_ids
+                        backend,
+                        mesh,
+                        supervisors,
+                        catch_up_timeout_s,
+                        config.max_deadline_s,
+                        report_progress,
+                        key_ids,
                     )
         except* ConfigError as errors:
             raise errors.exceptions[0] from None
@@ -109,6 +115,7 @@ async def _replicate_batches(
     mesh: Mesh,
     supervisors: list[WorkerSupervisor],
     catch_up_timeout_s: float,
+    max_deadline_s: float,
     report_progress: Callable[[], None],
     key_ids: list[str],
 ) -> None:
@@ -141,4 +148,5 @@ async def _replicate_batches(
             for supervisor in supervisors:
                 supervisor.publish_state(state, fresh_batches)
         for outgoing in await backend.replica.commit_batches():
-            mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+            message = outgoing.update_age(time.monotonic(), max_deadline_s)
+            mesh.send(outgoing.destination, message, outgoing.priority)

@@ -46,6 +46,7 @@ class Ledger:
         self.mesh = Mesh(config, node_name, on_message=on_message, on_view=self._handle_view)
         self.driver = LedgerDriver(config, node_name, self.mesh.generations, stores, self._send_messages)
         self._site = config.nodes[node_name].site
+        self._max_deadline_s = config.max_deadline_s
         self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
         self.revocations = RevocationSet(config, node_name, self.mesh.send)
         self._node_name = node_name
@@ -101,8 +102,9 @@ class Ledger:
     def _send_messages(self, messages: list[Outgoing]) -> None:
         for outgoing in messages:
             if self._is_peer_permitted(outgoing.destination):
+                message = outgoing.update_age(time.monotonic(), self._max_deadline_s)
                 try:
-                    self.mesh.send(outgoing.destination, outgoing.message, outgoing.priority)
+                    self.mesh.send(outgoing.destination, message, outgoing.priority)
                 except InvalidInputError as error:
                     logger.error("cannot send a message: destination=%s: %s", outgoing.destination, error)
 

@@ -163,17 +163,22 @@ class LedgerDriver:
                 events = self._take_events(max(next_tick_time, self._core.next_tick_time) - time.monotonic())
                 start_time, (step_interval_s, tick_interval_s) = time.monotonic(), self._choose_intervals()
                 for event in events:
-                    event(self._core, time.monotonic())
+                    event(self._core, self._start_event())
                 if start_time >= max(next_tick_time, self._core.next_tick_time):
                     next_tick_time = get_next_period_time(start_time, tick_interval_s)
                     self._maintain_reserve(start_time)
-                    self._core.handle_tick(time.monotonic())
-                self._core.finish_step(time.monotonic())
+                    self._core.handle_tick(self._start_event())
+                self._core.finish_step(self._start_event())
                 self._commit_step()
                 self._release_outputs()
                 report_progress()
                 if step_interval_s and len(events) < MAX_EVENTS_PER_STEP:
                     time.sleep(max(0.0, start_time + step_interval_s - time.monotonic()))
+
+    def _start_event(self) -> float:
+        """Return the event's `now`, to which the ages in its messages refer."""
+        now = self._outbox.now = time.monotonic()
+        return now
 
     def _maintain_reserve(self, now: float) -> None:
         if now >= self._reserve_time:

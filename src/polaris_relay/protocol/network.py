@@ -8,6 +8,9 @@ import enum
 
 import msgspec
 
+_MIN_AGE_UPDATE_S = 0.02
+"""After a shorter delay a message is unchanged, and its destinations can share one encoding."""
+
 
 class Priority(enum.IntEnum):
     """Traffic classes. A lower value strictly precedes a higher one."""
@@ -40,6 +43,20 @@ class Outgoing(msgspec.Struct, frozen=True):
     destination: str
     message: Message
     priority: Priority
+    creation_time: float | None = None
+    """The `now` of the event that created the message, if the driver sets `Outbox.now`."""
+
+    def update_age(self, now: float, max_age_s: float) -> Message:
+        """Return the message with its `age_s` as of `now`, after its wait for the end of the step.
+
+        An age of `max_age_s` or more stays as it is, so that the transport recognizes a repeated message.
+        """
+        if self.creation_time is None or (delay_s := now - self.creation_time) < _MIN_AGE_UPDATE_S:
+            return self.message
+        age_s = getattr(self.message, "age_s", None)
+        if age_s is None or age_s >= max_age_s:
+            return self.message
+        return msgspec.structs.replace(self.message, age_s=age_s + delay_s)
 
 
 class Outbox:
@@ -47,9 +64,11 @@ class Outbox:
 
     def __init__(self) -> None:
         self._messages: list[Outgoing] = []
+        self.now: float | None = None
+        """The time of the current event. A driver sets it if its messages wait for the end of a step."""
 
     def send(self, destination: str, message: Message, priority: Priority = Priority.CONTROL) -> None:
-        self._messages.append(Outgoing(destination, message, priority))
+        self._messages.append(Outgoing(destination, message, priority, self.now))
 
     def take_messages(self) -> list[Outgoing]:
         messages, self._messages = self._messages, []

@@ -31,6 +31,8 @@ SPARE_INTERVAL_S = 0.025
 _FRAME_BYTES = 32_000
 """A frame ends with the bundle that reaches this size. Compressed, it is about TCP's initial window."""
 _BUNDLE_OVERHEAD_BYTES = 100
+_MAX_BUNDLE_SPAN_S = 0.1
+"""A bundle has the `sent_time` of its first message, which adds up to this much to the ages in the others."""
 
 _encode = msgspec.msgpack.Encoder().encode
 _decoder = msgspec.msgpack.Decoder(list[Bundle])
@@ -68,12 +70,18 @@ class BundleBuilder:
         self._newest: dict[str, Bundle] = {}
         """By destination."""
 
-    def add_message(self, destination: str, data: bytes, priority: Priority, *, is_heartbeat: bool) -> None:
+    def add_message(
+        self, destination: str, data: bytes, priority: Priority, now: float, *, is_heartbeat: bool
+    ) -> None:
         bundle = self._newest.get(destination)
-        if bundle is None or bundle.size + len(data) > fragments.SMALL_MESSAGE_BYTES:
+        if (
+            bundle is None
+            or bundle.size + len(data) > fragments.SMALL_MESSAGE_BYTES
+            or now > bundle.sent_time + _MAX_BUNDLE_SPAN_S
+        ):
             bundle_id = self._rng.getrandbits(62)
             bundle = Bundle(self._node_name, self._generation, destination, bundle_id, [], is_heartbeat=True)
-            self._newest[destination] = bundle
+            self._newest[destination], bundle.sent_time = bundle, now
             self.bundles.append(bundle)
         bundle.messages.append(data)
         bundle.size += len(data)
@@ -81,10 +89,10 @@ class BundleBuilder:
         if priority is Priority.ALERT:
             bundle.alert_bytes += len(data)
 
-    def take_bundles(self, now: float) -> list[Bundle]:
+    def take_bundles(self) -> list[Bundle]:
         bundles, self.bundles, self._newest = self.bundles, [], {}
         for bundle in bundles:
-            bundle.digest, bundle.sent_time = fragments.compute_digest(b"".join(bundle.messages)), now
+            bundle.digest = fragments.compute_digest(b"".join(bundle.messages))
         return bundles
 
 

@@ -112,7 +112,7 @@ class MessageRouter:
             self._last_encoding = message, encode_message(message)
         data = self._last_encoding[1]
         if len(data) <= fragments.SMALL_MESSAGE_BYTES and priority <= Priority.ALERT:
-            self._builder.add_message(destination, data, priority, is_heartbeat=message.is_heartbeat)
+            self._builder.add_message(destination, data, priority, now, is_heartbeat=message.is_heartbeat)
             return
         self._last_encoding = None, b""
         if len(data) > MAX_MESSAGE_BYTES:
@@ -195,7 +195,7 @@ class MessageRouter:
         by_peer: defaultdict[str, list[Bundle]] = defaultdict(list)
         forwarded, self._forwarded_bundles = self._forwarded_bundles, []
         self._last_encoding = None, b""
-        for bundle in forwarded + self._builder.take_bundles(now):
+        for bundle in forwarded + self._builder.take_bundles():
             hops = self._get_next_hops(bundle.destination)
             if not hops or bundle.hop_count > self._max_hop_count:
                 self.counters["unroutable_fragments"] += len(bundle.messages)

@@ -57,6 +57,7 @@ class SimulatedNetwork:
         self.responsive_nodes: set[str] = set()
         self.deliver_message = deliver_message
         self._config = config
+        self._max_deadline_s = config.max_deadline_s
         self._scheduler = scheduler
         self._live_links: list[str] = []
         self._delays_s: dict[tuple[str, str], float] = {}
@@ -109,7 +110,8 @@ class SimulatedNetwork:
 
     def send_message(self, source: str, outgoing: Outgoing) -> None:
         scheduler, nodes = self._scheduler, self._config.nodes
-        destination, envelope = outgoing.destination, Envelope(source, outgoing.message, scheduler.now)
+        message = outgoing.update_age(scheduler.now, self._max_deadline_s)
+        destination, envelope = outgoing.destination, Envelope(source, message, scheduler.now)
         for message_filter in self.filters:
             if message_filter.matches_message(destination, envelope):
                 message_filter.withheld.append((destination, envelope))

@@ -178,6 +178,7 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
         if self.is_paused:
             self._paused_events.append(lambda: event(*arguments))
         elif self.is_running:
+            self._outbox.now = self._scheduler.now
             event(*arguments)
             if not self._is_step_open:
                 self._is_step_open = True
@@ -224,7 +225,7 @@ class SimulatedProcess(abc.ABC, Generic[Disk]):
 
     def _close_step(self, start_count: int) -> None:
         if start_count == self._start_count:
-            self._is_step_open = False
+            self._is_step_open, self._outbox.now = False, self._scheduler.now
             for outgoing in self._finish_step() if self.is_responsive else ():
                 self._charge_cpu(1, outgoing.message)
                 self._environment.network.send_message(self.name, outgoing)
