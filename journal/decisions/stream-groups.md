@@ -78,6 +78,7 @@ Idle 32-core machine, 7f932f72, one run. nats-server 2.9 is given the gateway's 
 | 5,000 Zipf | 1.13 core-seconds, 1.53 of nats-server's | 0.5 |
 | Small batches, 20,000 subscribers, six workers | 69,000 deliveries a core-second. The workers were saturated, and the median latency was 1.9 s. | 100,000 |
 | 5,000 watch lists | 11 core-seconds for the first image | 2 |
+| 50,000 subscribers, Zipf and all distinct | Not measured: see the last mistake below | 3 and 7 |
 
 Three quarters of an unfiltered batch's samples are inside `SSL_write`. For Zipf the writes alone are about a third of the gateway's time, which is already half of nats-server's,
 and nats-server neither filters, encodes nor stores. A watch list's 1.7 ms is mostly cache misses in numpy's gathers. A compiled loop might halve it, but would add numba's import and
@@ -86,7 +87,7 @@ compilation to each gateway's start, and would still miss 0.4 ms. We did not bui
 ## Mistakes
 
 - **K515.** At first only streams without a replay were in groups. One late batch released every stream, each then took its fresh batches alone at about twenty times the cost,
-  and its replay, which has the lower priority, would never have finished. We found this by arithmetic, not in a run. Replays are now grouped too, and `small-late` measures it: 33,000 deliveries a
+  and its replay, which has the lower priority, would never have finished. We found this by arithmetic; the test then showed 311 writes for 311 batches, where there are now under 60. Replays are now grouped too, and `small-late` measures it: 33,000 deliveries a
   core-second against 50,000 without late batches. A round that passes a deadline released its members likewise; it is now planned again.
 - A cancelled replay task and its group formed a cycle that held the batches until the periodic collection: 354 kB a connection in the `interference` case, and 209 kB without the cycle.
   ca900d3b has 159 kB, and the shared cache accounts for the difference.
