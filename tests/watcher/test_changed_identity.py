@@ -10,7 +10,9 @@ from astropy.io import fits
 from blake3 import blake3
 
 from polaris_relay.fits.pixel_samples import read_pixel_sample
+from polaris_relay.ledger.status import get_object_status
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.testbed.simulation.cluster import SUMMIT
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
 from tests.watcher.test_watcher import format_image_id, list_published_ids, wait_for_notices
@@ -154,7 +156,11 @@ async def test_file_of_release_0_6_is_withheld_without_its_journal(observatory, 
         write_file(observatory.directory / path.name, version)
     elif trigger == "emptied_summit":
         await observatory.advance_clock(45)
-        assert "has not read the images" in observatory.watcher.get_problems(observatory.now).error
+        core = observatory.cluster.ledgers[SUMMIT].machine
+        (submission,) = core.ingest.list_stalled_submissions()
+        status = get_object_status(core, submission.object_key, observatory.cluster.scheduler.now)
+        assert "has not read the images" in status.waiting_reason and not status.manifests
+        assert [file.digest for file in status.unsealed_files] == [blake3(version).digest()]
         observatory.set_link_state(True)
     await wait_for_notices(observatory, observatory.directory / path.name)
     assert list_published_ids(observatory) == ["old"]

@@ -49,12 +49,14 @@ The lookups and their tests are gone, because the ID follows from the file. File
 those whose modification time was within 120 s of an old image. A later edit, or an emptied and isolated summit, defeated that.
 
 **Fix.** The burden of proof is reversed. The watcher states `predates_journal`, which the summit had inferred from a missing token. Such a file is withheld if any
-earlier release's image is not older than its exposure, so an undated one always is on an upgraded cluster. The summit refuses it until it has read a processing
-site's manifests; it could not have been saved before that anyway. A file that is copied in later is found by its header time. A version that arrived before
+earlier release's image is not older than its exposure, so an undated one always is on an upgraded cluster. The summit takes it, but seals it only once it has read a processing
+site's manifests. A file that is copied in later is found by its header time. A version that arrived before
 the manifest was sealed also took the slot of its withheld original, which `classify_entries` now prevents.
 
-**A failure.** That refusal first applied to every declaration, so an emptied summit did not take back the backlog that it had held
+**Two failures.** The summit first refused such a file until then, so an emptied summit did not take back the backlog that it had held
 (`test_watcher_uploads_every_unsaved_image_to_an_emptied_summit`). The watcher now drops the statement once a manifest has the file with alerts.
+That was a race, which the test lost when the watcher began to split an image over several declarations. The summit now takes the pixels and checks again
+at the seal. Withholding them at once would have turned a delay into an operator's task. It still refuses such an image while 512 objects are open, so that new exposures can be declared.
 
 **Rejected.** The same rule for files newer than the journal: a camera with a wrong date, or none, would be withheld for good.
 
