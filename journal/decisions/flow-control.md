@@ -76,7 +76,7 @@ burst, 0.56 and then 1.00, at a capacity of 0.68.
 Two things stand in the way. While the summit takes five times the load, it and the clients use 0.7 of about 1.7 cores that idle nodes leave. And **an image
 that is pulled seems to cost more than one that is pushed.** In the better run of single files, the clients uploaded little faster than the cluster published, and most
 images were probably pushed. In the worse one `base` received manifests at 8.4 a second, and files at 4 to 8. A pull adds a share query, a request and look-ups at each
-site, and two round trips to an image's time in a small window. Granting credits without a share query is the next thing to try.
+site, and two round trips to an image's time in a small window. A returned credit now pushes the next image (`ledger-step.md`).
 
 ## Where the time goes
 

@@ -22,3 +22,5 @@ At a load average of 175, the two longer runs took 26 minutes, and never saved m
 
 **The collapse.** Above capacity, throughput fell to zero and stayed there. That is fixed, and `../../decisions/flow-control.md` has the causes and the
 figures. The audit on eight cores has not been repeated since.
+
+**The cost of a pull.** A queued image now costs no more than a pushed one. `../../decisions/ledger-step.md` has the throughput in a burst, which still depends on the summit's share of the cores.
