@@ -4,6 +4,7 @@ from collections import Counter
 
 import pytest
 
+from polaris_relay.ledger.pushed_images import PUSH_GRACE_S
 from polaris_relay.ledger.verification import Scrubber
 from polaris_relay.protocol.custody_messages import (
     FileRequest,
@@ -12,7 +13,7 @@ from polaris_relay.protocol.custody_messages import (
     ShareQuery,
     ShareReply,
 )
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_repair import save_images
 from tests.simulation.test_replicated_custody import record_messages
@@ -50,6 +51,16 @@ def test_pushed_image_costs_each_relay_one_claim_and_no_request(create_cluster):
     for message_type in (ShareQuery, ImageResolved):
         counts = Counter(relay for _, relay, message in messages if isinstance(message, message_type))
         assert counts == dict.fromkeys(cluster.relays, 1)
+    assert not [message for *_, message in messages if isinstance(message, ShareReply | FileRequest)]
+
+
+def test_no_file_is_requested_while_those_of_the_image_are_arriving(create_cluster):
+    cluster = create_cluster()
+    messages, start_time = record_messages(cluster), cluster.scheduler.now
+    submit_images(cluster, [{f"D{index}.fits": 1000 for index in range(60)}])
+    core = cluster.ledgers[MAIN].machine
+    cluster.wait_until(lambda: core.manifests.images & core.holdings.receipts, "the receipt of main")
+    assert cluster.scheduler.now - start_time > 2 * PUSH_GRACE_S
     assert not [message for *_, message in messages if isinstance(message, ShareReply | FileRequest)]
 
 

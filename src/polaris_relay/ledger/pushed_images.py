@@ -5,6 +5,7 @@ an image that has no receipt in time goes to the acquisition. Nothing here is ev
 record delays a request or a claim.
 """
 
+import math
 from collections import OrderedDict
 from collections.abc import Mapping
 from dataclasses import dataclass, field
@@ -21,6 +22,8 @@ from polaris_relay.protocol.timers import Timers
 PUSH_GRACE_S = 1.0
 """Requests for a fresh image's files start this long after its manifest arrives, or later behind others."""
 _MAX_GRACE_S = 5.0
+_MAX_WAIT_DEADLINE_SHARE = 1 / 6
+"""For this long, no file is requested while those of the image, or of an earlier one, are arriving."""
 DISRUPTION_WINDOW_S = 3.0
 """No grace applies for this long after a relay or link has changed, because pushed files may be gone."""
 MIN_FILES_PER_OBJECT = 48
@@ -37,6 +40,14 @@ class _Record:
     size: int = 0
 
 
+@dataclass(slots=True)
+class _Wait:
+    file_count: int
+    max_time: float
+    """Arrivals prolong the wait until this time."""
+    arrival_time: float = -math.inf
+
+
 class PushedImages:
     def __init__(
         self, context: LedgerContext, holdings: SiteHoldings, share_queries: ShareQueryTracker
@@ -47,7 +58,8 @@ class PushedImages:
         self._records: OrderedDict[ObjectKey, _Record] = OrderedDict()
         self._total_size = 0
         self._timeouts = Timers[SequenceNumber]()
-        self._file_counts: dict[SequenceNumber, int] = {}
+        self._waits: dict[SequenceNumber, _Wait] = {}
+        """In the order of the manifests' arrival."""
         self._file_count = 0
         self._disruption_time = context.start_time
         self.awaited = EMPTY_SEQUENCES
@@ -74,6 +86,8 @@ class PushedImages:
                 record.files.update(files)
             else:
                 record.files.difference_update(files)
+                if wait := self._waits.get(record.manifest.sequence):
+                    wait.arrival_time = now
             if record.files:
                 self._put_record(key, record)
             elif record.manifest:
@@ -99,22 +113,35 @@ class PushedImages:
         self._release_images(list(self.awaited))
 
     def handle_tick(self, now: float) -> None:
-        self._release_images([*(self.awaited & self._holdings.receipts), *self._timeouts.take_due_items(now)])
+        self._release_images(list(self.awaited & self._holdings.receipts))
+        if not (expired := set(self._timeouts.take_due_items(now))):
+            return
+        arrival_time = -math.inf
+        for sequence, wait in self._waits.items():
+            arrival_time = max(arrival_time, wait.arrival_time)
+            if sequence in expired and now < (due_time := min(arrival_time + PUSH_GRACE_S, wait.max_time)):
+                expired.remove(sequence)
+                self._timeouts.schedule_item(sequence, due_time)
+        self._release_images(sorted(expired))
 
     def _await_image(self, manifest: Manifest, now: float) -> None:
         sequence = manifest.sequence
-        self._file_count -= self._file_counts.get(sequence, 0)
-        grace_s = min(scale_retry_interval(PUSH_GRACE_S, self._file_count), _MAX_GRACE_S)
+        if (wait := self._waits.get(sequence)) is None:
+            max_wait_s = _MAX_WAIT_DEADLINE_SHARE * self._context.config.get_deadline_s(
+                manifest.exposure.instrument
+            )
+            wait = _Wait(max(len(manifest.entries), MIN_FILES_PER_OBJECT), now + max_wait_s)
+            self._waits[sequence], self.awaited = wait, self.awaited.with_number(sequence)
+            self._file_count += wait.file_count
+        grace_s = min(scale_retry_interval(PUSH_GRACE_S, self._file_count - wait.file_count), _MAX_GRACE_S)
         self._timeouts.cancel_item(sequence)
         self._timeouts.schedule_item(sequence, now + grace_s + self._context.lags.reply_lag_s)
-        self._file_counts[sequence] = max(len(manifest.entries), MIN_FILES_PER_OBJECT)
-        self._file_count += self._file_counts[sequence]
-        self.awaited = self.awaited.with_membership(sequence, True)
 
     def _release_images(self, sequences: list[SequenceNumber]) -> None:
         for sequence in sequences:
             self._timeouts.cancel_item(sequence)
-            self._file_count -= self._file_counts.pop(sequence, 0)
+            if wait := self._waits.pop(sequence, None):
+                self._file_count -= wait.file_count
         self.awaited -= SequenceSet.from_numbers(sequences)
 
     def _take_record(self, key: ObjectKey) -> _Record:
