@@ -22,7 +22,9 @@ def test_receipt_of_a_site_that_is_down_with_erased_disks_does_not_count(kind):
     cluster.scheduler.advance_clock(5.0)
     for process in cluster.list_site_processes("main"):
         process.start_process()
-    cluster.scheduler.advance_clock(10.0)
+    (sequence,) = summit.manifests.list_sequences(submission.key)
+    cluster.wait_until(lambda: sequence in summit.inventories.get_inventory("main").receipts, "main", 15.0)
+    cluster.scheduler.advance_clock(1.0)
     assert all("main" in cluster.checker.find_file_sites(file) for file in submission.files.values())
     assert not has_reached(summit, submission.key, Milestone.DISTRIBUTED)
     for process in cluster.list_site_processes("base"):

@@ -4,7 +4,7 @@ import pytest
 
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.network import Priority
-from polaris_relay.transport.bulk_policy import MAX_ARRIVAL_PAUSE_S
+from polaris_relay.transport.bulk_policy import MAX_ARRIVAL_PAUSE_S, MAX_LINK_PAUSE_S
 from polaris_relay.transport.frames import Fragment
 from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message
 from tests.transport.virtual_node import VirtualNode
@@ -49,6 +49,26 @@ def start_image():
     node.handler.add_chunks(PEER, [create_chunk(index, block_count=2) for index in range(100)])
     assert len(node.take_frames(channel)) == 100
     return node, channel, {transfer.stream for transfer in channel.transfers.values()}
+
+
+def test_steady_stream_of_images_leaves_a_relay_time_for_bulk():
+    policy, paused_count = VirtualNode("base-relay-0").scheduler.policy, 0
+    for step in range(6000):
+        if step % 5 == 0:
+            policy.handle_fresh_chunk(readout_time=step / 100, now=step / 100)
+        paused_count += policy.is_relay_paused(step / 100)
+    assert 1500 < paused_count < 3000
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_steady_stream_of_urgent_transfers_keeps_only_a_slow_link_paused(monkeypatch, is_slow):
+    node = VirtualNode("base-relay-0")
+    channel = node.get_channel(PEER, PRIMARY)
+    channel.pending_bytes[Priority.ALERT] = 1000
+    monkeypatch.setattr(type(channel), "is_slow", lambda self, now: is_slow)
+    pause_count = round(10 * MAX_LINK_PAUSE_S)
+    pauses = [node.scheduler.policy.is_link_paused(channel, step / 10) for step in range(2 * pause_count)]
+    assert pauses == [True] * pause_count + [is_slow] * pause_count
 
 
 def send_message(node, channel, size):
