@@ -53,6 +53,12 @@ handlers and caches retirements, touches functions with about 7% of a ledger's p
 in the burst, and 1.00 and 1.19 in the drain. The drain exceeds 1 because its larger windows make larger steps, so 96 images in flight understate the capacity. In the burst, the summit and the cameras
 take their share of the same cores for five times the images, and each manifest costs all twelve ledgers at once. Ledgers then took 36 core-ms an image, against a budget of about 12.
 
+At 3bfa352d, a run had 27.1 a second, 0.54 in the burst and 1.28 in the drain, with 51 core-ms in the ledgers. With steps spaced by a twelfth of the latency, the next had 23.8, 0.78 and 1.75, with 44.
+Both are within the noise, so the thirtieth stays. **The burst misses its target of 0.9, and the capacity that of 180 a second.**
+
+With images of 189 files, the grace of 1 s ended while files were still arriving, and each site then queried and requested them. Arrivals of the image or of an earlier one now prolong it,
+for up to a sixth of the deadline. The simulator shows that no request remains. The gain in CPU time is not measured.
+
 ## A backlog of 3.2 million images
 
 `scale.py small`, one ledger a site, a RAM disk, images of two files. Rows beyond the oldest 12,000 have no files.
@@ -68,7 +74,7 @@ take their share of the same cores for five times the images, and each manifest 
 **The latency misses its target of 10%.** With the backlog, relays used 9 to 39% of a core instead of 2 to 8%. We did not trace that. The candidates are scrubbing, second copies, and the search of `main` and `archive`
 for images that neither has. All have a bounded rate, and here all share four cores with the pipeline.
 
-The first run had 10.5 s. After each restart, the summit's vote log read 8,192 decided IDs in every tick until it had seen all, which took 80% of the ledger. It now reads 256.
+The table predates the last changes to the commit and to the pauses of bulk. The first run had 10.5 s. After each restart, the summit's vote log read 8,192 decided IDs in every tick until it had seen all, which took 80% of the ledger. It now reads 256.
 That run also failed for a reason of its own: gateways tried to index the batches without files, and quarantined them. The script now writes their index.
 
 ## Verification
