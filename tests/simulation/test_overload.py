@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.publication.voter import Voter
 from polaris_relay.testbed.simulation.cluster import BASE, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.process import CpuCosts
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -99,12 +100,22 @@ def test_burst_of_one_instrument_makes_no_image_of_another_late(cluster):
     assert cluster.backlog_count > 20
 
 
-def test_age_at_the_gateways_includes_the_time_that_messages_wait_for_the_end_of_a_step():
-    """K507. A step of a ledger lasts up to 0.6 s."""
-    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, max_sync_s=0.6))
+def assert_gateways_know_age(cluster):
     readout_monotonic = cluster.scheduler.now
     cluster.camera.submit_until_finished(cluster.camera.create_submission())
     for gateway in cluster.gateways.values():
         cluster.wait_until(lambda gateway=gateway: gateway.batches.sequences, "the batch")
         (sequence,) = gateway.batches.sequences
         assert gateway.machine.get_readout_monotonic(sequence) == pytest.approx(readout_monotonic, abs=0.06)
+
+
+def test_age_at_the_gateways_includes_the_time_that_messages_wait_for_the_end_of_a_step():
+    """K507. A step of a ledger lasts up to 0.6 s."""
+    assert_gateways_know_age(ScriptedCluster(SimulationOptions(Scope.SYSTEM, max_sync_s=0.6)))
+
+
+def test_gateways_know_the_age_of_a_batch_whose_proposer_had_not_opened_the_image(monkeypatch):
+    """K507. A ledger resumes an accepted value, without an age, while the image waits for a credit."""
+    open_image = Voter.open_image
+    monkeypatch.setattr(Voter, "open_image", lambda voter, manifest, _: open_image(voter, manifest, None))
+    assert_gateways_know_age(ScriptedCluster(SimulationOptions(Scope.SYSTEM)))

@@ -124,6 +124,7 @@ class LedgerCore:
             config, node_name, incarnation, generations, registers, batches, outbox, rng, get_wall_time
         )
         timeline = Timeline(self.publisher.camera_clock, get_wall_time)
+        self.publisher.set_age_source(timeline.get_manifest_age)
         self.context = context = LedgerContext(
             config, node_name, catalog, outbox, self.publisher.replicas, timeline, rng, get_wall_time, now
         )

@@ -99,9 +99,7 @@ class ManifestSync:
         self._context.outbox.send(source, ManifestRequest(self._requested))
 
     def _send_manifest(self, ledger: str, manifest: Manifest, now: float) -> None:
-        age_s = self._context.timeline.get_monotonic_age(
-            manifest.object_key, manifest.exposure.instrument, manifest.exposure.readout_time, now
-        )
+        age_s = self._context.timeline.get_manifest_age(manifest, now)
         priority = Priority.ALERT if self._context.is_fresh(manifest, now) else Priority.BULK
         self._context.outbox.send(ledger, ManifestDelivery(manifest, age_s), priority)
 

@@ -62,6 +62,10 @@ class Timeline:
             return min_age_s if min_age_s > camera_age_s else None
         return age_s
 
+    def get_manifest_age(self, manifest: Manifest, now: float) -> float | None:
+        exposure = manifest.exposure
+        return self.get_monotonic_age(manifest.object_key, exposure.instrument, exposure.readout_time, now)
+
     def estimate_age(self, key: ObjectKey, exposure: Exposure, now: float) -> float:
         """Return the monotonic age if it is known, else the age by the camera's clock."""
         if (

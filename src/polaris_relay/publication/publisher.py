@@ -224,6 +224,10 @@ class Publisher:
         if self._voter:
             self._voter.is_withdrawn = is_withdrawn
 
+    def set_age_source(self, find_age_s: Callable[[BatchManifest, float], float | None]) -> None:
+        """See `BatchReplicator.find_age_s`."""
+        self._replicator.find_age_s = find_age_s
+
     def find_accepted_images(self, reference_id: str) -> set[str]:
         """Return the images without a batch here whose accepted or proposed value uses the reference."""
         return {

@@ -24,7 +24,7 @@ import itertools
 import logging
 import math
 from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import reduce
 from operator import or_
 from typing import NamedTuple
@@ -39,6 +39,7 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.protocol.publication_messages import (
@@ -190,6 +191,8 @@ class BatchReplicator:
         """Received in a row. After MAX_BATCHES_PER_REQUEST of them, a request names that many."""
         self._advertised_sets: FIFOCache[bytes, SequenceSet] = FIFOCache(_MAX_ADVERTISED_SETS)
         self._heartbeat_time = self._overdue_time = -math.inf
+        self.find_age_s: Callable[[BatchManifest, float], float | None] = lambda manifest, now: None
+        """For a batch that comes without an age. A gateway serves one whose age is unknown as late."""
         self._readouts: ReadoutTracker[SequenceNumber] = ReadoutTracker()
         self._new_batches: list[NewBatch] = []
         self._deliveries = DeliveryLog(config, batches, self._ledgers, self._is_gateway)
@@ -313,6 +316,8 @@ class BatchReplicator:
         if not self._check_consistency(batch):
             return
         commit_time = self._batches.get_commit_time(batch.manifest.object_id) or commit_time
+        if readout_monotonic is None and (age_s := self.find_age_s(batch.manifest, now)) is not None:
+            readout_monotonic = now - age_s
         delivery = self._deliveries.add_batch(sequence, delivery)
         self._batches.put_batch(batch, commit_time, delivery, readout_monotonic)
         self._new_batches.append(NewBatch(batch, readout_monotonic))
