@@ -112,15 +112,10 @@ the cameras learned of 1.5 saved images a second. It then had 3,623 batches and 
 2. The gateways' work for each batch: 4.7 cores for 500 subscribers, 30 times the limit, and half of the median latency.
 3. For 6 GB, the workers and the relays: 160 and 147 core-seconds, against limits of 22 and 20.
 
-## Open bugs that these runs found
+## The bugs that these runs found
 
-None has been traced to its cause. Each may disappear once the load is below the capacity, and would then need a heavier run.
-
-| ID | Observation |
-| --- | --- |
-| K505 | The collapse above. The reports of "saved" fall far behind the batches. |
-| K506 | Under overload, the instruments with the shortest deadline have the longest latency, despite a weight of 13. We suspect that their late images wait behind other instruments' fresh ones. |
-| K507 | Under overload, 94 and 13,039 of 1.1 million deliveries had a `late` flag that was wrong by more than 1 s. We suspect the time between the gateway's write and the subscriber's read. |
+The collapse is [K505](../bugs/storage/k505-saving-collapses.md), whose entry also has a run after the work on speed. The latency of the shortest deadline is
+[K506](../bugs/delivery/k506-short-deadlines-served-last.md), and the wrong `late` flags are [K507](../bugs/delivery/k507-late-flags-under-overload.md).
 
 ## Decisions about the instruments
 
