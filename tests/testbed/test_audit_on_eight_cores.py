@@ -19,11 +19,6 @@ CORE_COUNT = 8
 @pytest.mark.slow
 @pytest.mark.timeout(1800)
 @pytest.mark.skipif("POLARIS_AUDIT" not in os.environ, reason="POLARIS_AUDIT is not set")
-@pytest.mark.xfail(
-    strict=False,
-    raises=AssertionError,
-    reason="K64: the cores are saturated after an outage, unless they are fast enough",
-)
 def test_audit_passes_with_30_nodes_on_eight_cores(tmp_path):
     core_list = ",".join(map(str, sorted(os.sched_getaffinity(0))[:CORE_COUNT]))
     output_directory = tmp_path / "audit"
