@@ -16,6 +16,7 @@
 - [A relay's event loop under a backlog](decisions/bulk-pause.md)
 - [Ten years of catalog, a long backlog, and images with many files](decisions/catalog-scale.md)
 - [Certificates and their rotation](decisions/certificate-rotation.md)
+- [Columns for the Python client](decisions/columnar-encoding.md)
 - [Command start-up](decisions/command-startup.md)
 - [Latency and ocean bytes of the commit](decisions/commit-latency.md)
 - [Timing a batch to its commit](decisions/commit-time.md)
@@ -26,6 +27,7 @@
 - [Defocused frames, wide references and sensitivity](decisions/defocused-frames.md)
 - [Delivery times are recorded (K81, K137, K397)](decisions/delivery-records.md)
 - [Design review](decisions/design-review.md)
+- [Edge sites](decisions/edge-sites.md)
 - [Independent review of the encrypted streams](decisions/encrypted-streams-review.md)
 - [Encrypted data streams in threads](decisions/encrypted-streams.md)
 - [The watcher takes each file's exposure from the file](decisions/exposure-keys.md)
@@ -36,6 +38,7 @@
 - [Fan-out to 5,000 subscribers](decisions/fan-out.md)
 - [A costly subscriber delays only itself](decisions/filter-cost.md)
 - [The first start on a small machine](decisions/first-start.md)
+- [What a flap costs](decisions/flap-cost.md)
 - [Flow control](decisions/flow-control.md)
 - [Flags, calibrated fluxes and footprints (K399, K400)](decisions/footprints.md)
 - [Fields whose sources are galaxies](decisions/galaxy-profiles.md)
@@ -49,7 +52,10 @@
 - [Where the alert latency goes](decisions/headline-latency.md)
 - [One health model](decisions/health-model.md)
 - [Keeping a replaced host out](decisions/host-replacement.md)
+- [Idle channels](decisions/idle-channels.md)
+- [Idle streams and announcements at a high batch rate](decisions/idle-streams.md)
 - [The ingest client](decisions/ingest-client.md)
+- [The cost of one image, from the camera to "saved"](decisions/ingest-streams.md)
 - [Instrument keywords](decisions/instrument-keywords.md)
 - [Several instruments on one cluster (K381, K382)](decisions/instruments.md)
 - [A relay crashed after an interrupted upload](decisions/interrupted-upload-crash.md)
@@ -57,10 +63,12 @@
 - [Lateness is judged where the batch arrives](decisions/late-at-the-subscriber.md)
 - [Moving clients between ledger replicas](decisions/ledger-failover-in-clients.md)
 - [Memory and descriptors of ledgers and gateways](decisions/ledger-memory.md)
+- [The ledger's step, and the cost of an image](decisions/ledger-step.md)
 - [Link emulator](decisions/link-emulator.md)
 - [Input that lossy compression has made ambiguous (K95, K239, K322, K375)](decisions/lossy-input.md)
 - [Five kinds of manifest, and a ledger without a shared state object](decisions/manifest-kinds.md)
 - [Memory growth through a night](decisions/memory-growth.md)
+- [Bundles of messages](decisions/message-bundles.md)
 - [Requests name a submission, and "saved" lists bytes](decisions/named-submissions.md)
 - [A bucket as a site's copy](decisions/object-store.md)
 - [Removing OpenCV](decisions/opencv.md)
@@ -77,6 +85,7 @@
 - [The promise audit of release 0.4](decisions/promise-audit-0.4.md)
 - [The promise audit of release 0.5](decisions/promise-audit-0.5.md)
 - [The promise audit](decisions/promise-audit.md)
+- [The cost of publication](decisions/publication-cost.md)
 - [Keeping queries away from commits and live batches](decisions/query-isolation.md)
 - [Batches on a link that is slow but alive](decisions/racing-messages.md)
 - [Which rate control rules the measurements support](decisions/rate-control.md)
@@ -86,6 +95,7 @@
 - [Reconnection storms](decisions/reconnection-storms.md)
 - [The proposer, not the summit, decides an image's reference](decisions/reference-resolution.md)
 - [Registering the reference](decisions/registration.md)
+- [A relay's cost for each file and each image](decisions/relay-cost.md)
 - [Reliability](decisions/reliability.md)
 - [The commit with three ledgers a site](decisions/replicated-commit.md)
 - [Custody with three ledgers a site](decisions/replicated-custody.md)
@@ -108,6 +118,7 @@
 - [Storage errors and refused files](decisions/storage-errors.md)
 - [The storage half of the data path](decisions/storage-path.md)
 - [Processes against threads in a relay](decisions/store-process.md)
+- [Work once for each batch and each group of streams](decisions/stream-groups.md)
 - [The stream in browsers, behind nginx and in line readers](decisions/stream-in-browsers.md)
 - [The subscriber client and the Kafka export](decisions/subscriber-client.md)
 - [Tokens that work in a partition and can be revoked](decisions/subscriber-tokens.md)
@@ -130,7 +141,9 @@
 - [What makes two watched files the same exposure](decisions/watcher-identity.md)
 - [Reading watch lists and regions without guessing](decisions/watchlist-files.md)
 - [Watch lists that need no replication](decisions/watchlists.md)
+- [Where the time goes](decisions/where-the-time-goes.md)
 - [A whole night on separate machines](decisions/whole-night.md)
+- [The workers' cost: shared calls, fixed costs and prepared references](decisions/worker-cost.md)
 
 ## bugs
 
@@ -153,6 +166,7 @@
 - [K320: a summit forgot an accepted value, and a gateway was current without its batch](bugs/commit/k320-forgotten-acceptance.md)
 - [K341: One image got two batches after the summit returned to release 0.5.0](bugs/commit/k341-downgraded-summit-gives-two-batches.md)
 - [K357: A new or emptied ledger counted old batches as new commits](bugs/commit/k357-refill-counts-old-commits.md)
+- [K495: A restarted proposer gave evidence before it had its own batch again](bugs/commit/k495-restarted-proposer-gives-evidence.md)
 
 ## bugs/delivery
 
@@ -190,12 +204,15 @@
 - [K356: A gateway kept a wrong `late` flag after it had received the camera's clock](bugs/delivery/k356-cached-age-without-clock-sample.md)
 - [K392, K393: an incomplete answer looked like a success](bugs/delivery/k392-incomplete-answers.md)
 - [K394, K395, K396: cursor files, Kafka envelopes and proxies](bugs/delivery/k394-subscriber-state-and-proxies.md)
+- [K402: A site's return started a reconnection storm that did not end](bugs/delivery/k402-reconnection-storm.md)
 - [K430, K431: A reverse proxy's reply was taken for a gateway's](bugs/delivery/k430-proxy-replies.md)
 - [K432, K433: A gateway's certificate expired](bugs/delivery/k432-expired-gateway-certificate.md)
 - [K434: A proxy's cut body or cached listing condemned intact objects](bugs/delivery/k434-bucket-proxy-replies.md)
 - [K435: Processes of an attempt that raised an exception survived](bugs/delivery/k435-processes-of-a-failed-attempt.md)
 - [K436: A listing lacks the images that a cut-off summit holds](bugs/delivery/k436-listing-in-a-summit-outage.md)
 - [K437: An `ImportError` on one detector withheld the whole batch](bugs/delivery/k437-import-error-on-one-detector.md)
+- [K506: the instruments with the shortest deadline were served last](bugs/delivery/k506-short-deadlines-served-last.md)
+- [K507: wrong late flags under overload](bugs/delivery/k507-late-flags-under-overload.md)
 
 ## bugs/ingest
 
@@ -266,6 +283,8 @@
 - [K418: A withheld detector was named nowhere after a loss of the summit (fixed)](bugs/ingest/k418-withheld-file-named-nowhere.md)
 - [K419: A keyed rival image was treated as one without a key (fixed)](bugs/ingest/k419-keyed-rival-images.md)
 - [K476: One camera's clock set the age of another camera's image (fixed)](bugs/ingest/k476-one-clock-for-all-cameras.md)
+- [K525: a declaration just before the close of a partial image](bugs/ingest/k525-declaration-before-the-close.md)
+- [A busy summit: one relay for all, and live nodes taken for dead (K530 to K534)](bugs/ingest/k530-busy-summit.md)
 
 ## bugs/operations
 
@@ -398,6 +417,10 @@
 - [K372: A site with a bucket released nothing for an arriving file that did not fit](bugs/storage/k372-no-release-for-an-arriving-file.md)
 - [K388, K389: a proxy's reply or a throttle condemned intact objects](bugs/storage/k388-proxies-condemn-objects.md)
 - [K391: a summit without free inodes evicted nothing](bugs/storage/k391-no-free-inodes.md)
+- [K496: Second copies fell behind many small images](bugs/storage/k496-second-copies-fall-behind.md)
+- [K497: Claims grew with the history when small and large images alternated](bugs/storage/k497-claims-grow-with-history.md)
+- [K498: A steady stream of images paused bulk for good](bugs/storage/k498-steady-images-starve-bulk.md)
+- [K505: after a burst and a fault, images were saved at 1.5 a second](bugs/storage/k505-saving-collapses.md)
 - [L14 and L15: copies that seemed to be missing](bugs/storage/l14-l15-copies-that-seemed-missing.md)
 
 ## bugs/subtraction

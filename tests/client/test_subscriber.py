@@ -16,6 +16,7 @@ from polaris_relay.cli.fetch import _select_images
 from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.image_selection import ImageOptions
 from polaris_relay.client import event_stream
+from polaris_relay.client.cursor_file import CursorFile
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber, read_token_file
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway_api import stream
@@ -471,3 +472,17 @@ async def test_cursor_is_written_although_its_commit_is_cancelled(access, tmp_pa
             await asyncio.wait_for(subscriber.commit_cursor(), 0.01)
         is_released.set()
     assert (await asyncio.to_thread((tmp_path / "cursor").read_text)).startswith(f"{batch.cursor}\n")
+
+
+async def test_cursor_file_is_synced_after_a_group_while_the_stream_continues(access, gateways, tmp_path):
+    """Each batch is its own group, and no heartbeat, which also syncs the cursor, is between them."""
+
+    async def send_two_batches(request, response, index):
+        await response.write(encode_delivery(0, 3, False) + encode_delivery(1, 3, False))
+
+    for gateway in gateways:
+        gateway.send_batch = send_two_batches
+    options = {"start": "earliest", "cursor_file": (path := tmp_path / "cursor")}
+    async with AsyncSubscriber(*access, **options) as first, contextlib.aclosing(aiter(first)) as batches:
+        handled, _ = await anext(batches), await anext(batches)
+        assert CursorFile(path).read_content()[0] == handled.cursor

@@ -23,7 +23,7 @@ def test_receipt_of_a_site_that_is_down_with_erased_disks_does_not_count(kind):
     for process in cluster.list_site_processes("main"):
         process.start_process()
     (sequence,) = summit.manifests.list_sequences(submission.key)
-    cluster.wait_until(lambda: sequence in summit.inventories.get_inventory("main").receipts, "main", 15.0)
+    cluster.wait_until(lambda: sequence in summit.inventories.get_inventory("main").receipts, "main", 11.0)
     cluster.scheduler.advance_clock(1.0)
     assert all("main" in cluster.checker.find_file_sites(file) for file in submission.files.values())
     assert not has_reached(summit, submission.key, Milestone.DISTRIBUTED)

@@ -188,10 +188,16 @@ def test_ledger_rollback_across_rebalancing_withdraws_the_receipt():
     ("ledger_stage", "relay_stage"),
     list(itertools.product(["arriving", "complete", "quarantined", "diverged"], repeat=2)),
 )
-def test_receipt_matches_the_files_after_a_rollback_of_both_disks(ledger_stage, relay_stage):
+@pytest.mark.parametrize("is_pushed", [False, True])
+def test_receipt_matches_the_files_after_a_rollback_of_both_disks(ledger_stage, relay_stage, is_pushed):
     site = SiteScript(ARCHIVE)
-    site.core.pushed.handle_disruption(site.cluster.scheduler.now)  # The first query precedes the files.
-    site.submit_image()
+    if is_pushed:  # The relay claims the image without a query.
+        key = site.cluster.submit_object().key
+        site.cluster.wait_until(lambda: site.core.pushed.awaited, "the manifest")
+        (site.manifest,) = site.core.manifests.list_manifests(key)
+    else:
+        site.core.pushed.handle_disruption(site.cluster.scheduler.now)  # The first query precedes the files.
+        site.submit_image()
     assert not site.has_files()
     snapshots = {"arriving": site.take_snapshots()}
     site.cluster.wait_for_convergence()

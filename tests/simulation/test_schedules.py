@@ -31,6 +31,12 @@ def test_schedules_with_faults_of_whole_bundles_keep_every_promise(scope, schedu
     assert results[0].fingerprint != run_schedule(0, scope).fingerprint
 
 
+def test_schedules_with_forwarding_before_the_sync_keep_every_promise():
+    results = [run_schedule(seed, Scope.SYSTEM, forwards_before_sync=True) for seed in range(4)]
+    assert {result.seed: result.violation for result in results if result.violation} == {}
+    assert results[0].fingerprint != run_schedule(0, Scope.SYSTEM).fingerprint
+
+
 @pytest.mark.parametrize(
     ("bug", "scope", "expected"),
     [
@@ -64,7 +70,12 @@ def test_schedules_with_a_restored_summit_host_keep_every_promise():
 )
 def test_schedules_with_a_restored_summit_host_detect_a_seeded_bug(bug):
     results = (run_rollback_schedule(seed, bug) for seed in range(300))
-    failure = next(result for result in results if "P3: two batches" in (result.violation or ""))
+    for failure in (result for result in results if result.violation):
+        assert "P3" in failure.violation
+        if "P3: two batches" in failure.violation:
+            break
+    else:
+        pytest.fail("no schedule has published two batches")
     assert run_rollback_schedule(failure.seed).violation is None
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import random
 from unittest import mock
 
 import pytest
@@ -14,6 +15,7 @@ from polaris_relay.storage.batch_files import get_segment_path, list_segment_num
 from polaris_relay.storage.batch_store import INDEX_FILE_NAME, FileBatchStore
 from polaris_relay.storage.database import Database
 from polaris_relay.storage.readers import read_batch
+from polaris_relay.testbed.audit.corruption import corrupt_batch_file
 from tests.publication.samples import create_batch
 
 BATCHES = [create_batch(index) for index in range(12)]
@@ -136,3 +138,14 @@ def test_only_a_busy_store_defers_its_commits(tmp_path):
             commit_times.append(now)
     assert commit_times[:32] == [index / 200 for index in range(32)]
     assert commit_times[32:] == pytest.approx([0.25 * index for index in range(1, 8)])
+
+
+def test_audit_corrupts_one_batch_of_a_segment(tmp_path):
+    nodes = {name: mock.Mock(data_directory=tmp_path / name) for name in ("base", "main")}
+    for name in nodes:
+        (tmp_path / name).mkdir()
+        with contextlib.closing(FileBatchStore(tmp_path / name)) as store:
+            commit_batches(store, BATCHES)
+    config = mock.Mock(nodes=nodes, list_ledgers=lambda site: [site])
+    assert corrupt_batch_file(config, "base", ["main"], random.Random(0))
+    assert len(read_batches(tmp_path / "base")) == len(BATCHES) - 1

@@ -1,5 +1,6 @@
 """Recovery from a kill or a power loss before each system call that changes the disk."""
 
+import contextlib
 import os
 import shutil
 import stat
@@ -9,9 +10,11 @@ import pytest
 
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.ranges import EMPTY_RANGES
+from polaris_relay.storage.batch_store import INDEX_FILE_NAME, FileBatchStore
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.shares import confirm_shares
 from polaris_relay.storage.files.staging import StagedFile, WholeFile, WholeFileWriter
+from tests.publication.samples import create_batch
 from tests.storage.samples import SampleFile, create_manifest, read_content
 
 SAMPLES = [
@@ -139,3 +142,30 @@ async def test_acknowledged_data_survives_a_crash_at_any_point(open_store, tmp_p
             assert await read_content(store, sample) == sample.content, directory.name
         await store.close()
         shutil.rmtree(directory)
+
+
+@pytest.mark.skipif(not Path("/proc/self/fd").exists(), reason="the recorder reads descriptors through /proc")
+@pytest.mark.parametrize(
+    ("names", "contents"), [("current", "current"), ("current", "synced"), ("synced", "synced")]
+)
+def test_durable_batches_survive_a_crash_at_any_point(tmp_path, names, contents):
+    """The groups create a segment, append to it twice, and write a file. The recorder cannot see SQLite."""
+    recorder, batches = CrashRecorder(tmp_path / "data", names, contents), list(map(create_batch, range(13)))
+    recorder.root.mkdir()
+    with contextlib.closing(FileBatchStore(recorder.root)) as store, pytest.MonkeyPatch.context() as patch:
+        for name in ("pwrite", "rename", "replace", "fsync", "fdatasync"):
+            patch.setattr(os, name, recorder.wrap_system_call(name))
+        for start in range(0, len(batches), 4):
+            for batch in batches[start : start + 4]:
+                store.put_batch(batch)
+            store.commit()
+            recorder.acknowledged = dict(zip(store.durable, batches[: start + 4], strict=True))
+            recorder.take_snapshot()
+    recorder.close()
+    assert len(list(recorder.root.glob("batches/*/*.batch"))) == 1
+
+    for directory, acknowledged in recorder.snapshots:
+        for path in directory.glob(f"{INDEX_FILE_NAME}*"):
+            path.unlink()
+        with contextlib.closing(FileBatchStore(directory)) as store:
+            assert {key: store.get_batch(key) for key in acknowledged} == acknowledged, directory.name

@@ -7,18 +7,25 @@ from pathlib import Path
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.durable import open_descriptor
+from polaris_relay.storage.batch_files import (
+    get_batch_path,
+    get_segment_path,
+    list_segment_numbers,
+    scan_segment,
+)
 from polaris_relay.testbed.audit.copies import BATCH_PATTERN, CopyInspector, read_batch
 
 _SECTOR_BYTES = 512
 _CORRUPT_SECTOR_COUNT = 8
 
 
-def flip_bit(path: Path, rng: random.Random) -> bool:
+def flip_bit(path: Path, rng: random.Random, offsets: range | None = None) -> bool:
     """Invert one bit and keep the modification time. Returns False if `path` does not exist."""
     with contextlib.suppress(FileNotFoundError), open_descriptor(path, os.O_RDWR) as descriptor:
         status = os.fstat(descriptor)
-        offset = rng.randrange(status.st_size)
+        offset = rng.choice(offsets or range(status.st_size))
         os.pwrite(descriptor, bytes([os.pread(descriptor, 1, offset)[0] ^ 1 << rng.randrange(8)]), offset)
         os.utime(descriptor, ns=(status.st_atime_ns, status.st_mtime_ns))
         return True
@@ -59,6 +66,19 @@ def corrupt_object_file(
     return None
 
 
+def _locate_batches(directory: Path) -> dict[SequenceNumber, tuple[Path, range | None]]:
+    """Return the path of each intact batch and, in a segment, its byte offsets."""
+    locations: dict[SequenceNumber, tuple[Path, range | None]] = {}
+    for batch in filter(None, map(read_batch, directory.glob(BATCH_PATTERN))):
+        locations[batch.manifest.sequence] = get_batch_path(directory, batch.manifest.sequence), None
+    for number in list_segment_numbers(directory):
+        with contextlib.suppress(FileNotFoundError):
+            for batch, (_, offset, size_bytes) in scan_segment(directory, number):
+                offsets = range(offset, offset + size_bytes)
+                locations[batch.manifest.sequence] = get_segment_path(directory, number), offsets
+    return locations
+
+
 def corrupt_batch_file(
     config: ClusterConfig, node_name: str, other_sites: list[str], rng: random.Random
 ) -> Path | None:
@@ -66,10 +86,10 @@ def corrupt_batch_file(
     directory = Path(config.nodes[node_name].data_directory)
     other_ledgers = [ledger for site in other_sites for ledger in config.list_ledgers(site)]
     other_directories = [Path(config.nodes[ledger].data_directory) for ledger in other_ledgers]
-    paths = sorted(directory.glob(BATCH_PATTERN))
-    rng.shuffle(paths)
-    for path in paths:
-        has_copy = any(read_batch(other / path.relative_to(directory)) for other in other_directories)
-        if has_copy and flip_bit(path, rng):
+    locations = _locate_batches(directory)
+    sequences = sorted(locations.keys() & set().union(*map(_locate_batches, other_directories)))
+    rng.shuffle(sequences)
+    for path, offsets in map(locations.__getitem__, sequences):
+        if flip_bit(path, rng, offsets):
             return path
     return None

@@ -228,4 +228,4 @@ class SimulatedCamera:
             if relay is not None and upload.name not in submission.stalled_names | self.stalled_names:
                 upload_s = self._scheduler.rng.uniform(0, _MAX_UPLOAD_S)
                 ticket = decode_ticket(upload.ticket)
-                self._scheduler.call_later(upload_s, relay.create_callback(relay.store_upload), file, ticket)
+                self._scheduler.call_later(upload_s, relay.create_callback(relay.start_upload), file, ticket)

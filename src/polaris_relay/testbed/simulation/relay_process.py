@@ -5,6 +5,8 @@ from collections.abc import Mapping
 from functools import partial
 from typing import assert_never
 
+from msgspec.structs import replace
+
 from polaris_relay.custody.relay.core import RelayCore
 from polaris_relay.custody.relay.instructions import (
     ConfirmShare,
@@ -17,9 +19,10 @@ from polaris_relay.custody.relay.instructions import (
 )
 from polaris_relay.ledger.ingest.tickets import Ticket
 from polaris_relay.model.batch import DETECTION_BYTES, DetectorResult, DetectorStatus
-from polaris_relay.model.identifiers import FileKey, ObjectKey
+from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
 from polaris_relay.model.manifest import DetectorTask
-from polaris_relay.protocol.custody_messages import Chunk, CustodySignal, OrphanQuery, Urgency
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
+from polaris_relay.protocol.custody_messages import Chunk, CustodySignal, FileCustody, OrphanQuery, Urgency
 from polaris_relay.protocol.ingest_messages import (
     DeclarationQuery,
     DeclarationReport,
@@ -34,6 +37,8 @@ from polaris_relay.testbed.simulation.relay_store import DEFAULT_CAPACITY_BYTES,
 _CHUNK_BYTES = 4 * 1024**2
 _LOSS_DETECTION_S = 0.5
 _MEAN_TASK_S = 0.2
+_MEAN_FORWARDED_SYNC_S = 0.3
+"""Long, so that crashes often occur between the forwarding of a block and its sync."""
 _FILE_MESSAGE_INTERVAL_S = 0.02
 """As in the production driver: after a message, those that list files are deferred for this time."""
 
@@ -53,6 +58,8 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
         self._relays = relays
         self._checker = environment.checker
         self._checker.relay_disks[name] = self.disk
+        self.forwards_before_sync = False
+        """As the production driver does with uploads, and with fresh chunks of files above BLOCK_BYTES."""
 
     def set_disk_full(self, is_full: bool) -> None:
         """Leave between 0 and 30% of the used space free, which spans every threshold of the space policy."""
@@ -68,6 +75,30 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
     def has_space(self, file: FileKey) -> bool:
         return file in self.disk.blocks or file.size <= self._store.free_bytes
 
+    def start_upload(self, file: FileKey, ticket: Ticket) -> None:
+        if not self.forwards_before_sync:
+            self.store_upload(file, ticket)
+            return
+        write, readout = (file, file.all_blocks), self._scheduler.now - ticket.age_s
+
+        def forward_blocks(blocks: RangeSet) -> None:
+            forwarding, now = ticket.create_forwarding(file), self._scheduler.now
+            self.machine.forward_upload(file, blocks, forwarding, ticket.urgency, readout, now)
+
+        def finish_upload() -> None:
+            self._store.unsynced_writes.remove(write)
+            if self._scheduler.rng.random() < self._environment.network.message_faults.loss:
+                forward_blocks(EMPTY_RANGES)  # The camera's connection has failed.
+                return
+            self.store_upload(file, ticket)
+            if file.object_key in self._refused_keys:
+                forward_blocks(EMPTY_RANGES)
+
+        self._store.unsynced_writes.append(write)
+        forward_blocks(file.all_blocks)
+        sync_s = self._scheduler.rng.expovariate(1 / _MEAN_FORWARDED_SYNC_S)
+        self._scheduler.call_later(sync_s, self.create_callback(finish_upload))
+
     def store_upload(self, file: FileKey, ticket: Ticket) -> None:
         now, uploads = self._scheduler.now, self.machine.slow_uploads
         uploads.finish_write(uploads.start_write(file.object_key, ticket.exposure, now - ticket.age_s), now)
@@ -82,14 +113,33 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
             self.machine.handle_file_ingested(file, forwarding, ticket.urgency, now - ticket.age_s, now)
 
     def receive_chunk(self, peer: str, chunk: Chunk, is_valid: bool, sent_time: float) -> None:
+        is_whole = chunk.size == chunk.file.size
+        is_served = (
+            self.forwards_before_sync
+            and is_valid
+            and chunk.urgency is Urgency.FRESH
+            and chunk.forwarding is not None
+            and chunk.file.size > BLOCK_BYTES
+            and (is_whole or self.machine.is_forwarding)
+        )
+        sync_s = self._draw_sync_s()
+        if is_served:
+            self._store.unsynced_writes.append((chunk.file, chunk.blocks))
+            custody = FileCustody(chunk.file, chunk.blocks, is_durable=False)
+            self.machine.forward_chunk(peer, chunk, custody, sent_time, self._scheduler.now)
+            chunk = replace(chunk, forwarding=None) if is_whole else chunk
+            sync_s = self._scheduler.rng.expovariate(1 / _MEAN_FORWARDED_SYNC_S)
+
         def store_chunk() -> None:
+            if is_served:
+                self._store.unsynced_writes.remove((chunk.file, chunk.blocks))
             custody = self._store.write_chunk(chunk, is_valid)
             self._scheduler.trace_event(
                 peer, "->", self.name, "chunk", chunk.file, chunk.blocks, custody.refusal
             )
             self.machine.handle_chunk_stored(peer, chunk, custody, sent_time, self._scheduler.now)
 
-        self._scheduler.call_later(self._draw_sync_s(), self.create_callback(store_chunk))
+        self._scheduler.call_later(sync_s, self.create_callback(store_chunk))
 
     def _handle_message(self, envelope: Envelope) -> None:
         super()._handle_message(envelope)
@@ -196,7 +246,11 @@ class RelayProcess(SimulatedProcess[RelayDisk]):
                 self._delete_files(instruction)
                 instruction.callback(now)
             case RunTask(task):
-                unusable = [file for file in (task.science, task.reference) if not store.verify_file(file)]
+                unusable = [
+                    file
+                    for file in (task.science, task.reference)
+                    if not store.verify_file(file) and (file, file.all_blocks) not in store.unsynced_writes
+                ]
                 instruction.callback(
                     unusable[0] if unusable else create_result(task, self._scheduler.rng), now
                 )

@@ -46,6 +46,8 @@ class MemoryFileStore:
         self._disk = disk
         self._on_sync = on_sync
         self._transit: dict[FileKey, RangeSet] = {}
+        self.unsynced_writes: list[tuple[FileKey, RangeSet]] = []
+        """The blocks that are readable while their writes are running."""
         self.manifests = SequenceSet.from_numbers(disk.manifests)
 
     @property
@@ -94,9 +96,13 @@ class MemoryFileStore:
 
     def read_chunk(self, chunk: Chunk) -> bool | None:
         """Return whether the chunk's bytes match their digests, or None if they are not held."""
-        if not chunk.blocks - self._transit.get(chunk.file, EMPTY_RANGES):
+        blocks = chunk.blocks
+        for file, unsynced_blocks in self.unsynced_writes:
+            if file == chunk.file:
+                blocks -= unsynced_blocks
+        if not blocks - self._transit.get(chunk.file, EMPTY_RANGES):
             return True
-        if chunk.blocks - self._disk.blocks.get(chunk.file, EMPTY_RANGES):
+        if blocks - self._disk.blocks.get(chunk.file, EMPTY_RANGES):
             return None
         return chunk.file not in self._disk.corrupt_files
 

@@ -131,6 +131,7 @@ def run_schedule(
     extra_fault: ExtraFault | None = None,
     *,
     has_bundles: bool = False,
+    forwards_before_sync: bool = False,
 ) -> ScheduleResult:
     """Run the schedule of `seed`. An exception in a state machine counts as a violation."""
     scheduler = Scheduler(random.Random(seed), write_trace)
@@ -144,6 +145,8 @@ def run_schedule(
     injector = FaultInjector(cluster)
     injector.allows_host_death = extra_fault not in HOST_LOSS_FAULTS
     cluster.network.has_bundles = has_bundles
+    for relay in cluster.relays.values():
+        relay.forwards_before_sync = forwards_before_sync
     cluster.camera.renames_files = extra_fault is ExtraFault.RENAMED_FILES
     site_sizes = {len(cluster.config.list_ledgers(site)) for site in ("summit", "base", "main")}
     injector.counts["mixed_site_sizes"] += len(site_sizes) > 1
