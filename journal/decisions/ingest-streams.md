@@ -76,7 +76,7 @@ to `base` needs 0.5 s, so the first file matters more than the last.
 | `polaris ingest` | 0.36 to 0.63 | 0.30 to 0.51 | 0.60 to 1.07 | 0.48 to 0.94 |
 | Watcher, `--settle 0` | 0.46 to 0.53 | 0.13 to 0.19 | 0.69 to 0.81 | 0.54 to 0.67 |
 
-- The watcher inspected every file before it uploaded one. It now starts with 16, doubles that in each scan, and wakes when a file has settled.
+- The watcher inspected every file before it uploaded one. It now wakes when a file has settled. Starting with 16 files and doubling that in each scan published stale frames, and was removed (K555). The table's watcher row still includes it.
 - The command is 0.2 to 0.4 s behind, nearly all of it imports: typer 60 ms, asyncio and the standard library 45, this package 130. Leaving out
   the watcher's modules saved 20 ms, and importing without garbage collection nothing. A camera that needs that time keeps a client or a watcher.
 - The limit of 0.10 s was not reached. Client and relays need 0.35 to 0.5 core-seconds together, two thirds of it in the relays.

@@ -23,8 +23,8 @@ from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, read_fits_header
 
 MAX_BYTES_PER_SCAN = 512 * 1024**2
 """A new file waits for the next scan while these are hashed."""
-_MIN_FILES_PER_SCAN, _MAX_FILES_PER_SCAN = 16, 512
-"""The limit doubles while files remain, so that the first uploads overlap the inspection of the others."""
+_MAX_FILES_PER_SCAN = 512
+"""A stale frame is distinguished from its original only if one scan has both, or the original is first."""
 _MAX_SAMPLES_PER_SCAN = 2048
 _RECHECK_SHARE = 8
 """Files that resemble saved ones get this fraction of the limits, and only when no other file is ready."""
@@ -100,9 +100,8 @@ class FileIntake:
         self._scanners: dict[Path, DirectoryScanner] = {}
         self._copy_directory = copy_directory
         self._waiting_sidecars: list[PendingFile] = []
-        self._file_limit = _MIN_FILES_PER_SCAN
         self.due_monotonic = math.inf
-        """When the next of the files that the last scan has left is due, unless it was delayed."""
+        """When the next of the last scan's unsettled files is due."""
         self.pending: dict[bytes, PendingFile] = {}
         """By fingerprint."""
         self.delayed_files: list[WatchedFile] = []
@@ -176,12 +175,7 @@ class FileIntake:
         sampled = [file for file in files if file.sample]
         new_files = [file for file in sampled if not file.resembles_saved_file]
         share, selected, total_bytes = 1 if new_files else _RECHECK_SHARE, [], 0
-        file_limit = self._file_limit if new_files else _MAX_FILES_PER_SCAN // share
-        self._file_limit = _MIN_FILES_PER_SCAN
-        if len(new_files) > file_limit:
-            self._file_limit = min(2 * file_limit, _MAX_FILES_PER_SCAN)
-            self.due_monotonic = now if file_limit < _MAX_FILES_PER_SCAN else self.due_monotonic
-        for file in heapq.nlargest(file_limit, new_files or sampled, _get_arrival_order):
+        for file in heapq.nlargest(_MAX_FILES_PER_SCAN // share, new_files or sampled, _get_arrival_order):
             if total_bytes < MAX_BYTES_PER_SCAN // share:
                 selected.append(file)
                 total_bytes += file.size
