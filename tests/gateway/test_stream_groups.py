@@ -17,10 +17,10 @@ from msgspec.structs import replace
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.gateway import group_replay, stream_groups
+from polaris_relay.gateway import group_replay, rounds, stream_groups
 from polaris_relay.gateway.encoding import get_avro_format
 from polaris_relay.gateway.filters import compile_filter
-from polaris_relay.gateway.payloads import PayloadEncoder
+from polaris_relay.gateway.payloads import BatchList, PayloadEncoder
 from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import GatewayState, ServedBatch
@@ -270,6 +270,66 @@ async def test_members_that_a_round_reaches_after_the_deadline_get_the_late_flag
     await asyncio.sleep(300)
     flags = sorted([item.envelope.late for item in reader.deliveries] for reader in readers)
     assert flags == [[False], [True], [True], [True]]
+
+
+def add_selection_cost(monkeypatch, get_step_count):
+    """Make each selection take `get_step_count(batches, selector)` steps of 10 ms."""
+    select_alerts = BatchList.select_alerts
+
+    def select_slowly(batch_list, selector):
+        for _ in range(get_step_count(batch_list.batches, selector)):
+            block_event_loop(0.01)
+            yield
+        return (yield from select_alerts(batch_list, selector))
+
+    monkeypatch.setattr(BatchList, "select_alerts", select_slowly)
+
+
+@pytest.mark.parametrize("step_count", [6, 30])
+@use_virtual_time
+async def test_stream_that_starts_one_deadline_behind_finishes_its_rounds(config, step_count, monkeypatch):
+    """A batch arrives every 0.1 s. With a `step_count` of 30, the stream cannot keep up."""
+    add_selection_cost(monkeypatch, lambda batches, _: step_count * len(batches))
+    monkeypatch.setattr(rounds, "MAX_GROUPED_BATCHES", 10)
+    gateway, start_time = Gateway(config), time.monotonic()
+    worker = gateway.workers[0]
+    worker._get_deadline_s = lambda _: 3.0
+    for index in range(200):
+        await asyncio.sleep(start_time + index / 10 - time.monotonic())
+        await gateway.add_batch(1)
+        fresh = [key for key, served in gateway.served.items() if served.age_s < 3]
+        await gateway.set_state(fresh=SequenceSet.from_numbers(fresh))
+        if index == 40:
+            reader = await gateway.open_stream()
+    flags = {int(item.envelope.image_id): item.envelope.late for item in reader.deliveries}
+    if step_count == 6:
+        assert [flags.get(index) for index in range(40, 180)] == [False] * 140
+    assert len(flags) >= 20
+    await asyncio.sleep(200)
+    assert sorted(reader.image_ids, key=int) == list(gateway.batches)
+    for count, (item, write_time) in enumerate(zip(reader.deliveries, reader.times, strict=True), 1):
+        assert item.envelope.late == (write_time > item.deadline_monotonic)
+        received = decode_cursor(item.cursor, gateway.state.known).received
+        assert [key.counter for key in received] == sorted(map(int, reader.image_ids[:count]))
+
+
+@pytest.mark.parametrize("joins_during_wait", [False, True])
+@use_virtual_time
+async def test_replay_does_not_wait_for_the_bulk_slot_of_another_token(config, joins_during_wait):
+    gateway, claims = Gateway(config), TokenClaims("other", "other", 2**40, 20, 50, False)
+    for _ in range(8):
+        await gateway.open_stream()
+    async with gateway.workers[0].scheduler.get_account(CLAIMS, is_bulk=True).acquire_bulk_slot():
+        if joins_during_wait:
+            await gateway.add_batch(1, is_fresh=False)
+            await asyncio.sleep(0.1)
+        reader = await gateway.open_stream(claims=claims)
+        if not joins_during_wait:
+            await gateway.add_batch(1, is_fresh=False)
+        await asyncio.sleep(0.6 if joins_during_wait else 0.01)
+        assert reader.image_ids == ["0"]
+    await asyncio.sleep(0.01)
+    assert not any(account.waiting_count for account in gateway.workers[0].scheduler._accounts.values())
 
 
 @pytest.mark.parametrize("cause", ["revoked", "expired"])

@@ -7,8 +7,10 @@ Invariants:
 """
 
 import asyncio
+import contextlib
 import itertools
 import time
+from collections.abc import AsyncIterator
 from functools import partial
 from typing import TYPE_CHECKING
 
@@ -18,7 +20,7 @@ from polaris_relay.gateway.cohorts import StreamGroup
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.payloads import BatchList
 from polaris_relay.gateway.rounds import Round, cut_at_large_batch, is_round_full
-from polaris_relay.gateway.scheduler import Computation
+from polaris_relay.gateway.scheduler import Account, Computation
 from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -27,7 +29,8 @@ if TYPE_CHECKING:
     from polaris_relay.gateway.worker_state import WorkerState
 
 _WRITE_STEP_S = 0.005
-_CANDIDATE_ACCOUNT_COUNT = 8
+_SLOT_REQUEST_INTERVAL_S = 0.5
+"""After each such wait for a bulk slot, a group also requests the slot of one more member's token."""
 
 
 class GroupReplay:
@@ -57,17 +60,41 @@ class GroupReplay:
         pending = state.held - next(iter(group.members)).cursor.value.received - state.fresh
         return list(itertools.islice(pending, MAX_GROUPED_BATCHES))
 
+    @contextlib.asynccontextmanager
+    async def _acquire_any_slot(self, group: StreamGroup) -> AsyncIterator[Account]:
+        """Hold the first bulk slot that a member's account grants, and yield that account."""
+        granted: asyncio.Future[Account] = asyncio.get_running_loop().create_future()
+        tasks: dict[Account, asyncio.Task[None]] = {}
+        sequence = next(iter(self._list_sequences(group)), None)
+
+        async def hold_slot(account: Account) -> None:
+            async with account.acquire_bulk_slot(sequence):
+                if not granted.done():
+                    granted.set_result(account)
+                    await asyncio.Event().wait()
+
+        try:
+            while not granted.done():
+                accounts = [item.bulk_account for item in group.members if item.bulk_account not in tasks]
+                if account := min(accounts, key=lambda item: item.waiting_count, default=None):
+                    tasks[account] = asyncio.create_task(hold_slot(account))
+                await asyncio.wait([granted], timeout=_SLOT_REQUEST_INTERVAL_S)
+            for account in tasks.keys() - {granted.result()}:
+                tasks.pop(account).cancel()
+            yield granted.result()
+        finally:
+            while tasks:
+                tasks.popitem()[1].cancel()
+
     async def _send_round(self, group: StreamGroup) -> None:
         worker, encoder = self._worker, self._worker.payloads
-        members = list(itertools.islice(group.members, _CANDIDATE_ACCOUNT_COUNT))
-        account = min((member.bulk_account for member in members), key=lambda item: item.waiting_count)
-        async with account.acquire_bulk_slot(next(iter(self._list_sequences(group)), None)):
+        async with self._acquire_any_slot(group) as account:
             batches: list[EncodedBatch] = []
             for sequence in self._list_sequences(group):
                 batches.append(await worker.get_batch(sequence))
                 if is_round_full(batches) or batches[-1].is_large:
                     break
-            cursor, instruments = members[0].cursor.value, group.selector.instruments
+            cursor, instruments = next(iter(group.members)).cursor.value, group.selector.instruments
             selected = [batch for batch in batches if batch.is_selected(cursor, instruments)]
             batches, selected = cut_at_large_batch(batches, selected)
             batch_list = BatchList(selected, list(map(worker.is_late, selected)))

@@ -72,7 +72,9 @@ class Round:
         self.start_cursor = cursor
         self.batches = batches
         self.is_replay = is_replay
+        self._worker, self._covered = worker, covered
         self._counters = worker.counters
+        self._successor: Round | None = None
         pending_count = worker.cursors.get_backlog(cursor).batch_count + (not worker.state.is_current)
         selected = {batch.served.sequence for batch in batches.batches}
         entries: list[RoundEntry] = []
@@ -89,6 +91,25 @@ class Round:
         """From this time on, a late flag of `batches` is out of date."""
         self._allows_suffixes = worker.cursors.may_sketch
         self._checkpoints: dict[StreamFormat, tuple[list[bytes], list[bytes]]] = {}
+
+    def get_successor(self, now: float) -> "Round":
+        """Return the round that replaces this one after `expiry_time`. Raises RetryableError.
+
+        It omits the batches whose late flag is out of date. If that is all of them, it has them all as late.
+        """
+        if self._successor is None:
+            items = zip(self.batches.batches, self.batches.late_flags, self.entries, strict=True)
+            valid = {
+                batch: is_late
+                for batch, is_late, entry in items
+                if is_late or now <= entry.deadline_monotonic
+            }
+            flags = valid or dict.fromkeys(self.batches.batches, True)
+            omitted = set(self.batches.batches) - flags.keys()
+            covered = [batch for batch in self._covered if batch not in omitted]
+            batch_list = BatchList(list(flags), list(flags.values()))
+            self._successor = Round(self._worker, self.start_cursor, covered, batch_list)
+        return self._successor
 
     def count_deliveries(self, payloads: list[bytes], stream_count: int) -> None:
         """`payloads` are those of the first batches."""

@@ -12,6 +12,7 @@ Invariants:
   it if every member is beyond its budget, runs in the scheduler on the members' accounts.
 - Only a round writes, and only held batches enter a round. A preview merely fills the caches, in time that
   no round needs.
+- An encoded round always delivers a batch, even if deadlines pass meanwhile (Round.get_successor).
 - A blocked write or an error releases the member, whose own task deals with it and then joins again.
 """
 
@@ -290,17 +291,36 @@ class StreamGroups:
         chunks = delivery.round.create_chunks(payloads, group.stream_format, group.frame_chunk)
         self._transmissions.append(_Transmission(delivery, payloads, chunks, list(group.members)))
 
+    def _replace_expired_round(self, transmission: _Transmission, now: float) -> None:
+        """Continue with the payloads that are still valid, for the members that have not been written to."""
+        delivery, payloads, _, members = transmission
+        group, expired = delivery.group, delivery.round
+        written = group.create_sibling()
+        written.join_time = group.join_time
+        for member in group.members.keys() - set(members):
+            group.move_member(member, written)
+        self.add_group(written, expired.end_cursor, delivery.next_due_time)
+        self.discard_if_empty(group)
+        try:
+            delivery = delivery._replace(round=expired.get_successor(now))
+        except PolarisError:
+            group.release_members()
+            return
+        batches = delivery.round.batches.batches
+        if len(batches) == len(payloads):  # No payload is valid.
+            self._deliveries.append(delivery)
+            return
+        payloads_by_batch = dict(zip(expired.batches.batches, payloads, strict=True))
+        payloads = [payloads_by_batch[batch] for batch in batches]
+        chunks = delivery.round.create_chunks(payloads, group.stream_format, group.frame_chunk)
+        self._transmissions.appendleft(_Transmission(delivery, payloads, chunks, members))
+
     def _write_members(self, now: float, deadline: float) -> None:
         worker = self._worker
         (group, current_round, due_time, next_due_time), payloads, chunks, members = self._transmissions[0]
         if now > current_round.expiry_time:
-            unsent = group.create_sibling()
-            unsent.join_time = group.join_time
-            while members:
-                if (member := members.pop()).group is group:
-                    group.move_member(member, unsent)
-            self.add_group(unsent, current_round.start_cursor)
-            self.discard_if_empty(group)
+            self._replace_expired_round(self._transmissions.popleft(), now)
+            return
         delay_s = now - max(due_time, group.join_time)
         is_reported = group.find_payer(now) is not None
         complete_count = 0
