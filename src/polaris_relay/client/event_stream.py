@@ -17,7 +17,7 @@ import random
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping
 
-from polaris_relay.client.gateway_clock import GatewayClock
+from polaris_relay.client.gateway_clock import GatewayClock, StallMeter, read_local_clock
 from polaris_relay.client.gateway_socket import GatewaySocket
 from polaris_relay.client.gateways import GatewayPool, StreamConnection, StreamRequest, convert_early_expiry
 from polaris_relay.client.hedging import HedgePolicy
@@ -106,10 +106,11 @@ class EventStream:
             stack.push_async_callback(self._standby.close)
             stack.callback(self._close_connection)
             while True:
+                meter = StallMeter()
                 try:
-                    connection = self._connection = await self._open_connection()
+                    connection = self._connection = await self._open_connection(meter)
                     logger.info("connected to %s", self.gateway_url)
-                    async with contextlib.aclosing(self._read_connection(connection)) as events:
+                    async with contextlib.aclosing(self._read_connection(connection, meter)) as events:
                         async for event in events:
                             yield event
                 except (RetryableError, ProtocolError, CorruptDataError) as error:
@@ -117,6 +118,8 @@ class EventStream:
                     if self._connection is not None:
                         self._gateways.record_failure(self.gateway_url)
                     self._close_connection()
+                finally:
+                    meter.stop_measurement()
                 self._hedge.record_move()
                 self._previous_url = self.gateway_url
                 self._balancing_time = time.monotonic() + random.uniform(*_BALANCING_INTERVAL_RANGE_S)
@@ -128,7 +131,7 @@ class EventStream:
         self._gateways.close_connection(self._connection)
         self._connection = None
 
-    async def _open_connection(self) -> StreamConnection:
+    async def _open_connection(self, meter: StallMeter) -> StreamConnection:
         """Move to the standby, which the previous connection replaces, or else connect to a gateway."""
         url, self._next_url = self._next_url, ""
         if self._standby.is_current and self._cursor and url in ("", self._standby.url):
@@ -139,15 +142,18 @@ class EventStream:
                     await self._standby.adopt_stream(self.gateway_url, previous, self._cursor)
                 else:
                     self._gateways.close_connection(previous)
-                self.gateway_url = url
+                self.gateway_url, meter.request_time = url, read_local_clock()
                 await socket.send_command(Activate(self._cursor))
                 return socket
         self._close_connection()
         self._standby.cancel_attempt()  # Both would connect to the same gateway.
-        self.gateway_url, connection = await self._gateways.open_stream(self._create_request(), url)
+        request = self._create_request()
+        self.gateway_url, connection, meter.request_time = await self._gateways.open_stream(request, url)
         return connection
 
-    async def _read_connection(self, connection: StreamConnection) -> AsyncGenerator[Event, None]:
+    async def _read_connection(
+        self, connection: StreamConnection, meter: StallMeter
+    ) -> AsyncGenerator[Event, None]:
         """Yield the events of `connection`. Returns when another gateway is better."""
         decoder, clock = self._create_decoder(), GatewayClock()
         self.is_current, self._silence_s, self._has_slow_heartbeats = True, 0.0, False
@@ -163,8 +169,12 @@ class EventStream:
                     self._silence_s = HEARTBEAT_INTERVAL_S - SLOW_HEARTBEAT_INTERVAL_S
                 self._hedge.record_read(len(data), wait_s, events, decoder.is_inside_event)
                 for event in events:
-                    if isinstance(event, Heartbeat) and await self._replace_stale_start(event):
-                        return
+                    if isinstance(event, Heartbeat):
+                        stall_s = meter.stop_measurement()
+                        if event.monotonic_time is not None:
+                            clock.add_sample(event.monotonic_time + stall_s)
+                        if await self._replace_stale_start(event):
+                            return
                     yield self._record_event(event, clock)
                 if not data or (events and isinstance(events[-1], Heartbeat)) or not self.is_current:
                     self._standby.review_choice(self._is_failing())
@@ -275,8 +285,6 @@ class EventStream:
             self._ranking.record_heartbeat(event)
             if self._ranking.is_reported_down(self._previous_url):
                 self._hedge.penalty_s, self._silent_move_count, self._previous_url = 0.0, 0, ""
-            if event.monotonic_time is not None:
-                clock.add_sample(event.monotonic_time)
         else:
             self._stall_s = 0.0
         if not isinstance(event, Packet):

@@ -4,8 +4,10 @@ The gateway sets `late` when it starts to send a batch. The transfer, the socket
 handling of earlier batches all add time after that.
 """
 
+import asyncio
 import math
 import time
+from collections import deque
 
 import msgspec
 
@@ -13,12 +15,45 @@ from polaris_relay.gateway_api.stream import BatchDelivery
 
 _MAX_DRIFT = 1e-4
 """The largest relative rate error between two hosts' clocks that the estimate follows."""
+_STALL_RESOLUTION_S = 0.1
 _CLOCK_ID = getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC)
 """On Linux, only CLOCK_BOOTTIME counts the time for which a laptop is suspended."""
 
 
 def read_local_clock() -> float:
     return time.clock_gettime(_CLOCK_ID)
+
+
+class StallMeter:
+    """Measures how long the first heartbeat of a connection may have waited for the subscriber's event loop.
+
+    Only stalls after the request count. The whole time since the request would include the gateway's delay.
+    """
+
+    def __init__(self) -> None:
+        self.request_time = math.inf
+        self._intervals = deque[tuple[float, float]](maxlen=1024)
+        """The due time and the actual time of each timer."""
+        self._timer: asyncio.TimerHandle | None = None
+        self._start_timer()
+
+    def _start_timer(self) -> None:
+        self._due_time = read_local_clock() + _STALL_RESOLUTION_S
+        self._timer = asyncio.get_running_loop().call_later(_STALL_RESOLUTION_S, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._intervals.append((self._due_time, read_local_clock()))
+        self._start_timer()
+
+    def stop_measurement(self) -> float:
+        """Return the duration of the stalls since `request_time`. Further calls return 0."""
+        if self._timer is None:
+            return 0.0
+        self._timer.cancel()
+        intervals = [*self._intervals, (self._due_time, read_local_clock())]
+        self._timer = None
+        self._intervals.clear()
+        return sum(max(0.0, end - max(start, self.request_time)) for start, end in intervals)
 
 
 class GatewayClock:

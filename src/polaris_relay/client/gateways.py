@@ -13,6 +13,7 @@ import time
 import urllib.request
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterator, Mapping, Sequence
+from contextvars import ContextVar
 from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple, TypeVar
@@ -22,6 +23,7 @@ import msgspec
 from yarl import URL
 
 from polaris_relay.client.connection_delays import ConnectionDelays
+from polaris_relay.client.gateway_clock import read_local_clock
 from polaris_relay.client.gateway_ranking import GatewayRanking
 from polaris_relay.client.gateway_replies import is_gateway_error, is_gateway_result
 from polaris_relay.client.gateway_socket import GatewaySocket
@@ -80,6 +82,8 @@ _UPLOAD_STALL_TIMEOUT_S = 30.0
 _TIMEOUT = aiohttp.ClientTimeout(connect=10.0, sock_read=60.0)
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 """For streams and status requests, which use a StallTolerantTimeout instead."""
+_REQUEST_TIME = ContextVar[float]("request_time")
+"""When the current task last sent a request, by `read_local_clock`."""
 
 logger = logging.getLogger(__name__)
 
@@ -106,6 +110,10 @@ def _find_proxy(url: str) -> str | None:
             if ipaddress.ip_address(target.host or "") in ipaddress.ip_network(entry.strip(), strict=False):
                 return None
     return proxy if "://" in proxy else f"http://{proxy}"
+
+
+async def _record_request_time(*_: object) -> None:
+    _REQUEST_TIME.set(read_local_clock())
 
 
 def parse_header_value(text: str, parameter: str) -> str:
@@ -258,15 +266,21 @@ class GatewayPool:
 
         return await race_requests(urls, fetch_current_status, _REQUEST_STAGGER_S, lambda error: None)
 
-    async def open_stream(self, request: StreamRequest, first_url: str) -> tuple[str, StreamConnection]:
-        """Return the URL and the connection of the first gateway that accepts `request`."""
+    async def open_stream(
+        self, request: StreamRequest, first_url: str
+    ) -> tuple[str, StreamConnection, float]:
+        """Return the URL, connection and request time of the first gateway that accepts `request`."""
 
-        async def connect(url: str) -> StreamConnection:
+        async def connect(url: str) -> tuple[StreamConnection, float]:
+            await _record_request_time()
             socket = await self.open_socket(url, request, is_active=True)
-            return socket or await self._open_response(url, *request, _NO_TIMEOUT)
+            return socket or await self._open_response(url, *request, _NO_TIMEOUT), _REQUEST_TIME.get()
 
         urls = sorted(self.ranking.list_urls(), key=first_url.__ne__)
-        return await self.race_connections(urls, connect, self.close_connection, self.ranking.spread_s / 5)
+        url, result = await self.race_connections(
+            urls, connect, lambda result: self.close_connection(result[0]), self.ranking.spread_s / 5
+        )
+        return url, *result
 
     async def open_socket(self, url: str, request: StreamRequest, *, is_active: bool) -> GatewaySocket | None:
         """Return None if the gateway, or a proxy before it, has no such WebSocket."""
@@ -446,7 +460,11 @@ class GatewayPool:
             connector = aiohttp.TCPConnector(
                 keepalive_timeout=_KEEPALIVE_TIMEOUT_S, local_addr=self.source_address
             )
-            self._session = aiohttp.ClientSession(connector=connector, timeout=_NO_TIMEOUT)
+            trace = aiohttp.TraceConfig()
+            trace.on_request_headers_sent.append(_record_request_time)
+            self._session = aiohttp.ClientSession(
+                connector=connector, timeout=_NO_TIMEOUT, trace_configs=[trace]
+            )
         return self._session
 
     async def _send_request(
