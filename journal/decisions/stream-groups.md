@@ -88,7 +88,7 @@ compilation to each gateway's start, and would still miss 0.4 ms. We did not bui
 
 - **K515.** At first only streams without a replay were in groups. One late batch released every stream, each then took its fresh batches alone at about twenty times the cost,
   and its replay, which has the lower priority, would never have finished. We found this by arithmetic; the test then showed 311 writes for 311 batches, where there are now under 60. Replays are now grouped too, and `small-late` measures it: 33,000 deliveries a
-  core-second against 50,000 without late batches. A round that passes a deadline released its members likewise; it is now planned again.
+  core-second against 50,000 without late batches. A round that passes a deadline released its members likewise. Planning it again caused [K545](../bugs/delivery/k545-expired-rounds-starve-a-stream.md).
 - A cancelled replay task and its group formed a cycle that held the batches until the periodic collection: 354 kB a connection in the `interference` case, and 209 kB without the cycle.
   ca900d3b has 159 kB, and the shared cache accounts for the difference.
 - The columnar form broke the installation without numpy, which now asks for version 5.

@@ -1,0 +1,15 @@
+# K547: `late` stayed false after a stall while connecting
+
+An independent tester blocked an `AsyncSubscriber`'s event loop for 6 s between its request and the first heartbeat. A batch with a deadline of 5 s
+then arrived after 6.8 s with `late=False`. The fault is older than stream groups.
+
+**Cause.** The client estimates the gateway's clock from the heartbeat with the least delay. It had only one, which had waited in the socket.
+
+**Fix.** While a stream connects, a timer of 0.1 s measures the event loop's stalls. Those after the request are added to the first heartbeat's time.
+
+**Rejected.** The whole time since the request includes a busy gateway's delay, and stalls before the request do not delay the heartbeat. Either would
+flag timely batches for the rest of the connection. Connecting again after a stall might never succeed on a busy loop.
+
+**Limits.** Up to 0.1 s of each stall is missed. If the gateway delays its reply during a stall, that connection sets `late` early by the overlap.
+
+Test: `test_stall_while_connecting_makes_only_expired_batches_late`. The tester's script depends on timing, and passed once here without the fix.
