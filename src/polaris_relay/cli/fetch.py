@@ -77,8 +77,7 @@ def _fetch_files(
         )
     if as_json:
         records = [
-            {"path": str(output_directory / file.name), "size": file.size, "digest": file.digest}
-            for file in files
+            {"path": str(path), "size": file.size, "digest": file.digest} for file, path in files.items()
         ]
         print_json({f"{object_key.kind}_id": object_key.object_id, "files": records})
     else:

@@ -20,6 +20,7 @@ from polaris_relay.cli.options import AllowPartialOption, ConfigOption, JsonOpti
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
 from polaris_relay.client.ingest import IngestClient
 from polaris_relay.client.listing import Listing, list_cluster_objects
+from polaris_relay.client.operator import may_lack_saved_files
 from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.config.file import load_config
@@ -99,8 +100,12 @@ def list_references(
     listing = run_operator_query(config, lambda client: list_cluster_objects(client, ObjectKind.REFERENCE))
     warn_of_unreachable_sites(listing.unreachable_sites)
     _print_references(config, listing, as_json)
-    if config.get_site(SiteRole.SOURCE) in listing.unreachable_sites and not allow_partial:
+    if allow_partial:
+        return
+    if config.get_site(SiteRole.SOURCE) in listing.unreachable_sites:
         raise RetryableError("references may be missing, because the summit is unreachable")
+    if may_lack_saved_files(config, listing.unreachable_sites):
+        raise RetryableError("references may be missing, because both processing sites are unreachable")
 
 
 def _print_references(config: ClusterConfig, listing: Listing, as_json: bool) -> None:

@@ -6,7 +6,7 @@ import http.client
 import logging
 import os
 import secrets
-from collections.abc import Container, Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -14,7 +14,12 @@ from urllib.parse import quote
 from blake3 import blake3
 
 from polaris_relay.client.connections import Request
-from polaris_relay.client.operator import AsyncOperatorClient, select_replies
+from polaris_relay.client.operator import (
+    AsyncOperatorClient,
+    list_unreachable_sites,
+    may_lack_saved_files,
+    select_replies,
+)
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import CopyState, ObjectStatus
@@ -50,16 +55,17 @@ async def download_object(
     output_directory: Path,
     *,
     site: str | None = None,
-    file_names: Container[str] | None = None,
+    file_names: Collection[str] | None = None,
     allow_partial: bool = False,
     on_progress: ProgressCallback | None = None,
-) -> list[FileKey]:
-    """Write the object's files to `output_directory`, from `site` or else from any site, and return them.
+) -> dict[FileKey, Path]:
+    """Write the object's files to `output_directory`, from `site` or any site, and return their paths.
 
     A file appears under its name only after it has matched its digest. An identical existing file is
     kept, and a different one raises ConflictError. `file_names` selects some of the files. The files of a
     supplementary image are those of its parent that it has processed. If a declared file is missing and
-    not abandoned, the others are written and RetryableError is raised, unless `allow_partial` is true.
+    not abandoned, or a saved file may be missing, the others are written and RetryableError is raised,
+    unless `allow_partial` is true.
     """
     # Every site is asked, because `site` may not have heard of the object, or of its latest files.
     results = await client.query_sites(
@@ -100,11 +106,15 @@ async def download_object(
                 await asyncio.to_thread(_check_existing_file, file, path)
 
     await run_with_progress(map(ensure_file, files), len(files), on_progress)
+    problems = list(_describe_omitted_files(chosen, statuses, file_names))
     if missing_names := [name for name in chosen.missing_files if file_names is None or name in file_names]:
-        message = (
-            f"{object_key} is partial: wrote {len(files)} files, but {len(missing_names)} declared files "
-            f"have not arrived, such as {missing_names[0]!r}"
-        )
+        problems.append(f"{len(missing_names)} declared files have not arrived, such as {missing_names[0]!r}")
+    has_selected_files = file_names is not None and {file.name for file in files}.issuperset(file_names)
+    unreachable_sites = list_unreachable_sites(results)
+    if may_lack_saved_files(config, unreachable_sites) and not has_selected_files:
+        problems.append(f"no ledger answers at {', '.join(unreachable_sites)}, which may have more files")
+    if problems:
+        message = f"{object_key} is partial: wrote {len(files)} files, but {'; '.join(problems)}"
         if not allow_partial:
             raise RetryableError(message)
         logger.warning("%s", message)
@@ -112,13 +122,34 @@ async def download_object(
         logger.warning(
             "%s is partial: the camera abandoned %s", object_key, ", ".join(chosen.abandoned_files)
         )
-    return files
+    return {file: paths[file] for file in files}
+
+
+def _list_files(status: ObjectStatus) -> list[FileKey]:
+    sealed_files = [entry.file for manifest in status.manifests for entry in manifest.batch_entries]
+    return sealed_files + status.unsealed_files
+
+
+def _describe_omitted_files(
+    chosen: ObjectStatus, statuses: dict[str, ObjectStatus], file_names: Collection[str] | None
+) -> Iterator[str]:
+    """Describe each site's sealed files that `chosen` neither lists nor knows to be abandoned."""
+    known_files = {(file.name, file.digest) for file in _list_files(chosen)}
+    for site, status in statuses.items():
+        if names := [
+            file.name
+            for file in _list_files(status)
+            if (file.name, file.digest) not in known_files
+            and file.name not in chosen.abandoned_files
+            and file not in status.unsealed_files
+            and (file_names is None or file.name in file_names)
+        ]:
+            yield f"site {site} lists {len(names)} other files, such as {names[0]!r}"
 
 
 def _choose_paths(status: ObjectStatus, output_directory: Path) -> dict[FileKey, Path]:
     """The first file of each name has that name. Later versions go to versions/DIGEST/NAME."""
-    files = [entry.file for manifest in status.manifests for entry in manifest.batch_entries]
-    files += status.unsealed_files
+    files = _list_files(status)
     first_files: dict[str, FileKey] = {}
     directory_name = "versions"
     while any(file.name == directory_name for file in files):

@@ -1,7 +1,7 @@
 """The operator's view of the cluster, through the HTTP API of every site's ledger and relays."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
 from typing import TypeVar
 
@@ -67,6 +67,17 @@ def list_unreachable_sites(results: dict[str, T | PolarisError]) -> dict[str, st
         for site, result in results.items()
         if isinstance(result, PolarisError) and not isinstance(result, NotFoundError)
     }
+
+
+def may_lack_saved_files(config: ClusterConfig, unreachable_sites: Collection[str]) -> bool:
+    """Whether a saved file may be known to `unreachable_sites` only.
+
+    Two sites hold a saved file. The summit knows every file unless its disks were emptied or restored, so
+    its answer counts only together with that of a processing site.
+    """
+    if config.get_site(SiteRole.SOURCE) in unreachable_sites:
+        return len(unreachable_sites) > 1
+    return all(config.get_site(role) in unreachable_sites for role in (SiteRole.PRIMARY, SiteRole.STANDBY))
 
 
 class AsyncOperatorClient(AsyncClient):

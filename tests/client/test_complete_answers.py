@@ -1,0 +1,113 @@
+"""`fetch` and `reference list` fail if their result may lack saved data."""
+
+import contextlib
+import json
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from blake3 import blake3
+
+from polaris_relay.cli import fetch, reference
+from polaris_relay.client import download
+from polaris_relay.client.connections import UnreachableError
+from polaris_relay.client.listing import Listing
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.model.errors import NotFoundError, RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+
+KEY = ObjectKey(ObjectKind.IMAGE, "image")
+FIRST, VERSION, SECOND, THIRD = (
+    FileKey(KEY, name, 1, blake3(bytes([index])).digest()) for index, name in enumerate("aabc")
+)
+
+
+def create_status(*files, abandoned_files=()):
+    entries = [Mock(file=file) for file in files]
+    manifests = [Mock(entries=entries, batch_entries=entries)]
+    return Mock(manifests=manifests, unsealed_files=[], missing_files=[], abandoned_files=abandoned_files)
+
+
+def expect_failure(is_complete, message):
+    return contextlib.nullcontext() if is_complete else pytest.raises(RetryableError, match=message)
+
+
+@pytest.fixture
+def results(config, monkeypatch):
+    """Each site's status or error. By default, every site lists FIRST."""
+    results = dict.fromkeys(config.sites, create_status(FIRST))
+    monkeypatch.setattr(AsyncOperatorClient, "query_sites", AsyncMock(return_value=results))
+    monkeypatch.setattr(download, "_download_file", AsyncMock())
+    monkeypatch.setattr(fetch, "load_config", lambda path: config)
+    return results
+
+
+@pytest.mark.parametrize(
+    ("summit_status", "is_complete"),
+    [
+        (create_status(SECOND, THIRD), False),
+        (create_status(VERSION, SECOND), False),
+        (create_status(FIRST, SECOND), True),
+        (create_status(SECOND, abandoned_files=[FIRST.name]), True),
+    ],
+)
+async def test_fetch_fails_if_it_omits_a_file_that_another_site_lists(
+    config, results, tmp_path, summit_status, is_complete
+):
+    results["summit"] = summit_status
+    async with AsyncOperatorClient(config) as client:
+        with expect_failure(is_complete, "site base lists"):
+            await download.download_object(client, KEY, tmp_path)
+        assert SECOND in await download.download_object(client, KEY, tmp_path, allow_partial=True)
+        assert list(await download.download_object(client, KEY, tmp_path, file_names={"b"})) == [SECOND]
+
+
+@pytest.mark.parametrize(
+    ("unreachable_sites", "is_complete"),
+    [
+        (["summit"], True),
+        (["main", "archive"], True),
+        (["summit", "base"], False),
+        (["summit", "main"], False),
+        (["base", "main", "archive"], False),
+    ],
+)
+async def test_fetch_fails_if_only_unreachable_sites_may_know_a_saved_file(
+    config, results, tmp_path, unreachable_sites, is_complete
+):
+    results |= dict.fromkeys(unreachable_sites, UnreachableError("no answer"))
+    async with AsyncOperatorClient(config) as client:
+        with expect_failure(is_complete, "no ledger answers"):
+            await download.download_object(client, KEY, tmp_path)
+        download._download_file.assert_awaited_once()
+        for options in ({"allow_partial": True}, {"file_names": {FIRST.name}}):
+            assert list(await download.download_object(client, KEY, tmp_path, **options)) == [FIRST]
+
+
+def test_fetch_reports_the_path_of_each_version(results, tmp_path, capsys):
+    results["summit"] = create_status(FIRST, VERSION)
+    fetch._fetch_files(None, KEY, tmp_path, None, as_json=True, allow_partial=False)
+    paths = {record["path"] for record in json.loads(capsys.readouterr().out)["files"]}
+    assert paths == {str(tmp_path / "a"), str(tmp_path / "versions" / VERSION.digest.hex()[:16] / "a")}
+
+
+@pytest.mark.parametrize(
+    ("unreachable_sites", "is_complete"),
+    [(["main", "archive"], True), (["summit"], False), (["base", "main", "archive"], False)],
+)
+def test_reference_list_needs_the_summit_and_a_processing_site(
+    config, monkeypatch, unreachable_sites, is_complete
+):
+    listing = Listing([], dict.fromkeys(unreachable_sites, "no answer"))
+    monkeypatch.setattr(reference, "load_config", lambda path: config)
+    monkeypatch.setattr(reference, "list_cluster_objects", AsyncMock(return_value=listing))
+    with expect_failure(is_complete, "references may be missing"):
+        reference.list_references(None)
+    reference.list_references(None, allow_partial=True)
+
+
+@pytest.mark.xfail(strict=True, reason="K552: an emptied summit's answer counts if a processing site answers")
+async def test_fetch_fails_if_the_summit_is_empty_and_base_is_unreachable(config, results, tmp_path):
+    results |= {"summit": NotFoundError("no image"), "base": UnreachableError("no answer")}
+    async with AsyncOperatorClient(config) as client:
+        with pytest.raises(RetryableError):
+            await download.download_object(client, KEY, tmp_path)
