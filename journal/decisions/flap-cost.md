@@ -26,7 +26,7 @@ At 10 s of uptime, 85% allows 1.1 s, which is less than the first two rows. No t
 | Change | Result | Verdict |
 | --- | --- | --- |
 | No enlarged chunks for 30 s after a failure. The trace had 32 chunks of 2 to 4 MiB in flight. | 714, 743, 733 Mb/s at 10 s | No gain. We suspect that the cost of more chunks offsets it on these cores. |
-| `SO_RCVLOWAT` for the rest of a frame, a raised `TCP_NOTSENT_LOWAT` during a send, and the event loop instead of a thread to wait for a writable stream | Steady 1 Gb/s, core-seconds of senders and receivers: 3.1 and 2.9, 4.6 and 4.0, against 3.3 and 2.8, 3.4 and 2.8 | No gain. The senders' futex calls fell from 6,158 to 1,385 in 2 s, but 46% of the time is in the kernel, which also runs the emulator's packets. |
+| `SO_RCVLOWAT` for the rest of a frame, a raised `TCP_NOTSENT_LOWAT` during a send, and the event loop instead of a thread to wait for a writable stream | Steady 1 Gb/s, core-seconds of senders and receivers: 3.1 and 2.9, 4.6 and 4.0, against 3.3 and 2.8, 3.4 and 2.8 | No gain. The senders' futex calls fell from 6,158 to 1,385 in 2 s, but 46% of the time is in the kernel, which also runs the emulator's packets. Commit 067438d7, on the branch `experiment/mesh-low-water`. |
 
 The first row was measured with part of the second in place. The transport's cost per byte is therefore unchanged, at about 3.5 core-ms a megabyte at each end on this machine.
 

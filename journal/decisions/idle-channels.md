@@ -34,7 +34,7 @@ One case is slower: a remote relay that is not a partner stalls after 0.625 s in
 
 | Option | Result |
 | --- | --- |
-| `SO_RCVLOWAT` of 36 bytes, so that a heartbeat of 35 wakes nothing. A tick reads it, and takes its arrival time from `TCP_INFO`. | The relays' read callbacks fell from 1,088 to 303 a second, but their ticks doubled in cost: 0.92 and 1.16 cores against 0.96. Worth repeating on an idle machine. |
+| `SO_RCVLOWAT` of 36 bytes, so that a heartbeat of 35 wakes nothing. A tick reads it, and takes its arrival time from `TCP_INFO`. | The relays' read callbacks fell from 1,088 to 303 a second, but their ticks doubled in cost: 0.92 and 1.16 cores against 0.96. Worth repeating on an idle machine. Commit 01341c90, on the branch `experiment/mesh-deferred-heartbeats`. |
 | Heartbeats 30 ms after the period, and skipped after any other frame | Not built. It saves 250 frames a second and adds 56 wake-ups, an estimated 2%. |
 | Hold periodic messages at a relay to merge them | Not built. It delays the ledgers' own failure detection, and helps only where hosts share a clock. |
 | Two heartbeats a second between relays that are not partners | Not built. It saves 8% of the frames, and doubles the time to their stall. |

@@ -24,3 +24,9 @@ At a load average of 175, the two longer runs took 26 minutes, and never saved m
 figures. The audit on eight cores has not been repeated since.
 
 **The cost of a pull.** A queued image now costs no more than a pushed one. `../../decisions/ledger-step.md` has the throughput in a burst, which still depends on the summit's share of the cores.
+
+## After the redesign of the control path
+
+With 30 nodes on eight cores, seed 921 passed every check at 147c2a96, and seed 904 at 3bfa352d. Each ran once, while other work kept the rest of the machine busy. The longest waits
+with a path up were 58 and 39 s, so the first has little margin. The test on request is no longer expected to fail. At 03be329, with other clusters on the same 32 cores, these seeds had
+failed P4 for 60 and 29 images, and seeds 10751 and 10752, with 500 images, had not drained.

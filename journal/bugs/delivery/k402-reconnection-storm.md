@@ -42,7 +42,7 @@ A delivery is missing if it had not arrived 20 s after the last interval. I neve
 handshakes a subscriber. The case of 30,000 subscribers has not been run again.
 
 The two bad runs of "After" looked like subscribers moving back and forth, now that moves are free. The gateways' counters showed under two moves a subscriber and
-saturated cores: the load exceeded the capacity. Some streams then waited 85 s while most were two or three batches behind. I suspect the scheduler, in
+saturated cores: the load exceeded the capacity. Some streams then waited 85 s (K500, open) while most were two or three batches behind. I suspect the scheduler, in
 which cheap filters overtake costly ones, and did not establish it. The grouped version has the capacity, so it does not show whether that remains.
 
 Two alternating runs of a takeover by 4,000 subscribers took 2.2 and 2.1 s before, and 2.5 and 1.9 s after. A connection costs the gateway 1.75 ms instead of

@@ -56,7 +56,7 @@ the manifest was sealed also took the slot of its withheld original, which `clas
 **Two failures.** The summit first refused such a file until then, so an emptied summit did not take back the backlog that it had held
 (`test_watcher_uploads_every_unsaved_image_to_an_emptied_summit`). The watcher now drops the statement once a manifest has the file with alerts.
 That was a race, which the test lost when the watcher began to split an image over several declarations. The summit now takes the pixels and checks again
-at the seal. Withholding them at once would have turned a delay into an operator's task. It still refuses such an image while 512 objects are open, so that new exposures can be declared.
+at the seal. Withholding them at once would have turned a delay into an operator's task. It still refuses such an image while 512 objects are open, so that new exposures can be declared. That is K550, which is open and has no test: the summit should always take pixels.
 
 **Rejected.** The same rule for files newer than the journal: a camera with a wrong date, or none, would be withheld for good.
 
