@@ -213,6 +213,9 @@
 - [K437: An `ImportError` on one detector withheld the whole batch](bugs/delivery/k437-import-error-on-one-detector.md)
 - [K506: the instruments with the shortest deadline were served last](bugs/delivery/k506-short-deadlines-served-last.md)
 - [K507: wrong late flags under overload](bugs/delivery/k507-late-flags-under-overload.md)
+- [K545: a stream that was one deadline behind never caught up](bugs/delivery/k545-expired-rounds-starve-a-stream.md)
+- [K546: a group's replay waited for another token's bulk slot](bugs/delivery/k546-replay-waits-for-another-token.md)
+- [K547: `late` stayed false after a stall while connecting](bugs/delivery/k547-first-heartbeat-waits-in-the-socket.md)
 
 ## bugs/ingest
 
@@ -582,6 +585,8 @@
 - [K376: An undated dead detector is split from its image if the reference has another suffix (open)](bugs/watcher/k376-undated-dead-detector-with-another-suffix.md)
 - [K380, K383, K384: preallocated files, silent watchers and touched files](bugs/watcher/k380-k383-k384-completion-and-silence.md)
 - [K475: Two exposures with one key mix if the first lacks a detector (outside the fault model)](bugs/watcher/k475-equal-keys-and-a-missing-detector.md)
+- [K555, K556: A backlog published a stale frame and withheld its original (K555 fixed, K556 open)](bugs/watcher/k555-stale-frame-in-a-backlog.md)
+- [K557, K558: A restored and isolated summit classifies a file without the history (open)](bugs/watcher/k557-k558-restored-summit.md)
 
 ## bugs/watchlists
 

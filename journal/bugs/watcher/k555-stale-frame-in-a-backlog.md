@@ -14,3 +14,8 @@ scan's limit from 512 files to 16, so that uploads overlap the inspection of the
 sample of every older file before the newest is assigned.
 
 **Test.** `tests/watcher/test_changed_identity.py::test_stale_frame_in_a_backlog_is_withheld_and_its_original_published`. `two_scans` is the expected failure.
+
+## K559: A later preview takes the slot (open)
+
+An independent tester saw a backlog in which a later, binned or cropped preview of a detector got the alerts, and its original was withheld by name. It depends on a race, and probably has the
+cause of K556: a backlog is read newest first. It has no test.
