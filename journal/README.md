@@ -334,6 +334,7 @@
 - [K298: A reader could not fetch from a bucket that was newer than the reader's bundle](bugs/operations/k298-reader-bundle-predates-a-bucket.md)
 - [K369: The cluster was healthy while a processing site could not vote](bugs/operations/k369-abstaining-ledger-is-healthy.md)
 - [K398: status and the dashboard did not say which image was affected](bugs/operations/k398-affected-images.md)
+- [K551-K554: `fetch` and `reference list` succeed without saved data](bugs/operations/k551-fetch-omits-saved-files.md)
 
 ## bugs/references
 

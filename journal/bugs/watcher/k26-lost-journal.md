@@ -66,3 +66,9 @@ at the seal. Withholding them at once would have turned a delay into an operator
 and no reachable site need have that file. `--image-id-pattern` with the old IDs closes this, because the ID is taken.
 
 **Tests.** `tests/watcher/test_changed_identity.py`.
+
+## The argument covers less than we claimed
+
+An independent tester corrected `OBSID` in a published file, with every site up and the watcher's journal lost. Its alerts came twice, although the summit's manifest has the equal
+`data_digest` under the first key. A rule could therefore remove that case: only the watcher's journal compares data digests today. It is an open bug, and the edge of the fault
+model now has only the case with another quantization.
