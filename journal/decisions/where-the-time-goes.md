@@ -3,7 +3,7 @@
 **Result.** A 6 GB image takes 14 to 17 s, where this machine could do it in about 3 s. The target's load exceeds the capacity even without its burst,
 and with the burst the throughput collapses. In all cases the processes were busy, so each needs less to do. The tails are small.
 
-These are the figures from before the work on speed: commit b04a3367, on one otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB. All 30 nodes
+[After the work on speed](#after-the-work-on-speed), the target's load fits, and the 6 GB image is no faster. The first sections have the figures from before it: commit b04a3367, on one otherwise idle virtual machine with 32 AMD EPYC cores and 128 GiB. All 30 nodes
 (four relays and three ledgers a site, and two gateways), the cameras, the subscribers and the packet-level link emulator share it, so a "machine" below is a process.
 The ocean has 150 ms and 1% loss. Checksums, fsync and TLS are on. [Scenarios](../../docs/scenarios.md#where-the-time-goes) defines the columns.
 
@@ -126,3 +126,115 @@ The collapse is [K505](../bugs/storage/k505-saving-collapses.md), whose entry al
 - **The cameras run in child processes.** An image cost the client 31 ms, so a burst would have delayed the subscribers that time it.
 - **`image_cost.py` times a closed loop from its first readout to its last image.** Images complete in groups, and with a latency of 12 s a window of 15 s gave 3.0 a second for a run whose mean was higher.
 - **A wrong guess.** No process of the 6 GB run used a whole core, so we first read it as waiting. The sum showed that the machine was 87% busy.
+
+## After the work on speed
+
+Commit 3cb0ea36 on the same kind of machine, **one run** each. [Benchmarks](../../docs/benchmarks.md) has the methods and targets.
+
+### 6 GB: no gain
+
+Every check passed, and `base` published. The RAM disk's memory had been written once beforehand. Cells are seconds after readout until all units had finished.
+
+| Phase | b04a3367, three runs | 3cb0ea36 |
+| --- | --- | --- |
+| Stored at `summit` | 10.6 (10.5 to 12.0) | 11.2 |
+| Stored at `base` | 11.2 (11.2 to 17.6) | 12.0 |
+| Saved | 11.7 (11.6 to 13.5) | 12.3 |
+| Processed at `base` | 14.2 (13.1 to 15.5) | 12.9 |
+| Committed at `base` | 14.3 (13.2 to 15.6) | 13.2 |
+| Delivered to 5,003 subscribers | **15.4 (14.2 to 17.2)** | **14.5** |
+| Stored at `main` | 15.7 (14.5 to 34.1) | 14.9 |
+| Processed at `main` | 15.7 (14.6 to 17.5) | 14.5 |
+| Stored at `archive` | 17.7 (17.6 to 34.4) | 17.9 |
+
+| Core-seconds until 90% of the subscribers had the batch | b04a3367 | 3cb0ea36 | Limit | Times the limit |
+| --- | --- | --- | --- | --- |
+| Workers | 160 | 178 | 22 | 8 |
+| Relays | 147 | 149 | 20 | 7 |
+| Link emulator | 35 | 36 | | |
+| Ledgers | 26 | 13 | | |
+| Subscribers | 21 | 13 | | |
+| Camera | 12 | 12 | 3.7 | 3 |
+| Gateways | 17 | 11 | 0.4 | 28 |
+
+The latency lies within the old range, at five times the limit. Processing now ends 0.9 s after the last file reaches `base`, where it took 3.0 s, but the upload ends no earlier.
+The machine is full (29 of 32 cores), and 5 to 13 threads of each site's relays waited for a core, so the workers' and relays' CPU time stands in the way. The relays' time in file code rose from
+1.45 to 2.7 cores. The workers' rise may come from preparing references after the declaration; we did not compare with `reference_cache_gb = 0`. The scenario's camera announces no field.
+
+### Link faults
+
+Three alternating runs each. Cells are the slowest image of each kind, in seconds.
+
+| Links | 4434a9d | 3bfa352d |
+| --- | --- | --- |
+| Healthy | 2.47, 2.11, 2.01 | 1.73, 1.72, 1.74 |
+| Primary cut mid-image | 2.17, 2.20, 2.18 | 2.03, 2.12, 1.97 |
+| Backup only | 1.87, 1.84, 1.91 | 1.59, 1.62, 1.66 |
+| Ocean cut mid-image | 2.49, 2.41, 2.58 | 1.75, 1.73, 1.77 |
+| A route through `archive` | 2.06, 2.01, 2.17 | 1.81, 1.84, 1.92 |
+| The other five images | 2.18, 2.10, 2.14 | 1.74, 1.65, 1.75 |
+
+The limit is about 1.2 s. A typical healthy image is held after 0.5 s (0.65 before), reaches its first subscriber after 1.3 s (1.5) and its last after 1.6 s (1.9).
+The p99 is now the first cut of the primary, which did not improve (1.98, 1.97 and 2.04 s before): its first subscriber has the batch after 0.95 s, and its last 1.1 s later.
+Two figures of the report became worse, and we have not looked for the cause. `goodput_mbps` is 161, 57 and 68 (554, 554 and 79 before), and `duplicate_bytes` 9.5 to 13.5 MB (6.3 to 9.2).
+
+### Small images and fan-out
+
+| Measure | Result | Distance to the target | What stands in the way |
+| --- | --- | --- | --- |
+| Single-file images on five cores | 65 a second | 2.8 times | CPU time. During the burst and the drain, an image took 55 core-ms: ledgers 25, relays 21, gateways 6, workers 3. |
+| Images of 189 files | 1.66 a second | 3 times | 2.4 core-seconds an image: relays 1.28, ledgers 0.63, workers 0.43, gateways 0.10 |
+| Thirty idle nodes | 0.56 cores | 1.1 times | Relays 0.35, ledgers 0.16 |
+| 50,000 subscribers, Zipf | 12.7, 14.6, 10.0, 9.6 and 9.5 core-seconds | 3.3 times | About 3.7 of them are the idle streams' 2.16 cores during the delivery. |
+| Small batches to 30,000 subscribers | 50,078 deliveries a core-second | 2 times | The load needs 13 cores at that rate, and the gateway had 12 workers. |
+
+To save time, `capacity`, `capacity --file-count 189` and `idle` ran concurrently on separate cores. That was a mistake: `capacity` gave 41 images a second, where the same loop alone gave 65.
+The second and third rows are therefore probably pessimistic.
+
+`fanout.py distinct` with 50,000 subscribers reached our timeout of 110 s, after 95 s of connecting and one batch of 33.8 core-seconds. The host withheld 1,443 core-seconds meanwhile, so the run is invalid.
+The reconnection storm with 30,000 subscribers, 5,000 watch lists, `verify` of 5,600 images and 10,000 small files against rsync were not measured.
+
+## Earlier benchmark figures
+
+"This release" means 0.5.0, and the first table is from 9a88eee. The targets are those of that time.
+
+### Alert latency under link faults
+
+`polaris scenario run link-faults --network netns` sends 17 images of 60 MB and 10,000 alerts, 7 s apart, to 5,000 subscribers. This release,
+with three ledgers a site, alternated with release 0.4.0 (b6d7635), with one, on the idle machine without a warm-up. Every check passed.
+The first six rows give the slowest image of each kind in each of three runs, in seconds.
+
+| Links | Release 0.4.0 | This release | Its publishing site | Target |
+| --- | --- | --- | --- | --- |
+| Healthy (the first four images) | 2.18, 1.94, 1.80 | 1.92, 1.81, 1.90 | `main` | |
+| Primary cut mid-image | 2.62, 2.48, 2.45 | 1.87, 2.02, 2.02 | `base` for four of six images | |
+| Backup only | 2.07, 2.10, 1.93 | 1.77, 1.94, 1.79 | `base` | |
+| Ocean cut mid-image | 2.55, 2.36, 2.32 | 1.84, 2.48, 1.99 | `base` for three of six images | |
+| Primary and backup cut, with a route through `archive` | 2.42, 2.23, 2.03 | 1.91, 1.95, 1.96 | `base` | |
+| The other five images, during and after outages | 1.95, 2.10, 2.00 | 2.11, 2.13, 2.00 | `main` for nine of 15 images | |
+| **p50 of the healthy images** | 1.78, 1.89, 1.71 | **1.88, 1.77, 1.69** | `main` | 1.3, **missed** |
+| p50 of all images | 1.93, 2.00, 1.80 | 1.84, 1.82, 1.79 | | |
+| **p99 (the maximum)** | 2.62, 2.48, 2.45 | **2.11, 2.48, 2.02** | `main`, `main`, `base` | 2.0, **missed** |
+| Core-seconds of the whole run | 883, 850, 790 | 1,060, 1,097, 1,042 | | |
+
+No link fault added more than 0.71 s to its run's healthy p50. The three ledgers included, this release takes 25% more CPU time than release 0.4.0.
+Of a healthy image's latency, the camera's upload takes 0.6 to 0.7 s, the ocean 0.4 to 0.8 s, and the fan-out about 0.4 s.
+
+The baseline, version 0.1.0 (1660c29), has a shorter `link-faults`: nine images, without the load of 5,000 subscribers. Commit e0f184a ran that
+scenario file with three ledgers a site, alternating with the baseline in the same way. Every check passed.
+
+| Seconds | Baseline | This release | Its publishing site |
+| --- | --- | --- | --- |
+| p50 | 2.49, 2.18, 2.39 | 1.65, 1.58, 1.71 | `base` for six of nine images, as in the baseline |
+| **p99 (the maximum)** | 4.87, 4.52, 4.95 | **1.96, 2.41, 2.02** | `main`, `base`, `base` |
+
+### The cost of release 0.6.0
+
+The same `link-faults` scenario ran alternately at release 0.5.0 (a69b347) and at 03be329, on another idle 32-core machine. Every check passed.
+The host withheld under 1% of the CPU time. The median p50 is 6% higher and the median CPU time 5% higher, and both lie above the range of 0.5.0.
+
+| Measure | Release 0.5.0 | 03be329 |
+| --- | --- | --- |
+| p50, s | 1.87, 1.83, 1.79 | 2.08, 1.86, 1.94 |
+| p99 (the maximum), s; target 2.0, **missed** | 2.48, 2.19, 2.28 | 3.19, 2.44, 2.44 |
+| Core-seconds of the whole run | 1,266, 1,139, 1,222 | 1,335, 1,243, 1,282 |
