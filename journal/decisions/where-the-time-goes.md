@@ -177,6 +177,8 @@ Three alternating runs each. Cells are the slowest image of each kind, in second
 The limit is about 1.2 s. A typical healthy image is held after 0.5 s (0.65 before), reaches its first subscriber after 1.3 s (1.5) and its last after 1.6 s (1.9).
 The p99 is now the first cut of the primary, which did not improve (1.98, 1.97 and 2.04 s before): its first subscriber has the batch after 0.95 s, and its last 1.1 s later.
 Two figures of the report became worse, and we have not looked for the cause. `goodput_mbps` is 161, 57 and 68 (554, 554 and 79 before), and `duplicate_bytes` 9.5 to 13.5 MB (6.3 to 9.2).
+That is K560. An independent tester also saw the backlog of `main` stay at about 750 images for two minutes after an outage of 25 s, under 22 images a second on links of 100 Mb/s. Its six cores
+were nearly saturated, and its control did not finish.
 
 ### Small images and fan-out
 
