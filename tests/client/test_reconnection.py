@@ -133,7 +133,7 @@ async def test_retry_delays_grow_with_jitter_up_to_a_limit(is_alive, max_delay_s
 async def test_gateway_that_sends_retry_after_gets_no_earlier_request():
     cluster = SimulatedCluster(HIGH_LOAD)
     main, base = cluster.gateways
-    request = aiohttp.RequestInfo(base.url, "GET", {})
+    request = aiohttp.RequestInfo(base.url, "GET", {}, base.url)
     base.refusal = aiohttp.WSServerHandshakeError(request, (), status=503, headers={"Retry-After": "15"})
     cluster.start_subscribers(1)
     await asyncio.sleep(1)
