@@ -96,3 +96,9 @@ first files without a query would gain one round trip, and was not built.
 a site it was 17, 27 and 28, but three cores stretch it over 4 s, and the transport's timers run all that time. By `perf`, the interpreter took 30 to 42%, the kernel 31 to 40%, AES-GCM 10 to 17% and the
 digests 7 to 12%. Only the first can shrink much, and the transport has over half of its calls. We removed the second check of a forwarded part, the second copy in the forwarding cache and the
 repeated routing of each chunk, and could not measure their gain. A science file that finds no memory for its copy still goes through the page cache, which took 1.4 s a GB on pages that the machine had not touched.
+
+## A side effect of aligned maintenance
+
+Aligning the maintenance cycle to the period let the first one start milliseconds after the store had opened. It then raced with the first calls: a file that was adopted during a
+measurement counted twice until the next cycle, and the audit could find a deleted file before a verification did. Two tests of `test_file_store_corruption.py` failed now and then, one in
+2 of 24 runs. The first cycle now waits for a whole interval, as before, and an outdated measurement is discarded.

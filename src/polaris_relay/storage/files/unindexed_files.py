@@ -49,9 +49,11 @@ class UnindexedFiles:
                 self._unmeasured_shards = set(self._sizes)
         while self._unmeasured_shards:
             shard = self._unmeasured_shards.pop()
+            previous_size = self._sizes.get(shard)
             size = self._measure_shard(*shard)
             with self._mutex:
-                self._set_size(shard, size)
+                if self._sizes.get(shard) == previous_size:  # Otherwise an adoption has outdated `size`.
+                    self._set_size(shard, size)
             if time.monotonic() >= deadline:
                 break
         if not self._unmeasured_shards and not self.total_bytes:
