@@ -97,8 +97,11 @@ a site it was 17, 27 and 28, but three cores stretch it over 4 s, and the transp
 digests 7 to 12%. Only the first can shrink much, and the transport has over half of its calls. We removed the second check of a forwarded part, the second copy in the forwarding cache and the
 repeated routing of each chunk, and could not measure their gain. A science file that finds no memory for its copy still goes through the page cache, which took 1.4 s a GB on pages that the machine had not touched.
 
-## A side effect of aligned maintenance
+## Races with the maintenance cycle
 
-Aligning the maintenance cycle to the period let the first one start milliseconds after the store had opened. It then raced with the first calls: a file that was adopted during a
-measurement counted twice until the next cycle, and the audit could find a deleted file before a verification did. Two tests of `test_file_store_corruption.py` failed now and then, one in
-2 of 24 runs. The first cycle now waits for a whole interval, as before, and an outdated measurement is discarded.
+The storage tests run that cycle every 20 ms, and three of its races made `test_file_store_corruption.py` fail now and then.
+
+- A file that was adopted during a measurement counted twice until the next cycle. An outdated measurement is now discarded.
+- The audit found a deleted file before the verification that was meant to, in 6 of 96 runs. That test now has no cycle. Our first guess, that aligning the cycle to the period had moved it too
+  close to the start, was wrong: delaying the first cycle changed nothing.
+- Overwriting the catalog truncated SQLite's mapped index for a moment, and one run ended with SIGBUS in the audit's query. The test now writes the same bytes in place.

@@ -40,7 +40,8 @@ def delete_catalog(directory):
 
 def overwrite_catalog(directory):
     for path in directory.glob("catalog.sqlite*"):
-        path.write_bytes(b"\xa5" * path.stat().st_size)
+        with path.open("r+b") as stream:  # Truncating SQLite's mapped index can end this process with SIGBUS.
+            stream.write(b"\xa5" * path.stat().st_size)
 
 
 async def test_upload_replaces_a_corrupt_file_that_was_adopted_after_a_catalog_loss(open_store, tmp_path):
@@ -433,7 +434,11 @@ async def test_store_names_the_files_that_no_confirmed_manifest_lists(open_store
 
 
 @pytest.mark.parametrize("is_already_detected", [False, True])
-async def test_verification_reports_a_deleted_file_that_is_not_repaired_yet(open_store, is_already_detected):
+async def test_verification_reports_a_deleted_file_that_is_not_repaired_yet(
+    open_store, is_already_detected, monkeypatch
+):
+    # The background audit would otherwise detect the deletion first in some runs.
+    monkeypatch.setattr("polaris_relay.storage.file_store.MAINTENANCE_INTERVAL_S", 3600.0)
     store = await open_store()
     samples, manifest = await store_image(store)
     path = await store.get_path(samples[1].key)

@@ -465,7 +465,6 @@ class FileStore:
             await self._pools.submit_call(PoolName.URGENT_WRITE, upload.close)
 
     async def _run_maintenance(self) -> None:
-        await asyncio.sleep(MAINTENANCE_INTERVAL_S)  # The start has just measured and audited the store.
         while True:
             now = time.monotonic()
             await asyncio.sleep(get_next_period_time(now, MAINTENANCE_INTERVAL_S) - now)
