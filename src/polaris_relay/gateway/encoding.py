@@ -23,7 +23,7 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector, MatchReport, SelectedAlerts
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.gateway_api import stream_codec
-from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder
+from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder, is_columnar_smaller
 from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.gateway_api.instruments import InstrumentSelection, is_selected
 from polaris_relay.gateway_api.stream import (
@@ -56,9 +56,6 @@ _MAX_UNSLICED_BYTES = 256 * 1024
 _ALERTS_PER_STEP = 16_384
 _EXTRAS_PER_ALERT_SIZE = 4
 """About this many extra fields take as many bytes as the rest of an alert."""
-_MIN_COLUMNAR_ALERTS = 16
-_COLUMNAR_GAIN_BYTES = 32
-"""For each alert. A selection is columnar if this gain exceeds the size of the batch's dictionaries."""
 _MAX_FAST_BYTES = 4096
 """Entropy coding gains nothing for a record of at most this size, or for columns that share a block."""
 _fast_compressor = zstandard.ZstdCompressor(level=-1, write_checksum=True)
@@ -260,9 +257,9 @@ class EncodedBatch:
 
     def is_columnar(self, selected: SelectedAlerts) -> bool:
         """Return whether the columns of `selected` are smaller than its records."""
-        if len(selected.indexes) < _MIN_COLUMNAR_ALERTS or selected.extras is not None:
-            return False
-        return len(selected.indexes) * _COLUMNAR_GAIN_BYTES >= len(self.column_encoder.header)
+        return selected.extras is None and is_columnar_smaller(
+            len(selected.indexes), lambda: self.column_encoder
+        )
 
     def select_columns(self, selected: SelectedAlerts) -> Steps[list[bytes]]:
         chunks = [self.column_encoder.header]

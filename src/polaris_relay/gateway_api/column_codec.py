@@ -6,6 +6,7 @@ row of little-endian numbers: its index within its detector for `alertId`, an in
 each other text field, and NaN for a null number. A block has byte 0 of each row, then byte 1, and so on.
 """
 
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -19,6 +20,9 @@ from polaris_relay.model.avro import decode_long, encode_long
 from polaris_relay.model.errors import CorruptDataError
 
 BLOCK_ROW_COUNT = 16_384
+_MIN_ALERT_COUNT = 16
+_GAIN_BYTES = 32
+"""For each alert. A selection is columnar if this gain exceeds the size of the batch's dictionaries."""
 _ALERT_ID = "alertId"
 _TEXT_NAMES = [
     field.name for field in ALERT_FIELDS if field.type is FieldType.STRING and field.name != _ALERT_ID
@@ -54,6 +58,11 @@ class ColumnEncoder:
     def encode_block(self, indexes: NDArray[np.intp]) -> bytes:
         """Return the block of the alerts at `indexes`, of which there are at most BLOCK_ROW_COUNT."""
         return self._rows.take(indexes, axis=0).T.tobytes()
+
+
+def is_columnar_smaller(alert_count: int, get_encoder: Callable[[], ColumnEncoder]) -> bool:
+    """Return whether a selection of `alert_count` alerts takes fewer bytes as columns than as records."""
+    return alert_count >= _MIN_ALERT_COUNT and alert_count * _GAIN_BYTES >= len(get_encoder().header)
 
 
 def decode_columns(data: bytes, image_id: str, alert_count: int) -> AlertValues:

@@ -9,19 +9,13 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import Self
 
-import numpy as np
-from blake3 import blake3
-
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
-from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder
 from polaris_relay.gateway_api.stream import BATCH_PATH, PACKET_STREAM_PATH, STREAM_PATH
-from polaris_relay.model.alert_values import collect_values, concatenate_detections, encode_alerts
-from polaris_relay.model.batch import DETECTION_FIELDS, Batch
-from polaris_relay.model.records import decode_record
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.runtime.rpc import RpcChannel
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
+from polaris_relay.testbed.subscriber_load.oracle import BatchOracle
 from polaris_relay.testbed.subscriber_load.worker import (
     LoadWorker,
     ReceivedBatch,
@@ -38,6 +32,8 @@ _VARIANTS_PER_CHECKING_PROCESS = 10_000
 
 class SubscriberLoad:
     """Entering returns when every subscriber is connected. Subscriber i prefers URL i modulo their count."""
+
+    _serve_worker = staticmethod(serve_load_worker)
 
     def __init__(
         self,
@@ -81,7 +77,7 @@ class SubscriberLoad:
         await self._stack.aclose()
 
     async def _start_process(self, stack: contextlib.AsyncExitStack) -> RpcChannel:
-        worker = await stack.enter_async_context(start_worker(serve_load_worker))
+        worker = await stack.enter_async_context(start_worker(self._serve_worker))
         self.processes.append(worker.process)
         return worker.channel
 
@@ -153,20 +149,13 @@ class SubscriberLoad:
 
 
 def _check_deliveries(data: bytes, deliveries: Iterable[tuple[LoadFilter, ReceivedBatch]]) -> list[str]:
-    batch, batch_digest = decode_record(data, Batch), blake3(data).hexdigest()
-    detections = concatenate_detections(batch)
-    columns = {name: detections[name].astype(np.float64) for name, _ in DETECTION_FIELDS}
-    records = np.array(encode_alerts(batch), object)
-    encoder, problems = ColumnEncoder(collect_values(batch)), []
-    for load_filter, received in deliveries:
-        indexes = np.flatnonzero(load_filter.select_detections(columns))
-        expected = [batch_digest, blake3(b"".join(records[indexes])).hexdigest(), None]
-        if received.columns_digest is not None:
-            blocks = map(encoder.encode_block, np.split(indexes, range(0, len(indexes), BLOCK_ROW_COUNT)))
-            expected[-1] = blake3(b"".join((encoder.header, *blocks))).hexdigest()
-        if [received.batch_digest, received.alerts_digest, received.columns_digest] != expected:
-            problems.append(f"wrong alerts: image_id={received.image_id} filter={load_filter.text!r}")
-    return problems
+    oracle = BatchOracle(data)
+    return [
+        f"wrong alerts: image_id={received.image_id} filter={load_filter.text!r}"
+        for load_filter, received in deliveries
+        if (received.batch_digest, received.alerts_digest, received.columns_digest)
+        != oracle.compute_digests(load_filter)
+    ]
 
 
 def group_receive_times(logs: Iterable[SubscriberLog]) -> dict[str, list[float]]:

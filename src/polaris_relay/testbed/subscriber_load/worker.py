@@ -137,10 +137,13 @@ class LoadWorker:
 
     def _record_delivery(self, log: SubscriberLog, delivery: BatchDelivery) -> None:
         values = (getattr(delivery.envelope, name) for name in ReceivedBatch.__struct_fields__[:-1])
-        columns_digest = _hash_columns(delivery.data) if delivery.is_columnar else None
-        batch = ReceivedBatch(*map(_intern_value, (*values, columns_digest)))
+        batch = ReceivedBatch(*map(_intern_value, (*values, compute_columns_digest(delivery))))
         log.batches.append(self._batches.setdefault(batch, batch))
         log.receive_times.append(time.monotonic())
+
+
+def compute_columns_digest(delivery: BatchDelivery) -> str | None:
+    return _hash_columns(delivery.data) if delivery.is_columnar else None
 
 
 @functools.lru_cache(maxsize=1024)
@@ -154,9 +157,9 @@ def _intern_value(value: Any) -> Any:
     return sys.intern(value) if isinstance(value, str) else value
 
 
-async def serve_load_worker() -> None:
+async def serve_load_worker(worker_type: type[LoadWorker] = LoadWorker) -> None:
     logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)  # Each subscriber would log a warning.
     raise_open_file_limit()
-    worker = LoadWorker()
+    worker = worker_type()
     await serve_parent(worker)
     await worker.tasks.close()
