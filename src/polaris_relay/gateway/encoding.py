@@ -193,6 +193,7 @@ class EncodedBatch:
 
     def _create_envelope(self, is_late: bool, has_footprints: bool) -> BatchEnvelope:
         time_sources = {result.time_source for result in self.batch.results}
+        withdrawal = self.batch.withdrawal or None
         return BatchEnvelope(
             image_id=self.batch.image_id,
             batch_digest=self.served.digest,
@@ -212,6 +213,9 @@ class EncodedBatch:
             field=self.served.field,
             instrument=self.served.instrument,
             footprints=self._footprints if has_footprints else None,
+            withdrawn_image_id=withdrawal.image_id if withdrawal else None,
+            withdrawn_image_ids=withdrawal.image_ids if withdrawal else None,
+            withdrawal_reason=withdrawal.reason if withdrawal else None,
         )
 
     def list_records(self, selected: SelectedAlerts, schema_version: int) -> Steps[list[bytes]]:

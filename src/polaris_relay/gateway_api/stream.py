@@ -152,6 +152,11 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     """The camera. None if neither its operator nor `INSTRUME` has named it."""
     footprints: tuple[DetectorFootprint, ...] | None = None
     """None unless the request asks for them."""
+    withdrawn_image_id: str | None = None
+    """The image whose alerts an operator retracts with this batch. The batch's own alerts replace them."""
+    withdrawn_image_ids: tuple[str, ...] | None = None
+    """`withdrawn_image_id`, and the supplementary images that are retracted with it."""
+    withdrawal_reason: str | None = None
 
 
 class Checkpoint(msgspec.Struct, frozen=True):

@@ -90,7 +90,13 @@ _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
         "Heartbeat": {"load": "long", "gateway_loads": {"type": "array", "items": ["null", "long"]}},
     },
     5: {
-        "BatchEnvelope": {"instrument": "string", "footprints": {"type": "array", "items": _FOOTPRINT_SCHEMA}}
+        "BatchEnvelope": {
+            "instrument": "string",
+            "footprints": {"type": "array", "items": _FOOTPRINT_SCHEMA},
+            "withdrawn_image_id": "string",
+            "withdrawn_image_ids": {"type": "array", "items": "string"},
+            "withdrawal_reason": "string",
+        }
     },
 }
 """By stream version and record name, the nullable fields that the version appends."""

@@ -13,6 +13,7 @@ from blake3 import blake3
 
 from polaris_relay.model.manifest import BatchManifest, DecodedBatchManifest, convert_record
 from polaris_relay.model.records import decode_record
+from polaris_relay.model.withdrawals import Withdrawal
 
 DETECTION_FIELDS = [
     ("x", "<f4"),
@@ -147,6 +148,7 @@ class Batch(msgspec.Struct, frozen=True, kw_only=True):
     """Why nothing was subtracted: a calibration frame, or no matching reference."""
     parent_image_id: str | None = None
     """The image whose batch lacks the alerts of this supplementary image."""
+    withdrawal: Withdrawal | msgspec.UnsetType = msgspec.UNSET
 
     @property
     def alert_count(self) -> int:

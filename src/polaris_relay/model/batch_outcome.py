@@ -8,6 +8,7 @@ from polaris_relay.model.batch import Batch, DetectorStatus, Problem
 from polaris_relay.model.manifest import BatchManifest, Manifest, SupplementaryManifest
 from polaris_relay.model.supplements import RETRIED_STATUSES
 from polaris_relay.model.unnamed_files import fit_placeholders
+from polaris_relay.model.withdrawals import Withdrawal
 
 LOSS_LABELS = {
     DetectorStatus.FAILED: "failed",
@@ -47,6 +48,8 @@ class BatchOutcome(msgspec.Struct, frozen=True):
     """The declared files that had not arrived. See also `model.unnamed_files`."""
     completed_files: tuple[str, ...] = ()
     """Of a supplementary image only: its files that are not in `retried_files`."""
+    withdrawal: Withdrawal | msgspec.UnsetType = msgspec.UNSET
+    """Of a supplementary image only: the earlier images whose alerts it retracts."""
 
     @property
     def is_failure(self) -> bool:
@@ -106,6 +109,7 @@ def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
         retried_files=tuple(retried),
         missing_files=_list_missing_files(manifest),
         completed_files=tuple(completed),
+        withdrawal=batch.withdrawal,
     )
 
 

@@ -11,6 +11,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.withdrawals import Withdrawal
 
 BUILTIN_PIPELINE_ID = "builtin-1"
 MAX_FILES_PER_OBJECT = 20_000
@@ -253,6 +254,8 @@ class SupplementaryManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="
     """By detector, the only extensions that this image publishes. The others have their alerts."""
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Of a rival image: the declared files that had not arrived."""
+    withdrawal: Withdrawal | msgspec.UnsetType = msgspec.UNSET
+    """With `parent_entries`, this image supersedes the withdrawn ones. Without any, it only retracts them."""
 
     @property
     def batch_entries(self) -> tuple[FileEntry, ...]:
@@ -287,6 +290,10 @@ def get_parent_id(manifest: Manifest) -> str | None:
     return manifest.parent_image_id if isinstance(manifest, SupplementaryManifest) else None
 
 
+def get_withdrawal(manifest: Manifest) -> Withdrawal | None:
+    return (manifest.withdrawal or None) if isinstance(manifest, SupplementaryManifest) else None
+
+
 class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Reads a manifest of any kind and release. Before release 0.5 they had no tag, and these fields."""
 
@@ -313,6 +320,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
     rulings: Rulings | msgspec.UnsetType = msgspec.UNSET
+    withdrawal: Withdrawal | msgspec.UnsetType = msgspec.UNSET
 
 
 def convert_record(record: ManifestRecord | Manifest) -> Manifest:

@@ -9,19 +9,38 @@ from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount
 from polaris_relay.model.supplements import RETRIED_STATUSES, format_supplement_id, is_supplement_id
 from polaris_relay.model.unnamed_files import is_placeholder
+from polaris_relay.model.withdrawals import Withdrawal
 
 OutcomeLookup = Callable[[str], BatchOutcome | None]
 """Returns the outcome of the batch with an image ID, or None if there is none."""
 
 
-def list_later_outcomes(image_id: str, get_outcome: OutcomeLookup) -> list[BatchOutcome]:
-    """Return the outcomes of the supplementary images that follow `image_id`, which may be one itself."""
+def _read_later_outcomes(image_id: str, get_outcome: OutcomeLookup) -> dict[str, BatchOutcome]:
+    """Return, by ID, the supplementary images that follow `image_id`, which may be one itself."""
     prefix, last_number = format_supplement_id(image_id, 1).removesuffix("1"), 0
     if is_supplement_id(image_id):
         prefix = image_id.rstrip("0123456789")
         last_number = int(image_id.removeprefix(prefix))
-    outcomes = (get_outcome(f"{prefix}{number}") for number in itertools.count(last_number + 1))
-    return list(filter(None, itertools.takewhile(bool, outcomes)))
+    outcomes, numbers = {}, itertools.count(last_number + 1)
+    while outcome := get_outcome(later_id := f"{prefix}{next(numbers)}"):
+        outcomes[later_id] = outcome
+    return outcomes
+
+
+def list_later_outcomes(image_id: str, get_outcome: OutcomeLookup) -> list[BatchOutcome]:
+    """Return the outcomes of the supplementary images that follow `image_id` and are not withdrawn."""
+    outcomes = _read_later_outcomes(image_id, get_outcome)
+    withdrawals = (outcome.withdrawal for outcome in outcomes.values() if outcome.withdrawal)
+    withdrawn_ids = {withdrawn_id for withdrawal in withdrawals for withdrawn_id in withdrawal.image_ids}
+    return [outcome for later_id, outcome in outcomes.items() if later_id not in withdrawn_ids]
+
+
+def find_withdrawal(image_id: str, get_outcome: OutcomeLookup) -> tuple[str, Withdrawal] | None:
+    """Return the first supplementary image that has withdrawn `image_id`, and its record."""
+    for later_id, outcome in _read_later_outcomes(image_id, get_outcome).items():
+        if outcome.withdrawal and image_id in outcome.withdrawal.image_ids:
+            return later_id, outcome.withdrawal
+    return None
 
 
 def find_repaired_statuses(

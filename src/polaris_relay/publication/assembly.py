@@ -10,7 +10,13 @@ from msgspec.structs import replace
 
 from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.extra_fields import PREFIX
-from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, SupplementaryManifest
+from polaris_relay.model.manifest import (
+    BatchManifest,
+    DetectorTask,
+    ImageManifest,
+    SupplementaryManifest,
+    get_withdrawal,
+)
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
@@ -29,6 +35,8 @@ _RESULT_OVERHEAD_BYTES = 1024
 def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
     if has_tasks:
         return None
+    if (withdrawal := get_withdrawal(manifest)) and not manifest.batch_entries:
+        return str(withdrawal)
     if manifest.exposure.is_calibration:
         return "calibration frame"
     if manifest.exposure.is_archive_only:
@@ -159,6 +167,7 @@ def assemble_batch(
         results=tuple(sorted(results, key=lambda result: result.detector)),
         empty_reason=_get_empty_reason(manifest, bool(tasks)),
         parent_image_id=get_supplemented_id(manifest),
+        withdrawal=get_withdrawal(manifest) or msgspec.UNSET,
     )
 
 

@@ -84,6 +84,11 @@ class BatchReader(FileBatchStore):
     def _find_entry(self, image_id: str) -> _Entry | None:
         return next(iter(self._read_entries("batches", "image_id = ?", image_id)), None)
 
+    def list_supplement_sequences(self) -> list[SequenceNumber]:
+        """Return the batches whose ID may be that of a supplementary image. Only the ID index is read."""
+        rows = self._database.query("SELECT epoch, counter FROM batches WHERE instr(image_id, '+supp')")
+        return [SequenceNumber(*row) for row in rows]
+
     def read_durable_sequences(self) -> SequenceSet:
         rows = self._database.query("SELECT record FROM sequence_sets WHERE id = 0")
         return decode_record(rows[0][0], tuple[SequenceSet, SequenceSet])[0] if rows else EMPTY_SEQUENCES

@@ -1,0 +1,63 @@
+"""Which images a gateway's stored batches have withdrawn.
+
+Index files never change, so they keep withdrawn alerts. Every query excludes those with this one predicate.
+"""
+
+import contextlib
+import threading
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
+from numpy.typing import NDArray
+
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.storage.readers import BatchReader
+
+_MAX_HEADER_LOOKUPS = 20_000
+"""With more new batches, a scan of all image IDs for the supplementary ones is faster."""
+
+
+class WithdrawnImages:
+    """Thread-safe. It is derived from the batch headers, and only grows."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._directory = data_directory
+        self._lock = threading.Lock()
+        self._examined = EMPTY_SEQUENCES
+        self._withdrawing_ids: dict[str, str] = {}
+        """By withdrawn image, a supplementary image that has withdrawn it."""
+
+    def read_withdrawals(self, stored: SequenceSet) -> Steps[None]:
+        """Add the withdrawals among the durable batches `stored`. Call it at the start of each query."""
+        if not (new_sequences := stored - self._examined):
+            return
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+            is_scan = len(new_sequences) > _MAX_HEADER_LOOKUPS
+            for sequence in batches.list_supplement_sequences() if is_scan else new_sequences:
+                yield
+                if (header := batches.get_listed_header(sequence)) is None:
+                    raise RetryableError(f"this gateway has lost the header of batch {sequence}")
+                if header.summary.outcome and (withdrawal := header.summary.outcome.withdrawal):
+                    for image_id in withdrawal.image_ids:
+                        self._withdrawing_ids.setdefault(image_id, header.image_id)
+        with self._lock:
+            self._examined |= new_sequences
+
+    def __bool__(self) -> bool:
+        return bool(self._withdrawing_ids)
+
+    def __contains__(self, image_id: str) -> bool:
+        return image_id in self._withdrawing_ids
+
+    def get_withdrawing_id(self, image_id: str) -> str | None:
+        return self._withdrawing_ids.get(image_id)
+
+    def flag_withdrawn(self, image_ids: pa.Array) -> NDArray[np.bool_]:
+        """Return, for each of `image_ids`, whether it is withdrawn. The array may be dictionary-encoded."""
+        encoded = pc.dictionary_encode(image_ids)
+        flags = np.array([image_id in self for image_id in encoded.dictionary.to_pylist()], np.bool_)
+        return np.asarray(flags[encoded.indices.to_numpy()])
