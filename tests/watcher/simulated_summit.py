@@ -75,7 +75,10 @@ class SimulatedClient:
             declaration, token=token, exposure=replace(declaration.exposure, readout_time=readout_time)
         )
         plan = self._call_summit(lambda core, now: core.ingest.declare_object(declaration, now))
+        plan.uploads.sort(key=lambda upload: upload.name in observatory.blocked_names)
         for upload in (upload for upload in plan.uploads if upload.is_needed and upload.name in files):
+            while upload.name in observatory.blocked_names:
+                await observatory.step_event.wait()
             file, relay = files[upload.name], self._cluster.relays[upload.relays[0]]
             if not (stored_path := observatory.get_stored_path(file)).exists():  # A thread may be reading it.
                 stored_path.write_bytes(paths_by_name[upload.name].read_bytes())
@@ -125,6 +128,8 @@ class WatchedCluster:
         """The image ID, the path and the digest of each file in a notice."""
         self.refusal = None
         """An error that every upload raises."""
+        self.blocked_names = set()
+        """The files whose upload does not finish while they are in this set."""
         self._send_message, self.cluster.network.send_message = (
             self.cluster.network.send_message,
             self._intercept_message,

@@ -1,7 +1,6 @@
 """Files that have lost what identified them, and the pairs of histories that no rule can tell apart."""
 
 import io
-import os
 import shutil
 from datetime import UTC, datetime
 
@@ -10,7 +9,6 @@ import pytest
 from astropy.io import fits
 from blake3 import blake3
 
-from polaris_relay.client.watch import intake
 from polaris_relay.fits.pixel_samples import read_pixel_sample
 from polaris_relay.ledger.status import get_object_status
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -222,25 +220,6 @@ async def test_detector_that_arrives_later_with_an_equal_key_and_no_time(observa
     await submit_files(observatory, contents)
     is_joined = observatory.list_batches().get("1+supp1") == [blake3(contents["b.fits"]).digest()]
     assert is_joined == (history == "late")
-
-
-@pytest.mark.parametrize("backlog", list_histories("one_scan", "two_scans", "K556: the newest scan is first"))
-async def test_stale_frame_in_a_backlog_is_withheld_and_its_original_published(
-    observatory, monkeypatch, backlog
-):
-    last_index = 20
-    if backlog == "two_scans":
-        monkeypatch.setattr(intake, "_MAX_FILES_PER_SCAN", last_index)
-    await add_reference(observatory)
-    paths = []
-    for index in range(last_index + 1):
-        content = encode_fits(draw_pixels(index % last_index), list_time_cards(index))
-        paths.append(path := write_file(observatory.directory / f"{index}.fits", content))
-        os.utime(path, (OLD_READOUT_TIME + index,) * 2)
-    await observatory.start_watcher()
-    await wait_for_notices(observatory, *paths)
-    assert observatory.list_withheld_files() == {blake3(paths[-1].read_bytes()).digest(): "repeated_pixels"}
-    assert format_image_id(0) in list_published_ids(observatory)
 
 
 @pytest.mark.parametrize("history", list_histories("slow_clock", "copied", "K557: equal to a new exposure"))

@@ -44,8 +44,12 @@ def _get_upload_order(files: list[PendingFile]) -> tuple[bool, float]:
 
 
 def _select_files(files: list[PendingFile]) -> dict[str, PendingFile]:
-    """Return the files of the next declaration, which has each name once."""
+    """Return the files of the next declaration, which has each name once.
+
+    The oldest is first, because the summit gives a detector's alerts to its first declared file.
+    """
     selected: dict[str, PendingFile] = {}
+    files = sorted(files, key=lambda item: item.file.modification_time_ns)
     for item in files[:MAX_FILES_PER_OBJECT]:
         if item.assignment.identity == files[0].assignment.identity:
             selected.setdefault(item.assignment.declared.name, item)

@@ -1,31 +1,37 @@
 """Turns the files of the watched directory into assignments, the newest first and a bounded amount a scan."""
 
 import contextlib
-import heapq
 import math
 import os
 import shutil
+import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
 
 from polaris_relay.client.watch.assignment import Assignment, FileAssigner, assign_attachment
+from polaris_relay.client.watch.backlog import BacklogIndex, get_arrival_order
 from polaris_relay.client.watch.completion import find_delay, read_sample
-from polaris_relay.client.watch.inspection import Inspection, WatchOptions, inspect_file
+from polaris_relay.client.watch.inspection import Inspection, WatchOptions, find_file_key, inspect_file
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.scanner import DirectoryScanner, WatchedFile, is_unchanged
 from polaris_relay.client.watch.unkeyed_journal import UnkeyedHistory
 from polaris_relay.client.watch.writers import find_writable_files
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.fits.exposure_key import ExposureKey
 from polaris_relay.fits.files import FITS_SUFFIX_PATTERN, read_fits_header
+from polaris_relay.fits.header import Header
 
 MAX_BYTES_PER_SCAN = 512 * 1024**2
 """A new file waits for the next scan while these are hashed."""
 _MAX_FILES_PER_SCAN = 512
-"""A stale frame is distinguished from its original only if one scan has both, or the original is first."""
-_MAX_SAMPLES_PER_SCAN = 2048
+_MAX_INDEXING_S = 5.0
+"""After this time a scan leaves the remaining samples and headers to the next, so that notices continue."""
+_INDEXING_BATCH_SIZE = 256
 _RECHECK_SHARE = 8
 """Files that resemble saved ones get this fraction of the limits, and only when no other file is ready."""
 _HASH_THREAD_COUNT = 4
@@ -64,8 +70,28 @@ class PendingFile(msgspec.Struct, eq=False):
         return self.vanish_monotonic is None or self.copy_path is not None
 
 
-def _get_arrival_order(file: WatchedFile) -> int:
-    return file.modification_time_ns
+def _limit_files(files: list[WatchedFile], share: int) -> list[WatchedFile]:
+    """Return the first of `files`, within 1/`share` of the limits of a scan."""
+    selected, total_bytes = [], 0
+    for file in files[: _MAX_FILES_PER_SCAN // share]:
+        if total_bytes < MAX_BYTES_PER_SCAN // share:
+            selected.append(file)
+            total_bytes += file.size
+    return selected
+
+
+def _process_batches(
+    process: Callable[[list[WatchedFile], float], None],
+    files: list[WatchedFile],
+    now: float,
+    end_monotonic: float,
+) -> bool:
+    """Return whether `process` has had all of `files`. Only the first batch starts after `end_monotonic`."""
+    for start in range(0, len(files), _INDEXING_BATCH_SIZE):
+        if start and time.monotonic() >= end_monotonic:
+            return False
+        process(files[start : start + _INDEXING_BATCH_SIZE], now)
+    return True
 
 
 def _is_fits_file(file: WatchedFile) -> bool:
@@ -98,6 +124,7 @@ class FileIntake:
             [history.spool_directory] if history and history.spool_directory.is_dir() else []
         )
         self._scanners: dict[Path, DirectoryScanner] = {}
+        self._backlog: BacklogIndex | None = None
         self._copy_directory = copy_directory
         self._waiting_sidecars: list[PendingFile] = []
         self.due_monotonic = math.inf
@@ -160,26 +187,48 @@ class FileIntake:
         file.delay_reason, file.retry_monotonic = reason, retry_monotonic
 
     def _select_files(self, files: list[WatchedFile], now: float) -> list[WatchedFile]:
-        """Return the newest of `files` without a writer, within the limits of one scan."""
-        unsampled = heapq.nlargest(
-            _MAX_SAMPLES_PER_SCAN, (f for f in files if not f.sample), _get_arrival_order
-        )
-        for file in self._remove_open_files(unsampled, now):
+        """Return the first of `files` without a writer, within the limits of one scan.
+
+        Return none until each file is sampled and, in a backlog, indexed: any may be another's original.
+        """
+        end_monotonic = time.monotonic() + _MAX_INDEXING_S
+        if not _process_batches(self._sample_files, [f for f in files if not f.sample], now, end_monotonic):
+            return []
+        sampled = sorted((file for file in files if file.sample), key=get_arrival_order)
+        new_files = [file for file in sampled if not file.resembles_saved_file]
+        if len(selected := _limit_files(new_files, 1)) == len(new_files):
+            self.close_backlog()
+            return self._remove_open_files(selected or _limit_files(sampled[::-1], _RECHECK_SHARE), now)
+        backlog = self._backlog = self._backlog or BacklogIndex(self._find_key)
+        unindexed = [file for file in new_files if file not in backlog]
+        if not _process_batches(partial(self._index_files, backlog), unindexed, now, end_monotonic):
+            return []
+        return self._remove_open_files(_limit_files(backlog.order_files(new_files), 1), now)
+
+    def _sample_files(self, files: list[WatchedFile], now: float) -> None:
+        for file in self._remove_open_files(files, now):
             try:
                 read_sample(file)
             except OSError as error:
                 self._delay_file(file, f"it cannot be read: {error.strerror}", now + _ERROR_RETRY_S)
-        saved_samples = self._journal.find_saved_samples({file.sample for file in unsampled})
-        for file in unsampled:
+        saved_samples = self._journal.find_saved_samples({file.sample for file in files})
+        for file in files:
             file.resembles_saved_file = file.sample in saved_samples
-        sampled = [file for file in files if file.sample]
-        new_files = [file for file in sampled if not file.resembles_saved_file]
-        share, selected, total_bytes = 1 if new_files else _RECHECK_SHARE, [], 0
-        for file in heapq.nlargest(_MAX_FILES_PER_SCAN // share, new_files or sampled, _get_arrival_order):
-            if total_bytes < MAX_BYTES_PER_SCAN // share:
-                selected.append(file)
-                total_bytes += file.size
-        return self._remove_open_files(selected, now)
+
+    def _index_files(self, backlog: BacklogIndex, files: list[WatchedFile], now: float) -> None:
+        for file in files:
+            try:
+                backlog.add_file(file)
+            except Exception as error:  # Whatever one file contains, the others are submitted.
+                self._delay_file(file, f"it cannot be read: {error}", now + _ERROR_RETRY_S)
+
+    def _find_key(self, file: WatchedFile, header: Header) -> ExposureKey | None:
+        return find_file_key(file.relative_path, header, self._options, self._config)
+
+    def close_backlog(self) -> None:
+        if self._backlog:
+            self._backlog.close()
+        self._backlog = None
 
     def _remove_open_files(self, files: list[WatchedFile], now: float) -> list[WatchedFile]:
         open_paths = find_writable_files(file.path for file in files)

@@ -34,6 +34,9 @@ _SCHEMA = (
 _INDEXED_PIXELS = range(5)
 """The dimensions of an R*Tree, which finds the samples whose bounds overlap in five pixels."""
 _SAMPLE_COLUMNS = "id, " + ", ".join(f"low{index}, high{index}" for index in _INDEXED_PIXELS)
+SAMPLE_TABLE_STATEMENT = (
+    f"CREATE VIRTUAL TABLE pixel_samples USING rtree ({_SAMPLE_COLUMNS}, +sample, +image_id)"
+)
 _SAMPLE_CONDITION = " AND ".join(f"high{index} >= ? AND low{index} <= ?" for index in _INDEXED_PIXELS)
 _MAX_COMPARED_SAMPLES = 1024
 """The newest of those. There are more only if the quantization step exceeds the noise."""
@@ -41,7 +44,7 @@ _MAX_QUERY_PARAMETERS = 999
 """The limit of SQLite before version 3.32."""
 
 
-def _record_sample(database: sqlite3.Connection, sample: PixelSample, image_id: str) -> str:
+def record_sample(database: sqlite3.Connection, sample: PixelSample, image_id: str) -> str:
     """Return the first image that has had these pixels in any encoding, which may be `image_id`."""
     bounds = sample.list_bounds(len(_INDEXED_PIXELS))
     rows = database.execute(
@@ -104,9 +107,7 @@ class WatchJournal(IngestJournal):
                 database.execute("BEGIN IMMEDIATE")
                 for table in _SCHEMA:
                     database.execute(f"CREATE TABLE IF NOT EXISTS {table}")
-                database.execute(
-                    f"CREATE VIRTUAL TABLE pixel_samples USING rtree ({_SAMPLE_COLUMNS}, +sample, +image_id)"
-                )
+                database.execute(SAMPLE_TABLE_STATEMENT)
                 row = time.time(), aliases is not None
                 database.execute("INSERT INTO keyed_watch_start VALUES (?, ?)", row)
                 database.executemany("REPLACE INTO unkeyed_aliases VALUES (?, NULL)", zip(aliases or ()))
@@ -146,7 +147,7 @@ class WatchJournal(IngestJournal):
                 database.execute("INSERT OR IGNORE INTO keyed_images VALUES (?, ?, ?)", row)
                 query = "SELECT image_id FROM pixel_images WHERE data_digest = ?"
                 if (known := database.execute(query, (data_digest,)).fetchone()) is None:
-                    known = (_record_sample(database, sample, key.image_id) if sample else key.image_id,)
+                    known = (record_sample(database, sample, key.image_id) if sample else key.image_id,)
                     database.execute("INSERT INTO pixel_images VALUES (?, ?)", (data_digest, *known))
                 first_ids[data_digest] = known[0]
         return first_ids

@@ -184,6 +184,7 @@ async def open_watcher(
                     intake, queue, journal, on_saved, config.get_deadline_s(options.instrument)
                 )
             finally:
+                intake.close_backlog()
                 await queue.close()
 
 

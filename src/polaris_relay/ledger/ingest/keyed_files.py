@@ -46,7 +46,7 @@ def _contradicts(origin: FileOrigin | None, first: FileOrigin | None) -> bool:
 
 
 def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
-    """Yield `entries`, which are in the order of arrival. Versions and withheld files lose `detector`."""
+    """Yield `entries`, which are in the order of declaration. Versions and withheld files lose `detector`."""
     first: FileEntry | None = None
     processed: set[str] = set()
     for entry in entries:

@@ -7,6 +7,7 @@ Invariants:
   deadline is near or `seal_timeout_s` has passed. Only the relays' reports show that a camera has stopped.
   A summit that refuses its files, and has no image to evict, counts it as stopped.
   No time counts in which the summit cannot take files, or is taking those of an earlier image.
+- Of a detector's files, the first declared one is processed. A later one waits for it as for a missing file.
 - A sealed image is closed only after a manifest has recorded each of its declared files.
 """
 
@@ -160,12 +161,15 @@ class Sealer:
     ) -> bool:
         contents, settings = open_object.contents, self._context.config.settings
         has_new_files = len(submission.files) > len(contents.entries)
+        deadline_s = self._context.config.get_deadline_s(submission.exposure.instrument)
+        max_idle_s = min(deadline_s * (1 - DEADLINE_RESERVE_SHARE), settings.seal_timeout_s)
+        if has_new_files and idle_s < max_idle_s and submission.awaits_original(contents):
+            return False
         if has_new_files and submission.has_every_file(contents):
             return True
         is_stalled = idle_s >= min(STALL_TIMEOUT_S, settings.seal_timeout_s)
         if not is_stalled or open_object.key.kind is ObjectKind.REFERENCE:
             return False
-        deadline_s = self._context.config.get_deadline_s(submission.exposure.instrument)
         if contents.is_sealed:
             new_names = submission.list_absent_names(contents) - contents.absent_names
             return (
@@ -241,8 +245,8 @@ class Sealer:
         # A manifest has each name once. A further version of a name follows in the next one.
         new_files = {
             file.name: file
-            for label, file in reversed(submission.files.items())
-            if label not in contents.entries
+            for label in reversed(submission.assignments)
+            if label not in contents.entries and (file := submission.files.get(label))
         }
         files = {
             label: file

@@ -74,11 +74,11 @@ class Submission(msgspec.Struct):
         )
 
     def create_entries(self, contents: ObjectContents) -> tuple[FileEntry, ...]:
-        """Return the entries of the files that `contents` lacks: by name, or by arrival if it is keyed."""
+        """Return the entries of the files that `contents` lacks: by name, or as declared if it is keyed."""
         entries = [
-            self.assignments[label].create_entry(file)
-            for label, file in self.files.items()
-            if label not in contents.entries
+            assignment.create_entry(self.files[label])
+            for label, assignment in self.assignments.items()
+            if label in self.files and label not in contents.entries
         ]
         if not self.is_keyed:
             return tuple(sorted(entries, key=lambda entry: entry.file))
@@ -108,6 +108,15 @@ class Submission(msgspec.Struct):
         paired = {item.detector for item in self.assignments.values() if item.reference}
         sealed = keyed_files.map_counted_files(contents.entries.values())
         return len(keyed_files.map_counted_files(entries).keys() - sealed.keys() - paired)
+
+    def awaits_original(self, contents: ObjectContents) -> bool:
+        """Whether a detector's unsealed file has arrived before its first declared one."""
+        if not self.is_keyed or len(self.files) == len(self.assignments):
+            return False
+        first_labels = {item.detector: label for label, item in reversed(self.assignments.items())}
+        arrived = {self.assignments[label].detector for label in self.files}
+        sealed = {self.assignments[label].detector for label in self.files if label in contents.entries}
+        return any(first_labels[detector] not in self.files for detector in arrived - sealed if detector)
 
     def list_awaited_names(self, contents: ObjectContents) -> set[str]:
         """Return the files that the next manifest waits for."""
