@@ -6,7 +6,9 @@ import math
 from unittest.mock import Mock
 
 from polaris_relay.gateway.announcer import Announcer, Standby
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway_api.cursor import Cursor
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber
 from tests.client.simulated_gateways import use_virtual_time
 
@@ -16,7 +18,7 @@ class Worker:
         self.scheduler, self.messages, self.batch_count = Mock(has_urgent_work=bool), [], 0
         self.announcer = Announcer(self.scheduler, lambda claims: None)
         transport = Mock(write=self.record_frame, get_write_buffer_size=int)
-        self.standby = Standby(transport, Mock(), Cursor(), instruments, 0)
+        self.standby = Standby(transport, Mock(), Cursor(), BatchSelection(instruments), 0)
         self.tasks = [*map(asyncio.create_task, (self.announcer.run_rounds(), self.run_ticks()))]
 
     def record_frame(self, frame):
@@ -30,7 +32,8 @@ class Worker:
 
     def add_batch(self, image_id, instrument=None, added_delay_s=0.0):
         self.batch_count += 1
-        served = Mock(sequence=SequenceNumber(1, self.batch_count), readout_time=1, instrument=instrument)
+        exposure = Exposure(1, instrument=instrument)
+        served = Mock(sequence=SequenceNumber(1, self.batch_count), readout_time=1, exposure=exposure)
         self.announcer.add_batch(Mock(served=served, batch=Mock(image_id=image_id)), 60, added_delay_s)
 
     def list_image_ids(self):

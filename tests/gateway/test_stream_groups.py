@@ -18,6 +18,7 @@ from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway import group_replay, rounds, stream_groups
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.encoding import get_avro_format
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.payloads import BatchList, PayloadEncoder
@@ -124,7 +125,7 @@ class Gateway:
             SimpleNamespace(transport=reader, version=(1, 0)),
             claims,
             worker.cursors.parse_cursor(cursor) if cursor else worker.cursors.intern_cursor(Cursor()),
-            AlertSelector(compile_filter(text), instruments=instruments),
+            AlertSelector(compile_filter(text), batch_selection=BatchSelection(instruments)),
             get_avro_format(Codec.ZSTANDARD, StreamSchema(version)),
             None,
         )

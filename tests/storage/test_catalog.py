@@ -113,7 +113,14 @@ def test_catalog_of_version_1_keeps_its_rows_and_gains_instruments(tmp_path):
     catalog.close()
     with contextlib.closing(sqlite3.connect(tmp_path / "catalog.sqlite")) as connection:
         connection.execute("DROP INDEX references_by_labels")
-        for column in ("instrument", "exposure_key", "is_archive_only", "has_detectors"):
+        for column in (
+            "instrument",
+            "exposure_key",
+            "is_archive_only",
+            "has_detectors",
+            "program",
+            "program_terms",
+        ):
             connection.execute(f"ALTER TABLE manifests DROP COLUMN {column}")
         connection.execute("PRAGMA user_version=1")
     catalog = SqliteCatalog(tmp_path)

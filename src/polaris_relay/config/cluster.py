@@ -9,6 +9,7 @@ import msgspec
 
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.programs import MAX_EMBARGO_HOURS, ProgramTerms
 
 CA_NAME = "ca"
 CLIENT_NAMES = ("admin", "ingest", "monitor", "reader")
@@ -145,6 +146,23 @@ class InstrumentConfig(_Table, frozen=True):
     """Defaults to the cluster's."""
     weight: PositiveFloat = 1.0
     """The instrument's share of links and workers under contention."""
+    program: str | None = None
+    """The program of the images and references that state none."""
+
+
+class ProgramConfig(_Table, frozen=True):
+    """One `[programs.NAME]` table. `security.access` applies it."""
+
+    embargo_hours: Annotated[float, msgspec.Meta(ge=0)] | None = None
+    """Defaults to no end with `private_alerts`, and otherwise to 0."""
+    private_alerts: bool = False
+    revision: Annotated[int, msgspec.Meta(ge=0, lt=2**31)] = 0
+    """The table can relax the terms only of images that were ingested under a lower revision."""
+
+    def create_terms(self, start_time: float) -> ProgramTerms:
+        default_hours = MAX_EMBARGO_HOURS if self.private_alerts else 0.0
+        hours = default_hours if self.embargo_hours is None else min(self.embargo_hours, MAX_EMBARGO_HOURS)
+        return ProgramTerms(start_time, hours, self.private_alerts, self.revision)
 
 
 _DEFAULT_INSTRUMENT = InstrumentConfig()
@@ -164,6 +182,7 @@ class ClusterConfig(_Table, frozen=True, dict=True):
     instruments: dict[str, InstrumentConfig] = {}
     format_version: Literal[1] = 1
     edge_sites: dict[str, SiteConfig] = {}
+    programs: dict[str, ProgramConfig] = {}
 
     def __post_init__(self) -> None:
         sites = self.all_sites

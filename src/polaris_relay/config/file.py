@@ -21,8 +21,9 @@ from polaris_relay.config.cluster import (
 )
 from polaris_relay.config.toml_tables import load_toml, suggest_choice
 from polaris_relay.fits.keywords import MAX_LABEL_LENGTH, validate_keyword_map, validate_keywords
-from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.programs import validate_program_name
 
 LEDGER_COUNTS = (1, 3)
 LOOPBACK_HOSTS = ("localhost", "127.0.0.1", "::1")
@@ -147,6 +148,19 @@ def validate_config(config: ClusterConfig) -> None:
             _validate_instrument(instrument)
         except ConfigError as error:
             raise ConfigError(f"instruments.{name}.{error}") from error
+    _validate_programs(config)
+
+
+def _validate_programs(config: ClusterConfig) -> None:
+    for name in config.programs:
+        try:
+            validate_program_name(name)
+        except InvalidInputError as error:
+            raise ConfigError(f"programs: {error}") from error
+    for name, instrument in config.instruments.items():
+        if (program := instrument.program) is not None and program not in config.programs:
+            hint = suggest_choice(program, config.programs) if config.programs else "add its table"
+            raise ConfigError(f"instruments.{name}.program: there is no [programs.{program}]; {hint}")
 
 
 def _is_valid_label(text: str) -> bool:

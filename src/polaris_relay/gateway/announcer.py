@@ -24,16 +24,17 @@ from typing import NamedTuple
 
 import msgspec
 
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.framing import encode_text_frame
 from polaris_relay.gateway.scheduler import WorkScheduler
 from polaris_relay.gateway.timing_wheel import TimingWheel
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway_api.cursor import Cursor
-from polaris_relay.gateway_api.instruments import InstrumentSelection, is_selected
 from polaris_relay.gateway_api.socket_messages import STANDBY_INTERVAL_S, Announcement
 from polaris_relay.gateway_api.stream import OVERLOAD_DELAY_S
 from polaris_relay.model.errors import AuthenticationError, LimitExceededError
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.security.tokens import TokenClaims
 
@@ -55,7 +56,7 @@ _RETURN_DELAY_S = 20
 class _FreshBatch(NamedTuple):
     sequence: SequenceNumber
     image_id: str
-    instrument: str | None
+    exposure: Exposure
     readout_time: float
     arrival_time: float
     deadline: float
@@ -71,7 +72,7 @@ class Standby(msgspec.Struct, eq=False):
     transport: TlsTransport
     claims: TokenClaims
     cursor: Cursor
-    instruments: InstrumentSelection
+    batch_selection: BatchSelection
     activation_count: int
     reports_stalls: bool = False
     is_paused: bool = False
@@ -96,7 +97,7 @@ class Announcer:
         self._check_claims = check_claims
         self._standbys = TimingWheel[Standby]()
         """Each is paused, or in one of the next two."""
-        self._listening: defaultdict[InstrumentSelection, set[Standby]] = defaultdict(set)
+        self._listening: defaultdict[BatchSelection, set[Standby]] = defaultdict(set)
         self._due: set[Standby] = set()
         self._counts_by_token: Counter[str] = Counter()
         self._young_batches: deque[_FreshBatch] = deque()
@@ -115,7 +116,7 @@ class Announcer:
         previous_time = self._young_batches[-1].arrival_time if self._young_batches else now
         times = served.readout_time, max(now + added_delay_s, previous_time), now + remaining_s
         self._young_batches.append(
-            _FreshBatch(served.sequence, batch.batch.image_id, served.instrument, *times)
+            _FreshBatch(served.sequence, batch.batch.image_id, served.exposure, *times)
         )
         self._has_work.set()
 
@@ -185,7 +186,7 @@ class Announcer:
                 return remaining_s
             self._released_batches.append(batch := self._young_batches.popleft())
             self._horizon_time = batch.arrival_time
-            for selection in [item for item in self._listening if is_selected(batch.instrument, item)]:
+            for selection in [item for item in self._listening if item.matches(batch.exposure)]:
                 self._due |= self._listening.pop(selection)
         return None
 
@@ -194,10 +195,10 @@ class Announcer:
 
     def _stop_waiting(self, standby: Standby) -> None:
         self._due.discard(standby)
-        if (listening := self._listening.get(standby.instruments)) is not None:
+        if (listening := self._listening.get(standby.batch_selection)) is not None:
             listening.discard(standby)
             if not listening:
-                del self._listening[standby.instruments]
+                del self._listening[standby.batch_selection]
 
     def _update_standby(self, standby: Standby, now: float, *, needs_status: bool) -> None:
         self._stop_waiting(standby)
@@ -207,7 +208,7 @@ class Announcer:
             self._due.add(standby)
             self._has_work.set()
         elif not standby.is_paused:
-            self._listening[standby.instruments].add(standby)
+            self._listening[standby.batch_selection].add(standby)
         if image_ids:
             standby.announcement_time = now
         if image_ids or needs_status:
@@ -220,7 +221,7 @@ class Announcer:
         new = itertools.takewhile(
             lambda item: item.arrival_time > horizon_time, reversed(self._released_batches)
         )
-        selected = (batch for batch in new if is_selected(batch.instrument, standby.instruments))
+        selected = (batch for batch in new if standby.batch_selection.matches(batch.exposure))
         return tuple(
             batch.image_id
             for batch in itertools.islice(selected, _MAX_ANNOUNCED_IDS)

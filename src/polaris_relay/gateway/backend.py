@@ -19,11 +19,13 @@ from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.protocol.batch_listing import get_exposure
 from polaris_relay.protocol.gateway_messages import AlertPosition, GatewayStatus
 from polaris_relay.protocol.network import Envelope, Message, NetworkView, Priority
 from polaris_relay.protocol.publication_messages import ResultPreview
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.query_process import QueryAddress, QueryProcess, send_query
+from polaris_relay.security.access import Principal, Resource, is_visible
 from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.batch_store import FileBatchStore
 
@@ -48,6 +50,7 @@ class GatewayBackend:
     def __init__(
         self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
     ) -> None:
+        self._config = config
         self.replica = BatchReplica(config, node_name)
         self.revocations = RevocationSet(config, node_name, send)
         self.peers = PeerGateways(config, node_name)
@@ -109,11 +112,11 @@ class GatewayBackend:
     async def collect_process_metrics(self) -> list[Metric]:
         return self.processes.collect_metrics()
 
-    async def find_sequence(self, image_id: str) -> SequenceNumber:
-        sequence = await self.replica.query_store(lambda store: store.find_sequence(image_id))
-        if sequence is None:
+    async def find_sequence(self, image_id: str, principal: Principal) -> SequenceNumber:
+        header = await self.replica.query_store(lambda store: store.find_listed_header(image_id))
+        if header is None or not is_visible(self._config, principal, get_exposure(header), Resource.ALERTS):
             raise NotFoundError(f"this gateway has no batch for image {image_id[:140]!r}")
-        return sequence
+        return header.sequence
 
     async def find_sequences_before(self, claims: TokenClaims, readout_time: float) -> SequenceSet:
         async with self._limiter.acquire_query_slot(claims):

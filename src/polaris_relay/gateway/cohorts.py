@@ -1,8 +1,8 @@
 """The sets of streams that share work. gateway.stream_groups has their invariants.
 
-A *cohort* has the streams with one cursor and one selection of instruments, which need the same batches. A
+A *cohort* has the streams with one cursor and one BatchSelection, which need the same batches. A
 *group* has those of them that need the same bytes. A group spans tokens, so whatever a token may not see must
-be part of its AlertSelector's `key` or `instruments`.
+be part of its AlertSelector's `key` or `batch_selection`.
 """
 
 import asyncio
@@ -11,12 +11,12 @@ import time
 from collections.abc import Callable, Hashable
 from typing import Protocol
 
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.rounds import Chunk, Round
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
-from polaris_relay.gateway_api.instruments import InstrumentSelection
 from polaris_relay.model.sequence import SequenceNumber
 
 
@@ -72,9 +72,9 @@ class StreamGroup:
 
 
 class Cohort:
-    def __init__(self, cursor: InternedCursor, instruments: InstrumentSelection) -> None:
+    def __init__(self, cursor: InternedCursor, batch_selection: BatchSelection) -> None:
         self.cursor = cursor
-        self.instruments = instruments
+        self.batch_selection = batch_selection
         self.groups: dict[Hashable, StreamGroup] = {}
         self.due_time = -math.inf
         """Before this time, small batches wait."""

@@ -12,6 +12,7 @@ import numpy as np
 import zstandard
 from blake3 import blake3
 
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.columns import AlertColumns
 from polaris_relay.gateway.extras import (
     MAX_EXTRAS_BYTES,
@@ -25,7 +26,6 @@ from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.gateway_api import stream_codec
 from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder, is_columnar_smaller
 from polaris_relay.gateway_api.cursor import Cursor
-from polaris_relay.gateway_api.instruments import InstrumentSelection, is_selected
 from polaris_relay.gateway_api.stream import (
     MAX_SMALL_BATCH_ALERTS,
     BatchEnvelope,
@@ -143,10 +143,10 @@ class EncodedBatch:
     def column_encoder(self) -> ColumnEncoder:
         return ColumnEncoder(self.columns.values)
 
-    def is_selected(self, cursor: Cursor, instruments: InstrumentSelection) -> bool:
+    def is_selected(self, cursor: Cursor, batch_selection: BatchSelection) -> bool:
         """Return whether a stream sends this batch. If not, the batch only advances the stream's cursor."""
         is_early = self.served.readout_time < cursor.start_time_ms / 1000
-        return not is_early and is_selected(self.served.instrument, instruments)
+        return not is_early and batch_selection.matches(self.served.exposure)
 
     def select_alerts(self, selector: AlertSelector) -> Steps[SelectedAlerts]:
         """Apply `selector`, and omit the extra fields beyond MAX_EXTRAS_BYTES with a warning."""

@@ -94,8 +94,8 @@ class GroupReplay:
                 batches.append(await worker.get_batch(sequence))
                 if is_round_full(batches) or batches[-1].is_large:
                     break
-            cursor, instruments = next(iter(group.members)).cursor.value, group.selector.instruments
-            selected = [batch for batch in batches if batch.is_selected(cursor, instruments)]
+            cursor, batch_selection = next(iter(group.members)).cursor.value, group.selector.batch_selection
+            selected = [batch for batch in batches if batch.is_selected(cursor, batch_selection)]
             batches, selected = cut_at_large_batch(batches, selected)
             batch_list = BatchList(selected, list(map(worker.is_late, selected)))
             if len(selected) > 1:

@@ -18,8 +18,9 @@ from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.model.alert_values import get_detections
 from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.batch import DetectorResult
-from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.errors import EmbargoError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS, AlertPosition
+from polaris_relay.security.access import Principal, Resource, describe_embargo, is_visible
 
 _ALERTS_PER_REQUEST = 128
 """A request decodes its detector once, and returns at most 10 MB."""
@@ -40,13 +41,24 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
     )
 
 
-async def fetch_alert_cutouts(worker: WorkerState, alert_id: str, account: Account) -> list[bytes]:
+def _find_embargo(worker: WorkerState, batch: EncodedBatch, principal: Principal) -> EmbargoError | None:
+    exposure = batch.served.exposure
+    if is_visible(worker.config, principal, exposure, Resource.PIXELS):
+        return None
+    return EmbargoError(describe_embargo(worker.config, exposure))
+
+
+async def fetch_alert_cutouts(
+    worker: WorkerState, alert_id: str, principal: Principal, account: Account
+) -> list[bytes]:
     image_id, detector, index = parse_alert_id(alert_id)
-    sequence = await worker.find_sequence(image_id)
+    sequence = await worker.find_sequence(image_id, principal)
     async with account.acquire_bulk_slot():
-        results = (await worker.get_batch(sequence)).batch.results
+        batch = await worker.get_batch(sequence)
+        if embargo := _find_embargo(worker, batch, principal):
+            raise embargo
         task = (await worker.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
-    result = next((result for result in results if result.detector == detector), None)
+    result = next((result for result in batch.batch.results if result.detector == detector), None)
     if result is None or task is None or index >= result.alert_count:
         raise NotFoundError(f"the batch of image {image_id} has no alert {alert_id[:350]!r}")
     (spans,) = await worker.backend.call_method(
@@ -113,11 +125,16 @@ async def generate_packets(
     indexes: NDArray[np.intp],
     records: list[bytes],
     progress: PacketProgress,
+    principal: Principal,
 ) -> AsyncGenerator[PacketFields, None]:
     """Yield the unsent `records` of the alerts at `indexes` with their cutouts, in batch order.
 
     Raises RetryableError while cutouts are unavailable, and omits them after CUTOUT_TIMEOUT_S.
     """
+    if embargo := _find_embargo(worker, batch, principal):
+        for record in records[progress.sent_count :]:
+            yield record, [None] * len(CUTOUT_KINDS), embargo
+        return
     tasks = await worker.backend.call_method(GatewayBackend.get_tasks, batch.served.sequence)
     groups = list(_group_alerts(batch, indexes[progress.sent_count :], records[progress.sent_count :]))
     unstarted = (

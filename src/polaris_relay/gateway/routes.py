@@ -11,6 +11,7 @@ from typing import NamedTuple
 from aiohttp import web
 
 from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.browser_access import allow_cross_origin_requests
 from polaris_relay.gateway.encoding import AvroFormat, StreamFormat, get_avro_format, get_event_stream_format
 from polaris_relay.gateway.filters import compile_filter
@@ -136,8 +137,9 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
     watchlist, region = await worker.selections.open_selections(claims, query)
     extra_names = parse_field_names(query["extras"]) if "extras" in query else ()
     has_footprints = query.get(stream.FOOTPRINTS_PARAMETER) == "true"
+    batch_selection = BatchSelection(parse_instruments(query), claims.principal, worker.config)
     return AlertSelector(
-        alert_filter, watchlist, region, extra_names, parse_instruments(query), has_footprints=has_footprints
+        alert_filter, watchlist, region, extra_names, batch_selection, has_footprints=has_footprints
     )
 
 
@@ -213,7 +215,7 @@ async def _handle_standby(request: web.Request) -> web.StreamResponse:
         transport=get_transport(request),
         announcer=worker.announcer,
         claims=claims,
-        instruments=selector.instruments,
+        batch_selection=selector.batch_selection,
         parse_cursor=partial(_parse_cursor, admission),
         create_subscription=lambda cursor: Subscription(
             worker, request, claims, cursor, selector, avro_format, packet_format, is_websocket=True
@@ -266,13 +268,13 @@ async def _run_subscription(
 @_routes.get(stream.BATCH_PATH)
 async def _handle_batch(request: web.Request) -> web.Response:
     request_time = time.monotonic()
-    worker, _, query = admission = await _admit_request(request, stream.BATCH_PATH)
+    worker, claims, query = admission = await _admit_request(request, stream.BATCH_PATH)
     selector, account = await _create_selector(admission), admission.get_account(is_bulk=True)
     if query["format"] == "record" and any(selector.key):
         raise InvalidInputError(
             "format=record is the whole committed batch and takes no filter, selection or extras"
         )
-    sequence = await worker.find_sequence(request.match_info["image_id"])
+    sequence = await worker.find_sequence(request.match_info["image_id"], claims.principal)
     async with account.acquire_bulk_slot():
         batch = await worker.get_batch(sequence)
         if query["format"] == "record":
@@ -323,12 +325,11 @@ async def _handle_cone_search(request: web.Request) -> web.StreamResponse:
 
 @_routes.get(stream.CUTOUT_PATH.replace("{alert_id}", r"{alert_id:[\s\S]+}"))  # Detectors have any name.
 async def _handle_cutout(request: web.Request) -> web.Response:
-    worker, _, query = admission = await _admit_request(request, stream.CUTOUT_PATH)
+    worker, claims, query = admission = await _admit_request(request, stream.CUTOUT_PATH)
     kind = _check_choice("cutout kind", request.match_info["kind"], CUTOUT_KINDS)
     account = admission.get_account(is_bulk=True)
-    cutout = (await fetch_alert_cutouts(worker, request.match_info["alert_id"], account))[
-        CUTOUT_KINDS.index(kind)
-    ]
+    cutouts = await fetch_alert_cutouts(worker, request.match_info["alert_id"], claims.principal, account)
+    cutout = cutouts[CUTOUT_KINDS.index(kind)]
     if query["format"] == "png":
         cutout = await account.run_call(partial(render_png, cutout))
     return web.Response(body=cutout, content_type=f"image/{query['format']}")

@@ -7,6 +7,7 @@ from typing import Protocol, Self
 import msgspec
 
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.protocol.publication_messages import BatchHeader
@@ -32,6 +33,7 @@ class ServedBatch(msgspec.Struct, frozen=True):
     """On this host's monotonic clock, which its processes share."""
     load_monotonic: float
     """When the main process received the batch, or read it from the store."""
+    exposure: Exposure
 
     @classmethod
     def from_batch(cls, batch: CommittedBatch, readout_monotonic: float) -> Self:
@@ -40,7 +42,9 @@ class ServedBatch(msgspec.Struct, frozen=True):
         inputs = get_batch_inputs(manifest)
         labels = manifest.exposure.field, manifest.exposure.instrument
         origin = inputs.reference_id, inputs.pipeline_id, *labels, batch.processing_site
-        return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic())
+        return cls(
+            manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic(), manifest.exposure
+        )
 
     @property
     def identity(self) -> tuple[object, ...]:

@@ -24,6 +24,7 @@ from collections import deque
 from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING, NamedTuple
 
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.cohorts import Cohort, Member, StreamGroup
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.group_replay import GroupReplay
@@ -32,7 +33,6 @@ from polaris_relay.gateway.payloads import BatchList
 from polaris_relay.gateway.rounds import Chunk, Round, cut_at_large_batch, is_round_full
 from polaris_relay.gateway.scheduler import Computation
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
-from polaris_relay.gateway_api.instruments import InstrumentSelection
 from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, OVERLOAD_DELAY_S
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.sequence import SequenceNumber
@@ -72,7 +72,7 @@ def _rotate_groups(groups: list[StreamGroup]) -> list[StreamGroup]:
 class StreamGroups:
     def __init__(self, worker: "WorkerState") -> None:
         self._worker = worker
-        self._cohorts: dict[tuple[InternedCursor, InstrumentSelection], Cohort] = {}
+        self._cohorts: dict[tuple[InternedCursor, BatchSelection], Cohort] = {}
         self._changed_cohorts: set[Cohort] = set()
         self._deliveries: deque[_Delivery] = deque()
         self._transmissions: deque[_Transmission] = deque()
@@ -110,7 +110,7 @@ class StreamGroups:
             group.cohort = None
             del cohort.groups[group.key]
             if not cohort.groups:
-                del self._cohorts[cohort.cursor, cohort.instruments]
+                del self._cohorts[cohort.cursor, cohort.batch_selection]
 
     def handle_change(self) -> None:
         """Call when the held batches have changed."""
@@ -131,7 +131,7 @@ class StreamGroups:
         cohorts = [
             item
             for item in self._cohorts.values()
-            if preview.is_selected(item.cursor.value, item.instruments)
+            if preview.is_selected(item.cursor.value, item.batch_selection)
         ]
         for group in _rotate_groups([group for cohort in cohorts for group in cohort.groups.values()]):
             if encoder.shared_cache.written_bytes > max_written_bytes:
@@ -145,7 +145,7 @@ class StreamGroups:
     def add_group(self, group: StreamGroup, cursor: InternedCursor, due_time: float = -math.inf) -> None:
         if not group.members:
             return
-        key = cursor, group.selector.instruments
+        key = cursor, group.selector.batch_selection
         if (cohort := self._cohorts.get(key)) is None:
             cohort = self._cohorts[key] = Cohort(*key)
             self._changed_cohorts.add(cohort)
@@ -202,7 +202,9 @@ class StreamGroups:
             batches.append(batch)
             if is_round_full(batches):
                 break
-        selected = [batch for batch in batches if batch.is_selected(cohort.cursor.value, cohort.instruments)]
+        selected = [
+            batch for batch in batches if batch.is_selected(cohort.cursor.value, cohort.batch_selection)
+        ]
         is_complete = len(batches) == len(backlog.fresh)
         if now < cohort.due_time and is_complete and not any(batch.is_large for batch in selected):
             self._start_timer(cohort.due_time)
@@ -243,7 +245,7 @@ class StreamGroups:
         worker = self._worker
         batch_list = BatchList(selected, list(map(worker.is_late, selected)))
         current_round = Round(worker, cohort.cursor, batches, batch_list)
-        del self._cohorts[cohort.cursor, cohort.instruments]
+        del self._cohorts[cohort.cursor, cohort.batch_selection]
         groups, cohort.groups = list(cohort.groups.values()), {}
         if not selected:
             for group in groups:

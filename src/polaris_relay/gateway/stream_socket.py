@@ -16,10 +16,10 @@ import msgspec
 from aiohttp import WSMsgType, web
 
 from polaris_relay.gateway.announcer import Announcer, Standby
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
-from polaris_relay.gateway_api.instruments import InstrumentSelection
 from polaris_relay.gateway_api.socket_messages import (
     Activate,
     Command,
@@ -39,7 +39,7 @@ class StreamSocket(msgspec.Struct, kw_only=True):
     transport: TlsTransport
     announcer: Announcer
     claims: TokenClaims
-    instruments: InstrumentSelection
+    batch_selection: BatchSelection
     parse_cursor: Callable[[str], Awaitable[InternedCursor]]
     create_subscription: Callable[[InternedCursor], Subscription]
     run_subscription: Callable[[Subscription], Coroutine[Any, Any, None]]
@@ -56,7 +56,9 @@ class StreamSocket(msgspec.Struct, kw_only=True):
     async def _serve_standby(self, cursor: InternedCursor) -> InternedCursor:
         """Return the cursor of the Activate command."""
         self.announcer.check_limit(self.claims)
-        standby = Standby(self.transport, self.claims, cursor.value, self.instruments, self._activation_count)
+        standby = Standby(
+            self.transport, self.claims, cursor.value, self.batch_selection, self._activation_count
+        )
         standby.reports_stalls = self._activation_count > 0
         with self.announcer.serve_standby(standby):
             while not isinstance(command := await self._read_command(), Activate):

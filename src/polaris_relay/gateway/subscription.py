@@ -1,8 +1,8 @@
 """One open stream.
 
 Invariants:
-- The stream sends exactly the held batches that its cursor lacks, each once, fresh ones first. A batch of an
-  instrument that is not selected only advances the cursor, which the next event carries.
+- The stream sends exactly the held batches that its cursor lacks, each once, fresh ones first. A batch that
+  the BatchSelection does not match only advances the cursor, which the next event carries.
 - Nothing is queued for a subscriber. One that stops reading holds a cursor, an offset into a payload that
   can be encoded again, and at most one unsent slice.
 - A fresh batch never waits for bulk work: it cancels the preparation of a replayed batch, and makes the rest
@@ -376,7 +376,7 @@ class Subscription:
         """Encode the batch `sequence`. Returns None if the cursor skips it."""
         worker = self._worker
         batch = await worker.get_batch(sequence)
-        if not batch.is_selected(self.cursor.value, self._selector.instruments):
+        if not batch.is_selected(self.cursor.value, self._selector.batch_selection):
             self.cursor = worker.cursors.advance_cursor(self.cursor, sequence)
             return None
         return await self._load_payload(batch, account)
@@ -403,7 +403,9 @@ class Subscription:
             batch = await self._worker.get_batch(sequence)
             selected = await account.run_steps(batch.select_alerts(self._selector))
             records = await account.run_steps(batch.list_records(selected, avro_format.schema.alert_version))
-            packets = generate_packets(self._worker, batch, selected.indexes, records, progress)
+            packets = generate_packets(
+                self._worker, batch, selected.indexes, records, progress, self._claims.principal
+            )
             async with contextlib.aclosing(packets):
                 async for record, cutouts, error in packets:
                     self._worker.check_claims(self._claims)

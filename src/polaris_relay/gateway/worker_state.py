@@ -33,6 +33,7 @@ from polaris_relay.model.errors import AuthenticationError, NotFoundError, Retry
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.times import format_time
 from polaris_relay.runtime.rpc import RpcChannel
+from polaris_relay.security.access import Principal
 from polaris_relay.security.tokens import (
     TOKEN_AUDIENCE,
     TokenClaims,
@@ -67,6 +68,7 @@ class WorkerState:
         cutout_ring: SharedRing,
         shared_cache: SharedCache,
     ) -> None:
+        self.config = config
         self.cutout_ring = cutout_ring
         self.backend = backend
         self.state = GatewayState()
@@ -263,16 +265,16 @@ class WorkerState:
             await asyncio.sleep(_CATCH_UP_INTERVAL_S)
         return known, is_current
 
-    async def find_sequence(self, image_id: str) -> SequenceNumber:
-        """Raises NotFoundError if `image_id` has no batch, and RetryableError if the gateway cannot tell."""
+    async def find_sequence(self, image_id: str, principal: Principal) -> SequenceNumber:
+        """Raises NotFoundError if `principal` sees no batch, and RetryableError if that is not certain."""
         with contextlib.suppress(NotFoundError):
-            return await self.backend.call_method(GatewayBackend.find_sequence, image_id)
+            return await self.backend.call_method(GatewayBackend.find_sequence, image_id, principal)
         known, is_current = await self.wait_for_catch_up()
         reason = explain_incompleteness(is_current, len(known - self.state.held))
         if reason is None and not self.state.has_summit_contact:
             reason = "the summit is unreachable, and may hold the image"
         try:
-            return await self.backend.call_method(GatewayBackend.find_sequence, image_id)
+            return await self.backend.call_method(GatewayBackend.find_sequence, image_id, principal)
         except NotFoundError as error:
             if reason is None:
                 raise

@@ -19,6 +19,10 @@ class AuthenticationError(PolarisError):
     """The token or certificate is absent, invalid or not permitted to make the request (HTTP 401, 403)."""
 
 
+class EmbargoError(AuthenticationError):
+    """The credential is valid, and lacks the program of pixels that are under embargo (HTTP 403)."""
+
+
 class NotFoundError(PolarisError):
     """The named image, reference, batch or file is unknown (HTTP 404)."""
 

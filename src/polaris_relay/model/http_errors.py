@@ -6,6 +6,7 @@ from polaris_relay.model.api import ErrorBody
 from polaris_relay.model.errors import (
     AuthenticationError,
     ConflictError,
+    EmbargoError,
     InvalidInputError,
     LimitExceededError,
     MissingSelectionError,
@@ -31,6 +32,8 @@ _ERROR_TYPES_BY_STATUS: dict[int, type[PolarisError]] = {
 
 
 def get_error_status(error: PolarisError, default_status: int) -> int:
+    if isinstance(error, EmbargoError):
+        return 403
     matches = (
         status for status, error_type in _ERROR_TYPES_BY_STATUS.items() if isinstance(error, error_type)
     )

@@ -9,6 +9,7 @@ from polaris_relay.model.camera_clock import UnixTime
 from polaris_relay.model.file_origin import FileOrigin
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
+from polaris_relay.model.programs import ProgramName, ProgramTerms
 from polaris_relay.model.records import decode_record
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.withdrawals import Withdrawal
@@ -40,6 +41,10 @@ class Exposure(msgspec.Struct, frozen=True, omit_defaults=True):
     """The exposure key that each of the image's files states. Equal keys of one instrument are one image."""
     is_archive_only: bool = False
     """The image is stored without subtraction, alerts or alarms."""
+    program: ProgramName | None = None
+    """None is public. In a declaration, None means the program of the existing image or of the instrument."""
+    program_terms: ProgramTerms | None = None
+    """Set by the summit together with `program`. It ignores a declaration's value."""
 
     @property
     def is_science(self) -> bool:
@@ -155,12 +160,17 @@ Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER
 
 
 class _BaseManifest(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind"):
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
+    """2 with a program, so that release 0.6.0, which would serve the image to anyone, cannot decode it."""
     sequence: SequenceNumber
     object_key: ObjectKey
     exposure: Exposure
     entries: Entries = ()
     """The files that every site stores for this manifest."""
+
+    def __post_init__(self) -> None:
+        if self.exposure.program is not None:
+            msgspec.structs.force_setattr(self, "format_version", 2)
 
     @property
     def object_id(self) -> str:
@@ -297,7 +307,7 @@ def get_withdrawal(manifest: Manifest) -> Withdrawal | None:
 class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Reads a manifest of any kind and release. Before release 0.5 they had no tag, and these fields."""
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
     sequence: SequenceNumber
     object_key: ObjectKey
     exposure: Exposure

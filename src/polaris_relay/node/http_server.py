@@ -19,11 +19,13 @@ from polaris_relay.runtime.blocking_sockets import FrameSocket
 from polaris_relay.runtime.encryption import SECRET_BYTES, create_codecs
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
 from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.security.access import Principal
 from polaris_relay.security.credentials import (
     CredentialRole,
     create_server_context,
     get_peer_generation,
     get_peer_identity,
+    get_peer_principal,
 )
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.security.tokens import compute_holder_id
@@ -79,6 +81,10 @@ def get_query_number(request: web.Request, name: str, maximum: float = math.inf)
 
 def get_object_key(request: web.Request) -> ObjectKey:
     return ObjectKey(ObjectKind(request.match_info["kind"]), request.match_info["id"])
+
+
+def get_principal(request: web.Request) -> Principal:
+    return get_peer_principal(request.get_extra_info("peercert"))
 
 
 def require_role(handler: Handler, *roles: CredentialRole) -> Handler:

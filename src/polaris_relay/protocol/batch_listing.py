@@ -6,7 +6,7 @@ from polaris_relay.model.api import BatchInputs, BatchSummary
 from polaris_relay.model.batch import CommittedBatch, TimeSource
 from polaris_relay.model.batch_outcome import summarize_outcome
 from polaris_relay.model.deliveries import Delivery
-from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.manifest import BatchManifest, Exposure
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.protocol.publication_messages import BatchHeader
 
@@ -37,6 +37,11 @@ def create_listed_header(
         delivery=delivery,
     )
     return BatchHeader(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
+
+
+def get_exposure(listed_header: BatchHeader) -> Exposure:
+    """Release 0.3.0, which had neither instruments nor programs, indexed only the readout time."""
+    return listed_header.summary.exposure or Exposure(listed_header.readout_time)
 
 
 def replace_delivery(header: BatchHeader, delivery: Delivery) -> BatchHeader:

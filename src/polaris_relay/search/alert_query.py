@@ -4,6 +4,7 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass
 
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.openapi import parse_count
 from polaris_relay.gateway_api.alert_search import (
     ALLOW_PARTIAL,
@@ -11,7 +12,6 @@ from polaris_relay.gateway_api.alert_search import (
     MAX_UNLIMITED_ALERTS,
     ResultFormat,
 )
-from polaris_relay.gateway_api.instruments import InstrumentSelection, parse_instruments
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.times import format_time, parse_time
@@ -29,8 +29,8 @@ class AlertQuery:
     extra_names: tuple[str, ...]
     result_format: ResultFormat
     alert_id: str | None
-    allows_partial: bool = False
-    instruments: InstrumentSelection = None
+    allows_partial: bool
+    selection: BatchSelection
 
 
 def parse_time_range(query: Mapping[str, str]) -> tuple[float, float]:
@@ -38,7 +38,7 @@ def parse_time_range(query: Mapping[str, str]) -> tuple[float, float]:
     return since, parse_time(query["until"], "until") if "until" in query else math.inf
 
 
-def parse_alert_query(query: Mapping[str, str]) -> AlertQuery:
+def parse_alert_query(query: Mapping[str, str], selection: BatchSelection | None = None) -> AlertQuery:
     since, until = parse_time_range(query)
     if since > until:
         raise InvalidInputError(f"since={query['since']} is after until={query['until']}")
@@ -51,7 +51,7 @@ def parse_alert_query(query: Mapping[str, str]) -> AlertQuery:
         result_format=ResultFormat(query["format"]),
         alert_id=query.get("alert_id"),
         allows_partial=query.get(ALLOW_PARTIAL) == "true",
-        instruments=parse_instruments(query),
+        selection=selection or BatchSelection(),
     )
 
 

@@ -23,8 +23,9 @@ from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.repairs import find_repaired_statuses
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.times import decode_time, format_time
-from polaris_relay.protocol.batch_listing import create_listed_header, get_batch_inputs
+from polaris_relay.protocol.batch_listing import create_listed_header, get_batch_inputs, get_exposure
 from polaris_relay.protocol.publication_messages import BatchHeader
+from polaris_relay.security.access import Principal, Resource, is_visible
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.storage.readers import BatchReader, read_batch
 
@@ -40,6 +41,7 @@ _SUMMARY_DECODER = msgspec.json.Decoder(list[ObjectSummary])
 
 class ImageLister:
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        self._config = config
         self._directory = Path(config.nodes[node_name].data_directory)
         self._context = create_client_context(config, node_name)
         ledgers = (config.nodes[name] for name in config.list_ledgers(config.nodes[node_name].site))
@@ -55,17 +57,25 @@ class ImageLister:
         until: float,
         limit: int,
         selection: ImageSelection,
+        principal: Principal,
     ) -> tuple[list[ImageListing], bool]:
         """Return the newest `limit` selected images, and whether a ledger supplied all pending ones."""
         if selection == ImageSelection():
-            return await self._list_page(account, snapshot, since, until, limit)
+            page, hidden_ids, has_pending = await self._list_page(
+                account, snapshot, since, until, limit, principal
+            )
+            if not hidden_ids:
+                return page, has_pending
         selected: dict[str, ImageListing] = {}
         has_pending = True
         for _ in range(_MAX_PAGE_COUNT):
             if selection.needs_batch:
                 until = await account.run_steps(self._skip_unselected(snapshot, since, until, selection))
-            page, has_answer = await self._list_page(account, snapshot, since, until, _PAGE_SIZE)
-            selected |= {image.image_id: image for image in page if selection.matches(image)}
+            page, hidden_ids, has_answer = await self._list_page(
+                account, snapshot, since, until, _PAGE_SIZE, principal
+            )
+            visible = (image for image in page if image.image_id not in hidden_ids)
+            selected |= {image.image_id: image for image in visible if selection.matches(image)}
             has_pending &= has_answer
             if len(selected) >= limit or len(page) < _PAGE_SIZE:
                 return list(selected.values())[:limit], has_pending
@@ -128,14 +138,28 @@ class ImageLister:
         return msgspec.structs.replace(listing, repaired_statuses=statuses) if statuses else listing
 
     async def _list_page(
-        self, account: Account, snapshot: StoreSnapshot, since: float, until: float, limit: int
-    ) -> tuple[list[ImageListing], bool]:
+        self,
+        account: Account,
+        snapshot: StoreSnapshot,
+        since: float,
+        until: float,
+        limit: int,
+        principal: Principal,
+    ) -> tuple[list[ImageListing], set[str], bool]:
+        """Return the newest `limit` images, the IDs hidden from `principal`, and whether it is complete."""
         async with self._ledger_requests:  # It also bounds the memory of the pages in progress.
             query = {"since": since, "until": until, "limit": limit}
             summaries, is_complete = await self._fetch_summaries(account, query)
             headers = await account.run_call(partial(self._list_headers, snapshot, since, until, limit))
             listings = await account.run_steps(self._merge_listings(snapshot, summaries, headers))
-        return listings[:limit], is_complete
+        exposures = [(summary.object_key.object_id, summary.exposure) for summary in summaries]
+        exposures += [(header.image_id, get_exposure(header)) for header in headers]
+        hidden_ids = {
+            image_id
+            for image_id, exposure in exposures
+            if not is_visible(self._config, principal, exposure, Resource.ALERTS)
+        }
+        return listings[:limit], hidden_ids, is_complete
 
     def _merge_listings(
         self, snapshot: StoreSnapshot, summaries: list[ObjectSummary], headers: list[BatchHeader]

@@ -17,6 +17,7 @@ import pyarrow.parquet as pq
 from cachetools import LRUCache
 from numpy.typing import NDArray
 
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
@@ -25,8 +26,10 @@ from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.errors import CorruptDataError, NotFoundError, RetryableError
 from polaris_relay.model.extra_fields import ALL_FIELDS, PREFIX
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
+from polaris_relay.protocol.batch_listing import get_exposure
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.search import coverage
 from polaris_relay.search.alert_query import AlertQuery
@@ -41,6 +44,7 @@ from polaris_relay.search.tables import (
     GAP_RADIUS,
     IMAGE_ID,
     INDEX,
+    PROGRAM,
     READOUT_TIME,
     TableColumns,
 )
@@ -49,7 +53,7 @@ from polaris_relay.storage.readers import BatchReader
 MAX_UNINDEXED_BATCHES = 2000
 _TABLE_CACHE_BYTES = 32 * 1024**2
 _MAX_OPEN_FILES = 48
-_MAX_CACHED_INSTRUMENTS = 100_000
+_MAX_CACHED_EXPOSURES = 100_000
 
 
 class _Rows(NamedTuple):
@@ -58,6 +62,9 @@ class _Rows(NamedTuple):
     names: list[str]
     read_columns: Callable[[list[str]], pa.Table]
     may_have_gaps: bool = True
+
+    def may_be_excluded(self, selection: BatchSelection) -> bool:
+        return selection.instruments is not None or PROGRAM in self.names
 
 
 class _Source(NamedTuple):
@@ -73,7 +80,7 @@ class AlertScanner:
             _TABLE_CACHE_BYTES, lambda table: min(max(table.nbytes, 16_384), _TABLE_CACHE_BYTES)
         )
         self._readers = LRUCache[Path, pq.ParquetFile](_MAX_OPEN_FILES)
-        self._instruments = LRUCache[str, str | None](_MAX_CACHED_INSTRUMENTS)
+        self._exposures = LRUCache[str, Exposure](_MAX_CACHED_EXPOSURES)
         """By image ID."""
 
     def find_alerts(
@@ -89,7 +96,9 @@ class AlertScanner:
         selector = AlertSelector(alert_filter, watchlist, region, query.extra_names)
         yield from selector.verify_selections()
         if query.alert_id is not None:
-            yield from self._select_rows(self._find_alert(query.alert_id), query, selector, [], results)
+            yield from self._select_rows(
+                self._find_alert(query.alert_id, query.selection), query, selector, [], results
+            )
             return
         coverages = []
         if watchlist is not None:
@@ -131,10 +140,8 @@ class AlertScanner:
         if is_gap.any() and gaps.coverages:
             table = rows.read_columns(GAP_SCHEMA.names).filter(is_gap).cast(GAP_SCHEMA)
             table = gaps.select_near_rows(table)
-            if query.instruments is not None:
-                table = table.filter(
-                    self._match_instruments(table[IMAGE_ID].combine_chunks(), query.instruments)
-                )
+            if rows.may_be_excluded(query.selection):
+                table = table.filter(self._match_images(table[IMAGE_ID].combine_chunks(), query.selection))
             gaps.add_rows(table)
 
     def _list_headers(self, sequences: SequenceSet, query: AlertQuery) -> list[BatchHeader]:
@@ -161,14 +168,15 @@ class AlertScanner:
         table = self._get_table(sequence)
         yield _Rows(table.column_names, table.select)
 
-    def find_alert_sequence(self, alert_id: str) -> SequenceNumber | None:
-        """Return the stored batch of the image that `alert_id` names."""
+    def find_alert_sequence(self, alert_id: str, selection: BatchSelection) -> SequenceNumber | None:
+        """Return the stored batch of the image that `alert_id` names, unless `selection` excludes it."""
         with contextlib.closing(BatchReader(self._directory)) as batches:
-            return batches.find_sequence(parse_alert_id(alert_id)[0])
+            header = batches.find_listed_header(parse_alert_id(alert_id)[0])
+        return header.sequence if header and selection.matches(get_exposure(header)) else None
 
-    def _find_alert(self, alert_id: str) -> _Rows:
+    def _find_alert(self, alert_id: str, selection: BatchSelection) -> _Rows:
         _, detector, index = parse_alert_id(alert_id)
-        if (sequence := self.find_alert_sequence(alert_id)) is not None:
+        if (sequence := self.find_alert_sequence(alert_id, selection)) is not None:
             table = self._get_table(sequence)
             if table := table.filter(
                 pc.and_(pc.equal(table["detector"], detector), pc.equal(table[INDEX], index))
@@ -219,9 +227,9 @@ class AlertScanner:
             is_candidate &= keys[CELL].to_numpy() != GAP_CELL
         for part in coverages:
             is_candidate &= part.intersects(cells := keys[CELL].to_numpy(), cells)
-        if query.instruments is not None and is_candidate.any():
+        if rows.may_be_excluded(query.selection) and is_candidate.any():
             image_ids = rows.read_columns([IMAGE_ID])[IMAGE_ID].combine_chunks().filter(is_candidate)
-            is_candidate[np.flatnonzero(is_candidate)] = self._match_instruments(image_ids, query.instruments)
+            is_candidate[np.flatnonzero(is_candidate)] = self._match_images(image_ids, query.selection)
         if not len(candidates := np.flatnonzero(is_candidate)):
             return
 
@@ -236,7 +244,7 @@ class AlertScanner:
             names = [
                 name
                 for name in rows.names
-                if name not in (CELL, GAP_RADIUS, GAP)
+                if name not in (CELL, GAP_RADIUS, GAP, PROGRAM)
                 and (
                     not name.startswith(PREFIX)
                     or {ALL_FIELDS, name.removeprefix(PREFIX).lower()} & {*query.extra_names}
@@ -244,14 +252,14 @@ class AlertScanner:
             ]
             results.add_rows(rows.read_columns(names).take(candidates[selected.indexes]), selected.matches)
 
-    def _match_instruments(self, image_ids: pa.Array, instruments: frozenset[str]) -> NDArray[np.bool_]:
-        """The index has no instruments, so each image's comes from the header of its batch."""
+    def _match_images(self, image_ids: pa.Array, selection: BatchSelection) -> NDArray[np.bool_]:
+        """The index has no exposures, so each image's comes from the header of its batch."""
         encoded, is_selected = pc.dictionary_encode(image_ids.cast(pa.string())), []
         with contextlib.closing(BatchReader(self._directory)) as batches:
             for image_id in encoded.dictionary.to_pylist():
-                if image_id not in self._instruments:
-                    if (summary := batches.get_summary(image_id)) is None:
-                        raise RetryableError(f"this gateway has lost the header of image {image_id}")
-                    self._instruments[image_id] = summary.exposure.instrument if summary.exposure else None
-                is_selected.append(self._instruments[image_id] in instruments)
+                if image_id not in self._exposures:
+                    if (header := batches.find_listed_header(image_id)) is None:
+                        raise RetryableError("this gateway has lost the header of a batch")
+                    self._exposures[image_id] = get_exposure(header)
+                is_selected.append(selection.matches(self._exposures[image_id]))
         return np.isin(encoded.indices.to_numpy(), np.flatnonzero(is_selected))

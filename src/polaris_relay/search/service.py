@@ -19,6 +19,7 @@ from pathlib import Path
 from aiohttp import web
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.limits import check_queue_length
 from polaris_relay.gateway.openapi import PENDING_HEADER, parse_count
 from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
@@ -32,6 +33,7 @@ from polaris_relay.gateway_api.alert_search import (
     ResultFormat,
 )
 from polaris_relay.gateway_api.image_selection import parse_selection
+from polaris_relay.gateway_api.instruments import parse_instruments
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES
 from polaris_relay.model.errors import InvalidInputError, LimitExceededError, PolarisError, RetryableError
 from polaris_relay.runtime.http import create_json_response
@@ -59,6 +61,7 @@ _INDEX_RETRY_INTERVAL_S = 30.0
 
 class QueryService:
     def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        self._config = config
         self._directory = Path(config.nodes[node_name].data_directory)
         self._scheduler = WorkScheduler()
         self._selections = SelectionStore(self._directory, self._scheduler)
@@ -77,7 +80,7 @@ class QueryService:
         self, request: web.Request, claims: TokenClaims, query: dict[str, str], snapshot: StoreSnapshot
     ) -> web.Response:
         limit = parse_count("limit", query["limit"], MAX_LISTED_IMAGES)
-        arguments = *parse_time_range(query), limit, parse_selection(query)
+        arguments = *parse_time_range(query), limit, parse_selection(query), claims.principal
         async with self._acquire_account(claims) as account:
             listings, has_pending = await self._lister.list_images(account, snapshot, *arguments)
             warning = explain_incompleteness(snapshot.is_current, snapshot.unfetched_count)
@@ -107,10 +110,11 @@ class QueryService:
     async def search_alerts(
         self, request: web.Request, claims: TokenClaims, parameters: dict[str, str], snapshot: StoreSnapshot
     ) -> web.StreamResponse:
-        query = parse_alert_query(parameters)
+        selection = BatchSelection(parse_instruments(parameters), claims.principal, self._config)
+        query = parse_alert_query(parameters, selection)
         warning = explain_incompleteness(snapshot.is_current, snapshot.missing_count)
         if warning and query.alert_id is not None:
-            if self._scanner.find_alert_sequence(query.alert_id) is None:
+            if self._scanner.find_alert_sequence(query.alert_id, selection) is None:
                 raise RetryableError(f"cannot tell whether alert {query.alert_id[:350]!r} exists: {warning}")
             warning = None
         elif warning and not query.allows_partial:

@@ -27,6 +27,8 @@ CELL = "cell"
 """The nested HEALPix index at order 29, or -1 without a position."""
 READOUT_TIME = "readoutTime"
 IMAGE_ID = "imageId"
+PROGRAM = "program"
+"""Only the table of an image with a program has this column. Check `is_visible` for each row of it."""
 INDEX = "index"
 """The last part of the alert ID."""
 GAP_CELL = -2
@@ -67,9 +69,12 @@ def create_table(committed: CommittedBatch) -> pa.Table:
     extras = ExtraColumns(batch)
     for name, data in filter(None, map(extras.get_column, extras.list_names())):
         columns[PREFIX + name] = pa.array(data, mask=find_nulls(data)).cast(ARROW_TYPES[get_extra_type(data)])
-    return pa.concat_tables(
+    table = pa.concat_tables(
         [pa.table(columns), _create_gap_table(committed, batch)], promote_options="default"
     )
+    if (program := committed.manifest.exposure.program) is not None:
+        table = table.append_column(PROGRAM, pa.repeat(program, len(table)))
+    return table
 
 
 def _create_gap_table(committed: CommittedBatch, batch: Batch) -> pa.Table:

@@ -17,6 +17,7 @@ from typing import Any, NamedTuple
 
 from polaris_relay.config.cluster import CA_NAME, ClusterConfig
 from polaris_relay.model.errors import ConfigError, ProtocolError
+from polaris_relay.security.access import UNRESTRICTED, Principal
 
 TOKEN_PRIVATE_KEY_FILE = "token-signing.key"
 TOKEN_PUBLIC_KEY_FILE = "token-signing.pub"
@@ -28,6 +29,8 @@ RETIRED_TOKEN_KEYS_FILE = "token-keys.retired"
 READER_PREFIX = "readers/"
 """Precedes the name of a reader who has a certificate of their own."""
 SUBSCRIBER_TOKEN_FILE = "subscriber.token"
+PROGRAM_URI_PREFIX = "urn:polaris:program:"
+"""A reader's certificate has one alternative name with this prefix for each of the reader's programs."""
 
 
 class CredentialRole(enum.StrEnum):
@@ -148,6 +151,17 @@ def get_peer_identity(peer: ssl.SSLObject | ssl.SSLSocket | Mapping[str, Any] | 
         return Identity(subject["commonName"], CredentialRole(subject["organizationalUnitName"]))
     except (KeyError, ValueError) as error:
         raise ProtocolError(f"the peer's certificate lacks a name or a role: subject={subject}") from error
+
+
+def get_peer_principal(certificate: Mapping[str, Any] | None) -> Principal:
+    """`certificate` is the result of `getpeercert()`. Programs restrict every role that is not listed."""
+    role = get_peer_identity(certificate).role
+    if role in (CredentialRole.ADMIN, CredentialRole.RELAY, CredentialRole.LEDGER, CredentialRole.GATEWAY):
+        return UNRESTRICTED
+    uris = (value for kind, value in (certificate or {}).get("subjectAltName", ()) if kind == "URI")
+    return Principal(
+        frozenset(uri.removeprefix(PROGRAM_URI_PREFIX) for uri in uris if uri.startswith(PROGRAM_URI_PREFIX))
+    )
 
 
 def get_peer_generation(peer: ssl.SSLSocket | Mapping[str, Any] | None) -> int:

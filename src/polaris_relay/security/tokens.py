@@ -8,7 +8,7 @@ credentials directory; a token itself is never stored.
 import re
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import Annotated
 
@@ -24,6 +24,7 @@ from polaris_relay.model.errors import (
     NotFoundError,
 )
 from polaris_relay.runtime.durable import write_atomically
+from polaris_relay.security.access import Principal
 from polaris_relay.security.credentials import (
     RETIRED_TOKEN_KEYS_FILE,
     TOKEN_PRIVATE_KEY_FILE,
@@ -41,7 +42,10 @@ _ALGORITHM = "EdDSA"
 
 
 class TokenClaims(
-    msgspec.Struct, frozen=True, rename={"token_id": "jti", "subject": "sub", "expiry_time": "exp"}
+    msgspec.Struct,
+    frozen=True,
+    omit_defaults=True,
+    rename={"token_id": "jti", "subject": "sub", "expiry_time": "exp"},
 ):
     token_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
     subject: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
@@ -52,6 +56,11 @@ class TokenClaims(
     """Sustained request rate at one gateway."""
     is_broker: bool
     """Whether the token may open the full-packet stream."""
+    programs: frozenset[str] = frozenset()
+
+    @property
+    def principal(self) -> Principal:
+        return Principal(self.programs)
 
 
 def _read_keys(config: ClusterConfig, name: str) -> list[jwt.Key]:
@@ -143,13 +152,13 @@ def issue_token(
     max_streams: int = DEFAULT_MAX_STREAMS,
     requests_per_s: int = DEFAULT_REQUESTS_PER_S,
     is_broker: bool = False,
+    programs: Iterable[str] = (),
     token_id: str | None = None,
 ) -> str:
     """Record a new token's claims and return the token."""
     expiry_time = int(time.time() + lifetime_s)
-    claims = TokenClaims(
-        token_id or secrets.token_hex(8), subject, expiry_time, max_streams, requests_per_s, is_broker
-    )
+    limits = max_streams, requests_per_s, is_broker
+    claims = TokenClaims(token_id or secrets.token_hex(8), subject, expiry_time, *limits, frozenset(programs))
     record = msgspec.json.encode(claims)
     try:
         token = _sign_claims(config, msgspec.json.decode(record, type=TokenClaims), TOKEN_AUDIENCE)

@@ -15,6 +15,7 @@ from polaris_relay.model.manifest import (
     Manifest,
     decode_manifest,
 )
+from polaris_relay.model.programs import ProgramTerms
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.database import Database
@@ -41,6 +42,8 @@ _MIGRATIONS = (
     ALTER TABLE manifests ADD COLUMN exposure_key TEXT;
     ALTER TABLE manifests ADD COLUMN is_archive_only INTEGER NOT NULL DEFAULT 0;
     ALTER TABLE manifests ADD COLUMN has_detectors INTEGER NOT NULL DEFAULT 1;
+    ALTER TABLE manifests ADD COLUMN program TEXT;
+    ALTER TABLE manifests ADD COLUMN program_terms BLOB;
     CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference'
     """,
 )
@@ -60,8 +63,11 @@ class CatalogRow(msgspec.Struct, frozen=True):
 
 def _convert_row(row: tuple[Any, ...]) -> CatalogRow:
     epoch, counter, kind, object_id, size, detectors = row[:6]
-    time, field, band, calibration, instrument, key, archive_only = row[6:]
-    exposure = Exposure(time, field, band, bool(calibration), instrument, key, bool(archive_only))
+    time, field, band, calibration, instrument, key, archive_only, program, terms = row[6:]
+    terms = terms and decode_record(terms, ProgramTerms)
+    exposure = Exposure(
+        time, field, band, bool(calibration), instrument, key, bool(archive_only), program, terms
+    )
     return CatalogRow(
         SequenceNumber(epoch, counter),
         ObjectKey(ObjectKind(kind), object_id),
@@ -126,12 +132,13 @@ class SqliteCatalog:
         sequence, exposure = manifest.sequence, manifest.exposure
         is_amendment = isinstance(manifest, AmendingManifest)
         self._database.write(
-            "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
+            "INSERT OR REPLACE INTO manifests VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
             (
                 *(sequence.epoch, sequence.counter, manifest.object_key.kind.value, manifest.object_id),
                 *(exposure.readout_time, exposure.field, exposure.band, exposure.is_calibration),
                 *(manifest.total_bytes, is_amendment, encode_record(manifest)),
                 *(exposure.instrument, exposure.key, exposure.is_archive_only, has_detectors(manifest)),
+                *(exposure.program, exposure.program_terms and encode_record(exposure.program_terms)),
             ),
         )
 
@@ -216,10 +223,11 @@ class SqliteCatalog:
     def _select_rows(self, source: str, *parameters: object) -> list[CatalogRow]:
         rows = self._database.query(
             "SELECT epoch, counter, kind, object_id, total_bytes, has_detectors, readout_time, field, band,"
-            f" is_calibration, instrument, exposure_key, is_archive_only FROM {source}",
+            f" is_calibration, instrument, exposure_key, is_archive_only, program, program_terms"
+            f" FROM {source}",
             parameters,
         )
         try:
             return list(map(_convert_row, rows))
-        except (TypeError, ValueError) as error:
+        except (TypeError, ValueError, CorruptDataError) as error:
             raise self._database.discard(str(error)) from error

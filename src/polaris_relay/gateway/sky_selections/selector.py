@@ -10,6 +10,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.columns import AlertColumns, JoinedColumns
 from polaris_relay.gateway.extra_operands import ExtraOperand
 from polaris_relay.gateway.extras import ExtraColumn
@@ -18,7 +19,6 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.matching import Matches, match_region, match_watchlist
 from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
 from polaris_relay.gateway.sky_selections.store import OpenSelection
-from polaris_relay.gateway_api.instruments import InstrumentSelection
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.model.avro import encode_long
 from polaris_relay.model.extra_fields import ALL_FIELDS
@@ -96,12 +96,12 @@ class AlertSelector:
         watchlist: OpenSelection | None = None,
         region: OpenSelection | None = None,
         extra_names: tuple[str, ...] = (),
-        instruments: InstrumentSelection = None,
+        batch_selection: BatchSelection | None = None,
         *,
         has_footprints: bool = False,
     ) -> None:
-        self.instruments = instruments
-        """The caller omits the batches of other instruments, so this is no part of `key`."""
+        self.batch_selection = batch_selection or BatchSelection()
+        """The caller omits the batches that this does not match, so this is no part of `key`."""
         self._filter = alert_filter
         self._watchlist = watchlist
         self._region = region

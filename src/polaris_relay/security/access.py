@@ -1,0 +1,72 @@
+"""Decides who may see an image's alerts and pixels. Every route that discloses either calls `is_visible`.
+
+Invariants:
+- An object without a program is public, and a principal sees every object of its own programs.
+- A program that this node's configuration lacks is private without an end. Only alerts that the summit has
+  recorded as public are exempt, because a stream that skipped them would never send them.
+- The stricter of the recorded terms and this node's table applies, so an outdated configuration discloses
+  nothing. Only a table with a higher `revision` replaces the recorded terms.
+- The visibility of alerts does not depend on the time, so a cursor never skips a batch that it may get later.
+"""
+
+import enum
+import math
+import time
+
+import msgspec
+
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.programs import MAX_EMBARGO_HOURS
+from polaris_relay.model.times import format_time
+
+
+class Resource(enum.Enum):
+    ALERTS = enum.auto()
+    """The batch, and the image's ID, labels, coverage and counts. An invisible image must appear absent."""
+    PIXELS = enum.auto()
+    """Files, their names, digests and locations, and cutouts."""
+
+
+class Principal(msgspec.Struct, frozen=True, cache_hash=True):
+    """The rights of a token or a certificate. Equal principals see the same objects."""
+
+    programs: frozenset[str] = frozenset()
+    is_unrestricted: bool = False
+
+
+PUBLIC = Principal()
+UNRESTRICTED = Principal(is_unrestricted=True)
+
+
+def is_visible(config: ClusterConfig, principal: Principal, exposure: Exposure, resource: Resource) -> bool:
+    """Return whether `principal` may now see `resource` of the image or reference with `exposure`."""
+    if exposure.program is None or principal.is_unrestricted or exposure.program in principal.programs:
+        return True
+    return time.time() >= _compute_release_time(config, exposure, resource)
+
+
+def describe_embargo(config: ClusterConfig, exposure: Exposure) -> str:
+    """Explain why PIXELS is not visible. Only for a principal to whom ALERTS is visible."""
+    release_time = _compute_release_time(config, exposure, Resource.PIXELS)
+    end = f"until {format_time(release_time)}" if math.isfinite(release_time) else "without an end"
+    return f"the pixels of program {exposure.program!r} are under embargo {end}"
+
+
+def _compute_release_time(config: ClusterConfig, exposure: Exposure, resource: Resource) -> float:
+    """Return the Unix time from which `resource` is public. It may be infinite, in either direction."""
+    table, recorded = config.programs.get(exposure.program or ""), exposure.program_terms
+    if recorded is None:
+        return math.inf
+    if table is None:
+        return -math.inf if resource is Resource.ALERTS and recorded.private_alerts is False else math.inf
+    applicable = [table.create_terms(recorded.start_time)]
+    if table.revision <= recorded.revision:
+        applicable.append(recorded)
+    if resource is Resource.ALERTS:
+        return math.inf if any(terms.private_alerts for terms in applicable) else -math.inf
+    embargo_hours = max(terms.embargo_hours for terms in applicable)
+    if embargo_hours >= MAX_EMBARGO_HOURS:
+        return math.inf
+    # Without an embargo, a clock that is behind the summit's must not withhold the pixels.
+    return recorded.start_time + embargo_hours * 3600 if embargo_hours else -math.inf
