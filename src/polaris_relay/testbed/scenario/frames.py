@@ -46,7 +46,7 @@ async def generate_frames(scenario: Scenario, directory: Path) -> GeneratedFrame
     field_indexes: dict[tuple[SkyProfile, int], int] = {}
     for camera_index, camera in enumerate(scenario.cameras):
         for index, table in enumerate(camera.frames[: camera.exposure_count]):
-            profile = _resize_profile(PROFILES[scenario.cluster.profile], camera, table)
+            profile = resize_profile(PROFILES[scenario.cluster.profile], camera, table)
             sky = SyntheticSky(profile, camera.seed)
             field_index = field_indexes.setdefault((profile, camera.seed), len(references))
             if field_index == len(references):
@@ -67,13 +67,13 @@ async def generate_frames(scenario: Scenario, directory: Path) -> GeneratedFrame
                 thread_count=thread_count,
             )
             if camera.has_sidecars:
-                exposure.paths.extend([_write_sidecar(path, exposure) for path in exposure.paths])
+                exposure.paths.extend([write_sidecar(path, exposure) for path in exposure.paths])
             files = await _finish_in_thread(hash_files, exposure.paths)
             frames[camera_index].append(Frame(exposure, files, table.is_calibration))
     return GeneratedFrames(references, frames)
 
 
-def _resize_profile(profile: SkyProfile, camera: CameraTable, frame: FrameTable) -> SkyProfile:
+def resize_profile(profile: SkyProfile, camera: CameraTable, frame: FrameTable) -> SkyProfile:
     """Apply the tables' dimensions, and keep the density of stars and changes."""
     detector_count = camera.detector_count or profile.detector_count
     side_pixels = frame.side_pixels or profile.side_pixels
@@ -89,7 +89,7 @@ def _resize_profile(profile: SkyProfile, camera: CameraTable, frame: FrameTable)
     )
 
 
-def _write_sidecar(path: Path, exposure: SyntheticExposure) -> Path:
+def write_sidecar(path: Path, exposure: SyntheticExposure) -> Path:
     sidecar_path = path.with_name(f"{path.name.partition('.')[0]}.json")
     sidecar_path.write_text(json.dumps({"file": path.name, "field": exposure.field, "band": exposure.band}))
     return sidecar_path

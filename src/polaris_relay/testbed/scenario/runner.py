@@ -104,10 +104,11 @@ def _open_directory(directory: Path | None) -> Iterator[Path]:
 def _create_options(scenario: Scenario, options: ClusterOptions) -> ClusterOptions:
     values = msgspec.structs.asdict(scenario.cluster)
     del values["settings"]
-    return dataclasses.replace(options, edit_config=partial(_edit_config, scenario), **values)
+    return dataclasses.replace(options, edit_config=partial(apply_settings, scenario), **values)
 
 
-def _edit_config(scenario: Scenario, config: ClusterConfig) -> ClusterConfig:
+def apply_settings(scenario: Scenario, config: ClusterConfig) -> ClusterConfig:
+    """Return `config` with the scenario's settings and instruments."""
     instruments = {
         str(table.get_instrument_name(index)): InstrumentConfig(
             deadline_s=table.deadline_s, weight=table.weight or 1
