@@ -9,6 +9,7 @@ import msgspec
 
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.pipeline_tables import PipelineTable
 from polaris_relay.model.programs import MAX_EMBARGO_HOURS, ProgramTerms
 
 CA_NAME = "ca"
@@ -176,8 +177,7 @@ class ClusterConfig(_Table, frozen=True, dict=True):
     nodes: dict[str, NodeConfig]
     links: dict[str, LinkConfig]
     settings: Settings = msgspec.field(default=Settings(), name="cluster")
-    pipelines: dict[str, dict[str, bool | int | float | str]] = {}
-    """Parameters by pipeline ID."""
+    pipelines: dict[str, PipelineTable] = {}
     keywords: KeywordMap = COMMON_KEYWORDS
     instruments: dict[str, InstrumentConfig] = {}
     format_version: Literal[1] = 1

@@ -23,6 +23,7 @@ from polaris_relay.config.toml_tables import load_toml, suggest_choice
 from polaris_relay.fits.keywords import MAX_LABEL_LENGTH, validate_keyword_map, validate_keywords
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.pipeline_tables import parse_command_settings
 from polaris_relay.model.programs import validate_program_name
 
 LEDGER_COUNTS = (1, 3)
@@ -141,6 +142,8 @@ def validate_config(config: ClusterConfig) -> None:
     _validate_exclusive_resources(config)
     _validate_connectivity(config)
     validate_keyword_map(config.keywords)
+    for pipeline_id, parameters in config.pipelines.items():
+        parse_command_settings(pipeline_id, parameters)
     for name, instrument in config.instruments.items():
         if not _is_valid_label(name):
             raise ConfigError(f"instruments: invalid name {name!a}; {_LABEL_RULE}")

@@ -6,6 +6,7 @@ therefore the same for every pipeline, and no other response changes.
 
 import enum
 import re
+from collections.abc import Mapping
 
 from polaris_relay.model.errors import InvalidInputError
 
@@ -56,3 +57,17 @@ def convert_to_json(extras: ExtraValues) -> ExtraValues:
         name: str(value) if isinstance(value, int) and abs(value) >= 2**53 else value
         for name, value in extras.items()
     }
+
+
+def parse_declaration(types_by_name: Mapping[str, str]) -> dict[str, ExtraType]:
+    if len({name.lower() for name in types_by_name}) != len(types_by_name):
+        raise InvalidInputError("the names of extra fields must differ by more than their case")
+    if len(types_by_name) > MAX_FIELD_COUNT:
+        raise InvalidInputError(f"a pipeline has at most {MAX_FIELD_COUNT} extra fields")
+    for name, type_name in types_by_name.items():
+        if not re.fullmatch(NAME_PATTERN, name) or type_name not in list(ExtraType):
+            raise InvalidInputError(
+                f"invalid extra field {name}={type_name!r}: expected a name like {NAME_PATTERN}, "
+                f"and one of the types {', '.join(ExtraType)}"
+            )
+    return {name: ExtraType(type_name) for name, type_name in types_by_name.items()}

@@ -32,9 +32,9 @@ from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKind
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.shares import Share, StorageFault
 from polaris_relay.node.cutout_service import CutoutService
+from polaris_relay.node.sidecar_collector import SidecarCollector
 from polaris_relay.node.upload_service import UploadService
 from polaris_relay.pipeline.pool import CorruptInputError, WorkerPool
-from polaris_relay.pipeline.registry import list_pipeline_ids
 from polaris_relay.protocol.custody_messages import (
     Chunk,
     ChunkData,
@@ -89,7 +89,7 @@ class RelayDriver:
         self._pool = pool
         self._tasks = tasks
         self._outbox = Outbox()
-        pipeline_ids = list_pipeline_ids() if pool else []
+        pipeline_ids = pool.pipeline_ids if pool else []
         self._core = RelayCore(config, node_name, store, pipeline_ids, self._outbox, random.SystemRandom())
         self.slow_uploads = self._core.slow_uploads
         self.mesh = Mesh(
@@ -110,6 +110,9 @@ class RelayDriver:
             )
         self._cutouts = (
             CutoutService(config, node_name, store, pool, self.mesh.send, self.object_store) if pool else None
+        )
+        self._sidecars = SidecarCollector(
+            node_name, sorted(self._site_relays - {node_name}), store, self.mesh.send
         )
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
@@ -373,6 +376,10 @@ class RelayDriver:
             self._pool.run_task, task, order=order, science_copy_path=copy.path if copy else None
         )
         try:
+            if self._pool.needs_sidecars(task):
+                if (sidecar_paths := await self._sidecars.collect_sidecars(task.science)) is None:
+                    return None
+                run_task = partial(run_task, sidecar_paths=sidecar_paths)
             with contextlib.suppress(CorruptInputError):
                 return await run_task(*map(self._store.get_usual_path, (task.science, task.reference)))
             if (science_path := await self._store.get_path(task.science)) is None:

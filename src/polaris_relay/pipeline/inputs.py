@@ -115,6 +115,12 @@ def _map_verified(file: FileKey, path: FilePath, stack: ExitStack, copy_path: st
     return cast(BinaryIO, _MappedStream(data)), data
 
 
+def read_verified_file(file: FileKey, path: FilePath) -> bytes:
+    """Raises like `open_file_pair`."""
+    with ExitStack() as stack:
+        return bytes(_map_verified(file, path, stack)[1])
+
+
 def _open_verified(
     file: FileKey, path: FilePath, keywords: KeywordMap, stack: ExitStack, copy_path: str | None = None
 ) -> FitsFile:

@@ -20,6 +20,7 @@ from polaris_relay.model.batch import DetectorResult, Footprint
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.pipeline_tables import PipelineTable
 from polaris_relay.model.supplements import Comparison
 from polaris_relay.pipeline.cutout_types import CutoutPosition, Cutouts
 
@@ -29,7 +30,7 @@ MAX_CALL_DURATION_S = 0.04
 REFERENCE_TTL_S = 120.0
 """A cached reference expires this long after its last use. Above the cadence of a camera."""
 
-ImportRequest = dict[str, dict[str, bool | int | float | str]]
+ImportRequest = dict[str, PipelineTable]
 
 
 class CorruptInputError(CorruptDataError):
@@ -44,7 +45,7 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     task: DetectorTask
     science_path: str
     reference_path: str
-    parameters: dict[str, bool | int | float | str] = {}
+    parameters: PipelineTable = {}
     cutout_positions: list[CutoutPosition] | None = None
     """None runs the pipeline."""
     keywords: KeywordMap = COMMON_KEYWORDS
@@ -60,6 +61,7 @@ class Job(msgspec.Struct, frozen=True, array_like=True):
     """Adds the reference to the worker's cache. The science file is not read."""
     keeps_reference: bool = False
     """The reference recurs, so the worker caches it. Otherwise the job consumes a cached one."""
+    sidecar_paths: list[tuple[FileKey, str]] = []
 
     @property
     def runs_pipeline(self) -> bool:

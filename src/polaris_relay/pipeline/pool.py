@@ -18,7 +18,7 @@ import logging
 from collections import Counter
 from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import TYPE_CHECKING, NamedTuple
+from typing import NamedTuple
 
 import msgspec
 from cachetools import TTLCache
@@ -28,15 +28,13 @@ from polaris_relay.model.batch import DetectorResult, DetectorStatus, describe_f
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask, Exposure
+from polaris_relay.model.pipeline_tables import PipelineTable, parse_command_settings
 from polaris_relay.model.supplements import Comparison
 from polaris_relay.pipeline.cutout_types import MAX_CUTOUTS_PER_CALL, CutoutPosition, Cutouts
 from polaris_relay.pipeline.jobs import REFERENCE_TTL_S, CorruptInputError, FailureKind, Job, Reply
 from polaris_relay.pipeline.processes import WorkerProcess, create_fork_server
 from polaris_relay.pipeline.registry import list_pipeline_ids
 from polaris_relay.runtime.tasks import TaskSet
-
-if TYPE_CHECKING:
-    from polaris_relay.plugin.interface import Parameters
 
 __all__ = ["CorruptInputError", "WorkerPool"]
 
@@ -81,7 +79,7 @@ class WorkerPool:
     def __init__(
         self,
         worker_count: int,
-        parameters_by_pipeline_id: Mapping[str, "Parameters"],
+        parameters_by_pipeline_id: Mapping[str, PipelineTable],
         get_keywords: Callable[[str | None], KeywordMap] = lambda _instrument: COMMON_KEYWORDS,
         reference_cache_bytes: int = 0,
     ) -> None:
@@ -112,12 +110,13 @@ class WorkerPool:
         """By digest, the last worker that was told to cache a reference. Only speed depends on this."""
         self._arrival_counter = itertools.count()
         self._tasks = TaskSet(is_essential=True)
-        self._pipeline_ids = list_pipeline_ids()
+        self.pipeline_ids = list_pipeline_ids(self._parameters)
         self._start_error: str | None = None
         self._errors = {
-            name: f"the table [pipelines.{name}] names no installed pipeline: installed={self._pipeline_ids}"
-            for name in self._parameters
-            if name not in self._pipeline_ids
+            name: f"the table [pipelines.{name}] names no installed pipeline: installed={self.pipeline_ids}"
+            + '; command must be a list, such as ["PROGRAM", "{science}", "{output}"]' * ("command" in table)
+            for name, table in self._parameters.items()
+            if name not in self.pipeline_ids
         }
         """By pipeline ID, the cause of its latest import or job if that was UNAVAILABLE."""
         self.counters: Counter[str] = Counter()
@@ -133,17 +132,21 @@ class WorkerPool:
     def get_errors(self) -> dict[str, str]:
         """Return why this pool cannot run a pipeline, by pipeline ID."""
         if self._start_error is not None:
-            return dict.fromkeys(self._pipeline_ids, self._start_error)
+            return dict.fromkeys(self.pipeline_ids, self._start_error)
         return dict(self._errors)
+
+    def needs_sidecars(self, task: DetectorTask) -> bool:
+        settings = parse_command_settings(task.pipeline_id, self._parameters.get(task.pipeline_id, {}))
+        return bool(settings and settings.sidecars)
 
     async def check_pipelines(self) -> dict[str, str]:
         """Import each installed pipeline in a short-lived worker, and return the errors by pipeline ID."""
         worker = WorkerProcess(self._fork_server, len(self._workers))
-        for pipeline_id in self._pipeline_ids:
+        for pipeline_id in self.pipeline_ids:
             try:
                 reply = await worker.import_pipeline(pipeline_id, self._parameters.get(pipeline_id, {}))
             except RetryableError as error:
-                return dict.fromkeys(self._pipeline_ids, str(error))
+                return dict.fromkeys(self.pipeline_ids, str(error))
             finally:
                 worker.disconnect()
             self._record_error(pipeline_id, reply.reason if reply.failure else None)
@@ -185,6 +188,7 @@ class WorkerPool:
         reference_path: Path,
         order: Order,
         science_copy_path: Path | None = None,
+        sidecar_paths: Mapping[FileKey, Path] = {},
     ) -> DetectorResult:
         """Return the result of `task`, which is FAILED for an unusable file or after MAX_ATTEMPTS crashes.
 
@@ -200,6 +204,7 @@ class WorkerPool:
             science_copy_path=str(science_copy_path) if science_copy_path else None,
             is_footprint_only=task.is_footprint_only,
             keeps_reference=task.reference.digest in self._used_references,
+            sidecar_paths=[(file, str(path)) for file, path in sidecar_paths.items()],
         )
         if self._has_cache:
             self._used_references[task.reference.digest] = True
@@ -284,7 +289,7 @@ class WorkerPool:
         for failure_count in itertools.count():
             if errors := await self.check_pipelines():
                 logger.error("unusable pipelines: %s", errors)
-            if errors.keys().isdisjoint(self._pipeline_ids):
+            if errors.keys().isdisjoint(self.pipeline_ids):
                 return
             await asyncio.sleep(min(2**failure_count, _MAX_START_BACKOFF_S))
 
@@ -469,8 +474,8 @@ async def _repeat_starved_run(worker: WorkerProcess, job: Job, timeout_s: float,
     return msgspec.structs.replace(reply, failure=FailureKind.CRASH, reason=reason)
 
 
-def _validate_timeout(pipeline_id: str, value: bool | int | float | str) -> float:
-    if isinstance(value, bool | str) or not 0 < value <= 1e9:
+def _validate_timeout(pipeline_id: str, value: object) -> float:
+    if isinstance(value, bool) or not isinstance(value, int | float) or not 0 < value <= 1e9:
         raise ConfigError(
             f"pipelines.{pipeline_id}.{TIMEOUT_PARAMETER}: expected seconds above 0, got {value!r}"
         )

@@ -10,8 +10,8 @@ import mmap
 import os
 import shutil
 import tempfile
-from collections.abc import Callable
-from contextlib import ExitStack, suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from polaris_relay.model.errors import RetryableError
@@ -21,7 +21,23 @@ _PREFIX = "polaris-pipeline-input-"
 
 
 class PrivateCopyError(RetryableError):
-    """The host cannot store a copy. Neither the file nor the pipeline is at fault."""
+    """The host cannot store a copy or start a program. Neither the file nor the pipeline is at fault."""
+
+
+@contextmanager
+def convert_copy_errors(name: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise PrivateCopyError(f"cannot copy {name} to TMPDIR for the pipeline: {error}") from error
+
+
+def create_private_directory(stack: ExitStack) -> Path:
+    """Return a new directory, which stays locked until `stack` deletes it. Raises OSError."""
+    directory = Path(tempfile.mkdtemp(prefix=_PREFIX))
+    stack.callback(shutil.rmtree, directory, ignore_errors=True)
+    fcntl.flock(stack.enter_context(open_descriptor(directory)), fcntl.LOCK_EX)
+    return directory
 
 
 class PrivateCopy(os.PathLike[str]):
@@ -33,15 +49,9 @@ class PrivateCopy(os.PathLike[str]):
 
     def __fspath__(self) -> str:
         if self._path is None:
-            try:
-                directory = Path(tempfile.mkdtemp(prefix=_PREFIX))
-                self._stack.callback(shutil.rmtree, directory, ignore_errors=True)
-                fcntl.flock(self._stack.enter_context(open_descriptor(directory)), fcntl.LOCK_EX)
+            with convert_copy_errors(self._name):
+                directory = create_private_directory(self._stack)
                 (directory / self._name).write_bytes(self._read_data())
-            except OSError as error:
-                raise PrivateCopyError(
-                    f"cannot copy {self._name} to TMPDIR for the pipeline: {error}"
-                ) from error
             self._path = directory / self._name
         return str(self._path)
 

@@ -11,6 +11,7 @@ from pathlib import Path
 import msgspec
 
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.pipeline_tables import PipelineTable
 from polaris_relay.pipeline.jobs import (
     FRAME_LENGTH,
     MAX_CALL_DURATION_S,
@@ -62,12 +63,23 @@ def _read_cpu_s(process_id: int) -> float:
         return 0.0
 
 
-def _is_delayed(process_id: int) -> bool:
-    """Return whether the process is runnable, in disk I/O or stopped."""
-    try:
-        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0] in "RDT"
-    except OSError:
-        return False
+def _is_starved(worker_id: int, min_cpu_s: float) -> bool:
+    """Return whether the worker or a descendant is runnable, in disk I/O or stopped.
+
+    That does not count if the descendants have used `min_cpu_s`.
+    """
+    statuses: dict[int, list[bytes]] = {}
+    """By process ID, the fields of proc_pid_stat(5) from `state` on."""
+    for path in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if fields := (path / "stat").read_bytes().rpartition(b")")[2].split():
+                statuses[int(path.name)] = fields
+    tree = [worker_id] if worker_id in statuses else []
+    for parent_id in tree:
+        tree += [child_id for child_id, fields in statuses.items() if int(fields[1]) == parent_id]
+    cpu_ticks = sum(int(ticks) for process_id in tree[1:] for ticks in statuses[process_id][11:15])
+    is_delayed = any(statuses[process_id][0] in b"RDT" for process_id in tree)
+    return is_delayed and cpu_ticks / os.sysconf("SC_CLK_TCK") < min_cpu_s
 
 
 class WorkerProcess:
@@ -125,9 +137,7 @@ class WorkerProcess:
         if self._streams is not None and not self._streams[1].is_closing():
             self._streams[1].write(encode_frame(digest))
 
-    async def import_pipeline(
-        self, pipeline_id: str, parameters: dict[str, bool | int | float | str]
-    ) -> Reply:
+    async def import_pipeline(self, pipeline_id: str, parameters: PipelineTable) -> Reply:
         """No file causes the failure of an import, so even a crash or a timeout is UNAVAILABLE."""
         for _ in range(_MAX_IMPORT_ATTEMPTS):
             reply = (await self._send_request({pipeline_id: parameters}, _IMPORT_TIMEOUT_S, min_cpu_s=0))[0]
@@ -174,7 +184,7 @@ class WorkerProcess:
                     timeout.reschedule(asyncio.get_running_loop().time() + timeout_s)
         except TimeoutError:
             reason = f"no result within timeout_s={timeout_s:g}"
-            if _is_delayed(self._process_id) and _read_cpu_s(self._process_id) - start_cpu_s < min_cpu_s:
+            if _is_starved(self._process_id, min_cpu_s - (_read_cpu_s(self._process_id) - start_cpu_s)):
                 failure = FailureKind.STARVED
         except (OSError, EOFError):
             reason = "the worker process died"

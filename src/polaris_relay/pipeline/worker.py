@@ -10,15 +10,23 @@ import select
 import socket
 import time
 from collections.abc import Callable
+from typing import cast
 
 import msgspec
 import numpy as np
 
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
+from polaris_relay.model.pipeline_tables import parse_command_settings
 from polaris_relay.pipeline.comparison import compare_files
 from polaris_relay.pipeline.cutouts import compute_cutouts
 from polaris_relay.pipeline.detection import MAX_REASON_LENGTH, run_pipeline
-from polaris_relay.pipeline.inputs import open_file_pair, prepare_reference, read_stated_footprints
+from polaris_relay.pipeline.inputs import (
+    FilePair,
+    open_file_pair,
+    prepare_reference,
+    read_stated_footprints,
+    read_verified_file,
+)
 from polaris_relay.pipeline.jobs import (
     FRAME_LENGTH,
     MAX_CALL_DURATION_S,
@@ -32,7 +40,8 @@ from polaris_relay.pipeline.jobs import (
 )
 from polaris_relay.pipeline.private_copies import delete_abandoned_copies
 from polaris_relay.pipeline.reference_cache import ReferenceCache
-from polaris_relay.pipeline.registry import load_pipeline
+from polaris_relay.pipeline.registry import list_pipeline_ids, load_pipeline
+from polaris_relay.plugin.interface import Parameters, Pipeline
 from polaris_relay.runtime.fork_server import reap_children
 
 logger = logging.getLogger(__name__)
@@ -42,6 +51,15 @@ _get_pipeline = functools.cache(load_pipeline)
 
 def _describe_failure(failure: FailureKind, reason: str) -> Reply:
     return Reply(failure=failure, reason=reason[:MAX_REASON_LENGTH])
+
+
+def _select_pipeline(job: Job, files: FilePair) -> Pipeline:
+    if (settings := parse_command_settings(job.task.pipeline_id, job.parameters)) is None:
+        return _get_pipeline(job.task.pipeline_id)
+    from polaris_relay.pipeline.external_command import CommandPipeline
+
+    sidecars = {file.name: read_verified_file(file, path) for file, path in job.sidecar_paths}
+    return CommandPipeline(settings, files, sidecars)
 
 
 @np.errstate(all="ignore")
@@ -60,9 +78,9 @@ def run_job(
                 return Reply(comparison=compare_files(files))
             if job.cutout_positions is not None:
                 return Reply(cutouts=compute_cutouts(files, job.cutout_positions))
-            pipeline = _get_pipeline(job.task.pipeline_id)
+            pipeline, parameters = _select_pipeline(job, files), cast(Parameters, job.parameters)
             return Reply(
-                result=run_pipeline(files, pipeline, job.parameters, job.failed_extensions, report_extension)
+                result=run_pipeline(files, pipeline, parameters, job.failed_extensions, report_extension)
             )
     except CorruptInputError as error:
         return Reply(corrupt_file=error.file)
@@ -79,7 +97,14 @@ def run_job(
 def _import_pipeline(request: ImportRequest) -> Reply:
     try:
         for pipeline_id, parameters in request.items():
-            if validate_parameters := getattr(_get_pipeline(pipeline_id), "validate_parameters", None):
+            if settings := parse_command_settings(pipeline_id, parameters):
+                # Only a relay with such a table pays for the import of the table readers.
+                from polaris_relay.pipeline.external_command import find_program
+
+                if pipeline_id in list_pipeline_ids():
+                    raise ConfigError(f"pipelines.{pipeline_id}.command: a plug-in has this ID; use another")
+                find_program(settings)
+            elif validate_parameters := getattr(_get_pipeline(pipeline_id), "validate_parameters", None):
                 validate_parameters(parameters)
     except (RetryableError, ConfigError) as error:
         return _describe_failure(FailureKind.UNAVAILABLE, str(error))

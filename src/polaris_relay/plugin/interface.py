@@ -1,7 +1,6 @@
 """The interface that a pipeline plug-in implements. See docs/pipelines.md."""
 
 import os
-import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -11,8 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from polaris_relay.fits.header import Header as Header
 from polaris_relay.model.alert_flags import AlertFlag as AlertFlag
-from polaris_relay.model.errors import InvalidInputError
-from polaris_relay.model.extra_fields import MAX_FIELD_COUNT, NAME_PATTERN, ExtraType
+from polaris_relay.model.extra_fields import parse_declaration
 
 Pixels = NDArray[np.float32]
 Parameters = Mapping[str, bool | int | float | str]
@@ -98,26 +96,12 @@ Pipeline = Callable[[Image, Image, Parameters], Detections]
 """Called with (science, reference, parameters) for each pair of extensions. Their shapes are equal."""
 
 
-def _parse_declaration(types_by_name: Mapping[str, str]) -> dict[str, ExtraType]:
-    if len({name.lower() for name in types_by_name}) != len(types_by_name):
-        raise InvalidInputError("the names of extra fields must differ by more than their case")
-    if len(types_by_name) > MAX_FIELD_COUNT:
-        raise InvalidInputError(f"a pipeline has at most {MAX_FIELD_COUNT} extra fields")
-    for name, type_name in types_by_name.items():
-        if not re.fullmatch(NAME_PATTERN, name) or type_name not in list(ExtraType):
-            raise InvalidInputError(
-                f"invalid extra field {name}={type_name!r}: expected a name like {NAME_PATTERN}, "
-                f"and one of the types {', '.join(ExtraType)}"
-            )
-    return {name: ExtraType(type_name) for name, type_name in types_by_name.items()}
-
-
 def declare_extra_fields(**types_by_name: str) -> Callable[[Pipeline], Pipeline]:
     """Return a decorator for a pipeline with `Detections.extras`.
 
     Each type is "boolean", "long", "float", "double" or "string".
     """
-    declaration = _parse_declaration(types_by_name)
+    declaration = parse_declaration(types_by_name)
 
     def add_declaration(pipeline: Pipeline) -> Pipeline:
         vars(pipeline)["extra_fields"] = declaration

@@ -445,6 +445,10 @@ class FileStore:
             PoolName.QUERY, shares.assign_to_relay, self._store, relay_name, apply_rule
         )
 
+    async def list_sequences(self, key: ObjectKey) -> SequenceSet:
+        """Return the manifests of the object for which this relay has confirmed its share."""
+        return await self._pools.submit_call(PoolName.QUERY, self._store.index.list_sequences, key)
+
     async def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         return await self._pools.submit_call(PoolName.QUERY, shares.get_manifest, self._store, sequence)
 

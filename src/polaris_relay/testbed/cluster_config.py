@@ -27,6 +27,7 @@ from polaris_relay.deployment.topology import STANDARD_LINKS, STANDARD_SITES, pl
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.errors import ConfigError, InvalidInputError
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.pipeline_tables import PipelineTable
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.testbed.network.conditions import LinkChange, LinkConditions
 from polaris_relay.testbed.network.emulator import NetworkName
@@ -100,7 +101,7 @@ class Topology(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     links: dict[str, TopologyLink] = {}
     nodes: dict[str, NodeConfig] = {}
     cluster: dict[str, bool | int | float | str] = {}
-    pipelines: dict[str, dict[str, bool | int | float | str]] = {}
+    pipelines: dict[str, PipelineTable] = {}
     keywords: KeywordMap = COMMON_KEYWORDS
     instruments: dict[str, InstrumentConfig] = {}
     format_version: Literal[1] = 1

@@ -10,7 +10,6 @@ from polaris_relay.health import problems
 from polaris_relay.health.cluster import evaluate_health
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.pipeline.pool import WorkerPool
-from polaris_relay.pipeline.registry import list_pipeline_ids
 
 _SEVERITIES = {problems.Severity.CRITICAL: Severity.ERROR, problems.Severity.WARNING: Severity.WARNING}
 
@@ -25,7 +24,7 @@ async def check_pipelines(config: ClusterConfig, local_nodes: list[str]) -> list
         errors = await pool.check_pipelines()
     finally:
         await pool.close()
-    installed_ids = list_pipeline_ids()
+    installed_ids = pool.pipeline_ids
     for name, instrument in config.instruments.items():
         if instrument.pipeline_id and instrument.pipeline_id not in installed_ids:
             errors[instrument.pipeline_id] = f"instruments.{name}.pipeline_id names no installed pipeline"

@@ -244,6 +244,10 @@ class FileIndex:
                 for key in keys:
                     self._suspended_keys.remove(key)
 
+    def list_sequences(self, key: ObjectKey) -> SequenceSet:
+        with self._lock_row(key) as row:
+            return row.sequences
+
     def find_indexed_entries(self, manifest: Manifest, excluded_names: Container[str | None]) -> RangeSet:
         """Return the indexes of the manifest's entries whose files are indexed."""
         with self._lock_row(manifest.object_key) as row:
