@@ -57,7 +57,7 @@ def test_bulk_waits_for_a_fresh_chunk_that_has_no_writable_stream(node: VirtualN
         stream.is_writable = False
     node.handler.add_chunks(PEER, [FRESH_CHUNK])
     take_chunks(node)
-    assert node.scheduler.policy.list_urgent_links(now=5.0) == [PRIMARY]
+    assert node.scheduler.policy.observe_links(now=5.0) == [PRIMARY]
 
 
 def test_fresh_chunks_wait_for_the_primary_link_while_the_backup_is_idle(node: VirtualNode) -> None:

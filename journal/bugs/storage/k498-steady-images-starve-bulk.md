@@ -10,3 +10,5 @@ they never ended, so neither a backlog nor a second copy could move.
 **Rejected.** Pausing a link only while fresh chunks are unwritten. That state changes with every chunk, and each change costs a message to every sibling.
 
 **Test.** The two `test_steady_stream_*` tests of `tests/transport/test_bulk_policy.py`. The effect on a catch-up under the target's load is not measured.
+
+The limit on a link's pause did not hold with several relays. [K560](k560-backlog-under-a-steady-stream.md) replaced both limits.

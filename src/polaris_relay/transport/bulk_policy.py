@@ -9,9 +9,9 @@ whatever comes later. So the policy has three levels:
 - While a batch is unacknowledged on a link that is slow, the chunks that TCP already has are throttled.
 
 Invariants:
-- An image pauses bulk only within MAX_ARRIVAL_PAUSE_S of its readout.
-- A steady stream of images does not starve bulk. It pauses a relay for at most _PAUSE_SHARE of the time, and
-  a link that is not slow only for the first MAX_LINK_PAUSE_S. Class order still applies.
+- An image pauses bulk only within MAX_PAUSE_S of its readout.
+- The first two levels apply to bursts. Each pauses bulk for at most a third of the time, and not at all under
+  a steady stream of images. Class order still applies.
 """
 
 import math
@@ -21,34 +21,45 @@ from polaris_relay.transport.capacity import LONG_RTT_S
 from polaris_relay.transport.channel import Channel
 from polaris_relay.transport.channel_table import ChannelTable
 
-MAX_ARRIVAL_PAUSE_S = 3.0
+MAX_PAUSE_S = 3.0
 PROCESSING_PAUSE_S = 0.25
 """Time after a fresh chunk in which the next one arrives, or the pipeline finishes a stand-in file."""
-_PAUSE_SHARE = 1 / 3
-MAX_LINK_PAUSE_S = 10.0
-_MIN_GAP_S = 0.25
-"""Urgent transfers with shorter gaps between them count as one pause."""
+_PAUSE_S_PER_IDLE_S = 0.5
+
+
+class _PauseBudget:
+    """A token bucket that urgent work drains, and that only the time without urgent work refills."""
+
+    def __init__(self) -> None:
+        self._remaining_s = MAX_PAUSE_S
+        self._update_time = self.urgent_end_time = -math.inf
+        self._is_frozen = True
+
+    def record_urgent_work(self, end_time: float, now: float, *, is_frozen: bool = False) -> None:
+        """Urgent work lasts from `now` to `end_time`. `is_frozen` stops the bucket until the next call."""
+        if not self._is_frozen:
+            idle_start_time = min(max(self.urgent_end_time, self._update_time), now)
+            remaining_s = max(self._remaining_s - (idle_start_time - self._update_time), 0.0)
+            self._remaining_s = min(remaining_s + _PAUSE_S_PER_IDLE_S * (now - idle_start_time), MAX_PAUSE_S)
+        self._update_time, self.urgent_end_time, self._is_frozen = now, end_time, is_frozen
+
+    def is_paused(self, now: float) -> bool:
+        return now < min(self.urgent_end_time, self._update_time + self._remaining_s)
 
 
 class BulkPolicy:
     def __init__(self, table: ChannelTable) -> None:
         self._table = table
-        self._pause_end_time = self._budget_time = -math.inf
-        self._budget_s = 0.0
-        self._link_pauses: dict[str, tuple[float, float]] = {}
-        """When the latest pause of each link began, and when the link last had urgent transfers."""
+        self._relay_budget = _PauseBudget()
+        self._link_budgets = {link: _PauseBudget() for link in table.by_link}
 
     def handle_fresh_chunk(self, readout_time: float, now: float) -> None:
         """Record the arrival of a fresh chunk from another relay."""
-        end_time = min(now + PROCESSING_PAUSE_S, readout_time + MAX_ARRIVAL_PAUSE_S)
-        self._budget_s = min(self._budget_s + _PAUSE_SHARE * (now - self._budget_time), MAX_ARRIVAL_PAUSE_S)
-        self._budget_time, start_time = now, max(self._pause_end_time, now)
-        if (added_s := min(end_time - start_time, self._budget_s)) > 0:
-            self._pause_end_time = min(start_time + added_s, end_time)
-            self._budget_s -= added_s
+        end_time = min(now + PROCESSING_PAUSE_S, readout_time + MAX_PAUSE_S)
+        self._relay_budget.record_urgent_work(max(end_time, self._relay_budget.urgent_end_time), now)
 
     def is_relay_paused(self, now: float) -> bool:
-        return now < self._pause_end_time
+        return self._relay_budget.is_paused(now)
 
     def is_chunk_paused(self, channel: Channel, priority: Priority, now: float) -> bool:
         return self.is_relay_paused(now) and (
@@ -56,12 +67,10 @@ class BulkPolicy:
         )
 
     def is_link_paused(self, channel: Channel, now: float) -> bool:
-        link = channel.spec.link
-        reports = (sibling.peer_feedback for sibling in self._table.local)
-        return link is not None and (
-            self._has_urgent_transfers(link, now)
-            or any(report and link in report.urgent_links for report in reports)
-        )
+        if (link := channel.spec.link) is None:
+            return False
+        self._observe_link(link, now)
+        return self._link_budgets[link].is_paused(now) or self.is_link_throttled(channel, now)
 
     def is_link_slow(self, channel: Channel, now: float) -> bool:
         return any(other.is_slow(now) for other in self._list_link_channels(channel))
@@ -70,23 +79,28 @@ class BulkPolicy:
         has_batch = any(other.has_undelivered_batch() for other in self._list_link_channels(channel))
         return has_batch and self.is_link_slow(channel, now)
 
-    def list_urgent_links(self, now: float) -> list[str]:
-        """Return the links on which this relay's siblings must pause."""
-        return [link for link in self._table.by_link if self._has_urgent_transfers(link, now)]
+    def observe_links(self, now: float) -> list[str]:
+        """Return the links on which this relay has urgent transfers. Call after each scheduling pass."""
+        return [link for link in self._table.by_link if self._observe_link(link, now)]
 
     def _list_link_channels(self, channel: Channel) -> list[Channel]:
         return [] if channel.spec.link is None else self._table.by_link[channel.spec.link]
 
-    def _has_urgent_transfers(self, link: str, now: float) -> bool:
-        """No alert waits for the fresh chunks on an archival link, so they only go first."""
+    def _observe_link(self, link: str, now: float) -> bool:
+        """Charge the whole site's urgent transfers to the budget, and return whether this relay has any.
+
+        No alert waits for the fresh chunks on an archival link, so they only go first.
+        """
         is_fresh_urgent = link not in self._table.archival_links
         channels = self._table.by_link[link]
-        if not any(
+        has_own_transfers = any(
             channel.pending_bytes[Priority.ALERT] or (is_fresh_urgent and channel.is_sending_fresh(now))
             for channel in channels
-        ):
-            return False
-        start_time, last_time = self._link_pauses.get(link, (now, now))
-        start_time = now if now > last_time + _MIN_GAP_S else start_time
-        self._link_pauses[link] = start_time, now
-        return now < start_time + MAX_LINK_PAUSE_S or any(channel.is_slow(now) for channel in channels)
+            if channel.transfers
+        )
+        reports = (sibling.peer_feedback for sibling in self._table.local)
+        is_urgent = has_own_transfers or any(report and link in report.urgent_links for report in reports)
+        # An outage is no gap between images. A refill would pause the start of each catch-up.
+        is_down = not any(channel.monitor.is_up and not channel.monitor.is_stalled for channel in channels)
+        self._link_budgets[link].record_urgent_work(math.inf if is_urgent else now, now, is_frozen=is_down)
+        return has_own_transfers

@@ -343,7 +343,7 @@ class Mesh:
             if resume_time is not None and peer not in self._paced_peers:
                 self._paced_peers.add(peer)
                 self._loop.call_later(max(resume_time - now, _MIN_TIMER_S), self._resume_peer, peer)
-        urgent_links = self._scheduler.policy.list_urgent_links(time.monotonic())
+        urgent_links = self._scheduler.policy.observe_links(time.monotonic())
         if urgent_links != self._urgent_links:
             self._urgent_links = urgent_links
             self._write_feedback(

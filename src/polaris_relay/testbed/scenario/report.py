@@ -171,7 +171,7 @@ def _compute_metrics(record: RunRecord, rows: list[ImageReport]) -> Metrics:
         overtaking_count=_count_overtaking_images(images),
         duplicate_bytes=sum(counters.get("duplicate_bytes", 0) for counters in record.counters.values()),
         resent_bytes=_count_resent_bytes(record),
-        goodput_mbps=compute_goodput_mbps(record.samples),
+        goodput_mbps=compute_goodput_mbps(record.samples, record.fault_events),
     )
 
 
@@ -208,17 +208,22 @@ def _count_resent_in_window(samples: list[DuplicateSample], start_s: float, stop
     return max(sum(differences), 0)
 
 
-def compute_goodput_mbps(samples: list[DiskSample]) -> float | None:
+def compute_goodput_mbps(samples: list[DiskSample], fault_events: list[RunEvent]) -> float | None:
     """Return the rate at which complete files appeared at main during its largest catch-up.
 
-    A catch-up lasts while base holds more than main. It is timed from 5% to 95% of its bytes.
+    A catch-up lasts while base holds more than main and no fault begins or ends. It is timed from 5% to 95%
+    of its bytes.
     """
     groups = itertools.groupby(
-        samples, lambda sample: sample.stored_bytes[_STANDBY_SITE] > sample.stored_bytes[_PRIMARY_SITE]
+        samples,
+        lambda sample: (
+            sample.stored_bytes[_STANDBY_SITE] > sample.stored_bytes[_PRIMARY_SITE],
+            sum(event.time_s <= sample.time_s for event in fault_events),
+        ),
     )
     periods = [
         [(sample.time_s, sample.stored_bytes[_PRIMARY_SITE]) for sample in group]
-        for is_behind, group in groups
+        for (is_behind, _), group in groups
         if is_behind
     ]
     if not periods:
