@@ -217,7 +217,7 @@ def test_example_finds_a_new_and_a_vanished_source_against_a_shifted_reference(t
     pair = write_pair(tmp_path, observe_sources(np.vstack([stars, changes[:1]]), 2), reference)
     table = {"command": [str(EXAMPLE_PATH), "{science_image}", "{reference_image}", "{output}"]}
     detections = get_detections(run_table(pair, table))
-    assert_detections_match(detections, changes)
+    assert_detections_match(detections, changes * [[1, 1, 1], [1, 1, -1]])
     assert sorted(detections["psfFlux"]) == pytest.approx([-9000, 9000], rel=0.1)
 
 
