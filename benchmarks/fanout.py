@@ -101,6 +101,8 @@ class FanoutRun:
         self.pids = list_processes([gateway.pid for gateway in harness.gateways.values()])
         self.batches: list[CommittedBatch] = []
         self.commit_times: dict[str, float] = {}
+        self.load_cpu_s = 0.0
+        """Of the subscribers' processes, during the small batches."""
         self.cpu_times: list[float] = []
         """Of all gateway processes, from each commit or preview until its last delivery."""
 
@@ -172,11 +174,14 @@ class FanoutRun:
         batches = [self.create_batch(min(round(size), 1000) * (rng.random() > 0.2), 1) for size in sizes]
         offsets_s = sorted(rng.uniform(0, self.options.duration_s) for _ in batches)
         await asyncio.sleep(self.options.interval_s)
+        load_pids = [process.pid for process in load.processes]
+        self.load_cpu_s = -measure_processes(load_pids)[0]
         (start_cpu_s, _), start_time = measure_processes(self.pids), time.monotonic()
         for batch, offset_s in zip(batches, offsets_s, strict=True):
             await asyncio.sleep(start_time + offset_s - time.monotonic())
             self.commit_batch(batch)
         await self.wait_for_deliveries(load, start_cpu_s)
+        self.load_cpu_s += measure_processes(load_pids)[0]
 
     async def measure_nats(self, filters: list[LoadFilter]) -> dict[str, object]:
         subjects = {item: index for index, item in enumerate(dict.fromkeys(filters))}
@@ -223,6 +228,9 @@ class FanoutRun:
         if is_small:
             result["p99_and_max_s"] = np.percentile(latencies, [99, 100]).round(3).tolist()
             result["deliveries_per_core_s"] = round(len(filters) * len(latencies) / self.cpu_times[0])
+            result["subscriber_us_per_delivery"] = round(
+                1e6 * self.load_cpu_s / len(filters) / len(latencies), 1
+            )
         else:
             result["last_subscriber_s"] = latencies
         if not self.is_failover:

@@ -169,13 +169,18 @@ class EventStream:
                     self._silence_s = HEARTBEAT_INTERVAL_S - SLOW_HEARTBEAT_INTERVAL_S
                 self._hedge.record_read(len(data), wait_s, events, decoder.is_inside_event)
                 for event in events:
+                    if type(event) is BatchDelivery:
+                        self._cursor, self._pending_count = event.cursor, event.pending_count
+                        self._stall_s = 0.0
+                        yield clock.update_late_flag(event)
+                        continue
                     if isinstance(event, Heartbeat):
                         stall_s = meter.stop_measurement()
                         if event.monotonic_time is not None:
                             clock.add_sample(event.monotonic_time + stall_s)
                         if await self._replace_stale_start(event):
                             return
-                    yield self._record_event(event, clock)
+                    yield self._record_event(event)
                 if not data or (events and isinstance(events[-1], Heartbeat)) or not self.is_current:
                     self._standby.review_choice(self._is_failing())
                 self._balance_load()
@@ -257,24 +262,26 @@ class EventStream:
             connection.read_bytes if isinstance(connection, GatewaySocket) else connection.content.readany
         )
         data, start_time, self._is_interrupted = b"", time.monotonic(), False
-        with self._gateways.convert_errors(self.gateway_url):
-            try:
-                async with StallTolerantTimeout(timeout_s) as self._read_timeout:
-                    if not (data := await read_bytes()):
-                        raise RetryableError(f"{self.gateway_url}: the stream ended")
-                wait_s, self._silence_s = min(time.monotonic() - start_time, timeout_s), 0.0
-            except TimeoutError:
-                wait_s = 0.0 if self._is_interrupted else timeout_s
-                self._silence_s += wait_s
-            except RuntimeError as error:  # aiohttp has closed the connection after invalid chunk framing.
-                raise RetryableError(f"{self.gateway_url}: {error}") from error
-            finally:
-                self._read_timeout = None
+        try:
+            async with StallTolerantTimeout(timeout_s) as self._read_timeout:
+                if not (data := await read_bytes()):
+                    raise RetryableError(f"{self.gateway_url}: the stream ended")
+            wait_s, self._silence_s = min(time.monotonic() - start_time, timeout_s), 0.0
+        except TimeoutError:
+            wait_s = 0.0 if self._is_interrupted else timeout_s
+            self._silence_s += wait_s
+        except RuntimeError as error:  # aiohttp has closed the connection after invalid chunk framing.
+            raise RetryableError(f"{self.gateway_url}: {error}") from error
+        except Exception:
+            with self._gateways.convert_errors(self.gateway_url):
+                raise
+        finally:
+            self._read_timeout = None
         self._hedge.credit_s -= wait_s * is_awaited
         self._stall_s += wait_s
         return data, wait_s
 
-    def _record_event(self, event: Event | StreamFailure, clock: GatewayClock) -> Event:
+    def _record_event(self, event: Event | StreamFailure) -> Event:
         if isinstance(event, StreamFailure):
             error_type = get_error_type(event.status)
             if error_type is AuthenticationError and self._gateways.has_replaced_token():
@@ -282,14 +289,13 @@ class EventStream:
             raise convert_early_expiry(error_type(f"{self.gateway_url}: {event.error}"))
         if isinstance(event, Heartbeat):
             self.is_current = event.is_current
+            self._cursor, self._pending_count = event.cursor or self._cursor, event.pending_count
             self._ranking.record_heartbeat(event)
             if self._ranking.is_reported_down(self._previous_url):
                 self._hedge.penalty_s, self._silent_move_count, self._previous_url = 0.0, 0, ""
         else:
             self._stall_s = 0.0
-        if not isinstance(event, Packet):
-            self._cursor, self._pending_count = event.cursor or self._cursor, event.pending_count
-        return clock.update_late_flag(event) if isinstance(event, BatchDelivery) else event
+        return event
 
     def _balance_load(self) -> None:
         if self._is_delivering() or not self.is_current:

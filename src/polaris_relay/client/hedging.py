@@ -16,7 +16,7 @@ import time
 from collections import deque
 from collections.abc import Iterable, Sequence
 
-from polaris_relay.gateway_api.stream import SILENCE_TIMEOUT_S, BatchDelivery
+from polaris_relay.gateway_api.stream import SILENCE_TIMEOUT_S, BatchDelivery, BatchEnvelope
 from polaris_relay.gateway_api.stream_codec import StreamEvent
 from polaris_relay.model.alerts import Packet
 
@@ -73,7 +73,8 @@ class HedgePolicy:
         self, size: int, wait_s: float, events: Sequence[StreamEvent], is_inside_event: bool
     ) -> None:
         """Account for `size` bytes, which arrived after `wait_s` and completed `events`."""
-        has_content = any(isinstance(event, BatchDelivery | Packet) for event in events)
+        envelopes = [event.envelope for event in events if type(event) is BatchDelivery]
+        has_content = envelopes or any(isinstance(event, Packet) for event in events)
         full_credit_s = self._get_full_credit_s(is_transferring=True)
         if has_content or (is_inside_event and not self._transfer_bytes):
             self.credit_s = full_credit_s
@@ -81,9 +82,8 @@ class HedgePolicy:
             self.credit_s = min(self.credit_s + size / self._required_bytes_per_s, full_credit_s)
         self._transfer_s += wait_s if self._transfer_bytes else 0.0
         self._transfer_bytes += size
-        for event in events:
-            if isinstance(event, BatchDelivery):
-                self._record_delivery(event)
+        if envelopes:
+            self._record_batches(envelopes)
         if not is_inside_event:
             self._transfer_bytes, self._transfer_s = 0, 0.0
 
@@ -92,19 +92,22 @@ class HedgePolicy:
         self._moved_ids, self.awaited_ids, self._move_time = self.awaited_ids, set(), time.monotonic()
         self._transfer_bytes, self._transfer_s = 0, 0.0
 
-    def _record_delivery(self, delivery: BatchDelivery) -> None:
-        image_id = delivery.envelope.image_id
+    def _record_batches(self, envelopes: list[BatchEnvelope]) -> None:
         if self._transfer_bytes >= _MIN_MEASURED_BYTES:
             bytes_per_s = self._transfer_bytes / max(self._transfer_s, _MIN_MEASURED_S)
             self._required_bytes_per_s = min(_REQUIRED_RATE_FRACTION * bytes_per_s, _MAX_REQUIRED_BYTES_PER_S)
+        if self._moved_ids or self.penalty_s or self.awaited_ids:
+            for envelope in envelopes:
+                self._record_awaited_batch(envelope.image_id)
+        self._known_ids.extendleft([sys.intern(item.image_id) for item in envelopes if not item.late])
+
+    def _record_awaited_batch(self, image_id: str) -> None:
         if image_id in self._moved_ids:
             self.penalty_s = min(self.penalty_s + time.monotonic() - self._move_time, _MAX_CREDIT_S)
             self._moved_ids, self._decay_time = set(), time.monotonic()
         elif image_id not in self.awaited_ids and time.monotonic() - self._decay_time >= _DECAY_INTERVAL_S:
             self.penalty_s, self._decay_time = _PENALTY_DECAY * self.penalty_s, time.monotonic()
         self.awaited_ids.discard(image_id)
-        if not delivery.envelope.late:
-            self._known_ids.appendleft(sys.intern(image_id))
 
     def _get_full_credit_s(self, *, is_transferring: bool) -> float:
         credit_s = _TRANSFER_CREDIT_S if is_transferring else _IDLE_CREDIT_S

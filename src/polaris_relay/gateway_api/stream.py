@@ -209,7 +209,7 @@ class StreamFailure(msgspec.Struct, frozen=True):
     error: str
 
 
-class BatchDelivery(msgspec.Struct, frozen=True):
+class BatchDelivery(msgspec.Struct, frozen=True, gc=False):
     """A batch and its Checkpoint, after the check of `alerts_digest`, or of the checksum of its columns."""
 
     envelope: BatchEnvelope

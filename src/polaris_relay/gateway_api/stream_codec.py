@@ -183,7 +183,7 @@ _BATCH_BRANCH = len(_EVENT_TYPES)
 _COLUMNS_BRANCH = _BATCH_BRANCH + 1
 
 
-class BatchRecord(NamedTuple):
+class BatchRecord(msgspec.Struct, frozen=True):
     envelope: BatchEnvelope
     data: bytes
     is_columnar: bool
@@ -382,6 +382,7 @@ class StreamDecoder:
         """A process with many streams can pass a caching wrapper of the default as `decode`."""
         self._decode_block = decode
         self._splitter = BlockSplitter()
+        self._decoder: BlockDecoder | None = None
         self._batch: BatchRecord | None = None
         self._cursor = ""
 
@@ -392,24 +393,34 @@ class StreamDecoder:
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""
         events: list[StreamEvent] = []
-        for block in self._splitter.split_blocks(data):
-            decoder = _get_block_decoder(self._splitter.header)
-            record = self._decode_block(decoder, block)
-            if isinstance(record, Checkpoint) and self._batch is not None:
-                events.append(self._create_delivery(self._batch, record, decoder.alert_version))
-                self._batch = None
-            elif isinstance(record, Checkpoint) or self._batch is not None:
+        if not (blocks := self._splitter.split_blocks(data)):
+            return events
+        decoder = self._decoder = self._decoder or _get_block_decoder(self._splitter.header)
+        decode_block, batch, cursor = self._decode_block, self._batch, self._cursor
+        for block in blocks:
+            record = decode_block(decoder, block)
+            if batch is not None and type(record) is Checkpoint:
+                is_suffix = record.cursor[:1] == SUFFIX_SEPARATOR
+                cursor = cursor + record.cursor if is_suffix else record.cursor
+                delivery = BatchDelivery(
+                    batch.envelope,
+                    batch.data,
+                    cursor,
+                    record.pending_count,
+                    record.deadline_monotonic,
+                    decoder.alert_version,
+                    batch.is_columnar,
+                    not is_suffix,
+                )
+                events.append(delivery)
+                batch = None
+            elif batch is None and type(record) is BatchRecord:
+                batch = record
+            elif batch is not None or isinstance(record, Checkpoint | BatchRecord):
                 raise ProtocolError("expected exactly one Checkpoint directly after each Batch")
-            elif isinstance(record, BatchRecord):
-                self._batch = record
             else:
                 if isinstance(record, Heartbeat) and record.cursor:
-                    self._cursor = record.cursor
+                    cursor = record.cursor
                 events.append(record)
+        self._batch, self._cursor = batch, cursor
         return events
-
-    def _create_delivery(self, batch: BatchRecord, checkpoint: Checkpoint, version: int) -> BatchDelivery:
-        is_suffix = checkpoint.cursor.startswith(SUFFIX_SEPARATOR)
-        self._cursor = self._cursor + checkpoint.cursor if is_suffix else checkpoint.cursor
-        progress = self._cursor, checkpoint.pending_count, checkpoint.deadline_monotonic
-        return BatchDelivery(batch.envelope, batch.data, *progress, version, batch.is_columnar, not is_suffix)

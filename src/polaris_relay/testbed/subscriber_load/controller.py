@@ -24,6 +24,7 @@ from polaris_relay.testbed.subscriber_load.worker import (
 )
 from polaris_relay.testbed.worker_process import start_worker
 
+_MAX_RUN_LENGTH = 16
 _VARIANTS_PER_IMAGE = 200
 """Decoding an image takes about as long as checking this many of its distinct deliveries."""
 _VARIANTS_PER_CHECKING_PROCESS = 10_000
@@ -52,9 +53,7 @@ class SubscriberLoad:
         self.processes: list[asyncio.subprocess.Process] = []
         self._access = access
         self._request = path, start
-        self._shares = [
-            dict(list(enumerate(filters))[index::process_count]) for index in range(process_count)
-        ]
+        self._shares = _distribute_filters(filters, process_count)
         self._channels: list[RpcChannel] = []
 
     async def __aenter__(self) -> Self:
@@ -146,6 +145,15 @@ class SubscriberLoad:
                 executor = stack.enter_context(ProcessPoolExecutor(process_count, context))
             await asyncio.gather(*(check_images(executor) for _ in range(process_count + 1)))
         return problems
+
+
+def _distribute_filters(filters: Sequence[LoadFilter], process_count: int) -> list[dict[int, LoadFilter]]:
+    """Return each process's filters by index. Equal ones go together, because a process decodes a block once."""
+    shares: list[dict[int, LoadFilter]] = [{} for _ in range(process_count)]
+    run_length = 1 + min(len(filters) // (32 * process_count), _MAX_RUN_LENGTH)
+    for position, (index, item) in enumerate(sorted(enumerate(filters), key=lambda pair: pair[1].values)):
+        shares[position // run_length % process_count][index] = item
+    return [dict(sorted(share.items())) for share in shares]
 
 
 def _check_deliveries(data: bytes, deliveries: Iterable[tuple[LoadFilter, ReceivedBatch]]) -> list[str]:

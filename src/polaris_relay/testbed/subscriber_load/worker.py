@@ -15,23 +15,25 @@ from typing import Any
 
 import msgspec
 from blake3 import blake3
-from cachetools import FIFOCache
 
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
 from polaris_relay.client.tls_sessions import TlsContexts
-from polaris_relay.gateway_api.stream import BINARY_QUERY, BatchDelivery
+from polaris_relay.gateway_api.stream import BINARY_QUERY, BatchDelivery, BatchEnvelope
 from polaris_relay.gateway_api.stream_codec import BlockDecoder, StreamDecoder, StreamRecord
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
+from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.testbed.worker_process import serve_parent
 
 _BLOCK_CACHE_BYTES = 32 * 1024**2
+_MAX_CACHED_ENVELOPES = 16_384
 _POLL_INTERVAL_S = 0.05
+_CONNECTION_POLL_INTERVAL_S = 0.01
 _MAX_CONNECTING_COUNT = 32
 """For the first connections only. More handshakes at once block the event loop that the subscribers share."""
 
@@ -64,10 +66,12 @@ class LoadWorker:
     def __init__(self) -> None:
         self.tasks = TaskSet()
         self._logs: list[SubscriberLog] = []
+        self._connecting_logs: list[SubscriberLog] = []
         self._batches: dict[ReceivedBatch, ReceivedBatch] = {}
-        self._blocks: FIFOCache[tuple[int, bytes], tuple[bytes, StreamRecord]] = FIFOCache(
-            _BLOCK_CACHE_BYTES, lambda entry: len(entry[0]) + 1024
-        )
+        self._blocks: dict[bytes, tuple[bytes, StreamRecord]] = {}
+        self._block_bytes = 0
+        self._batches_by_envelope: dict[int, tuple[BatchEnvelope, ReceivedBatch]] = {}
+        """By the envelope's `id`, which the entry keeps in use. Each block has its own envelope."""
 
     async def start_subscribers(
         self,
@@ -88,14 +92,18 @@ class LoadWorker:
                 gateways, path, query, None, create_decoder=lambda: StreamDecoder(self._decode_block)
             )
             self._logs.append(SubscriberLog(load_filter))
+            self._connecting_logs.append(self._logs[-1])
             self.tasks.start_task(self._run_subscriber(gateways, stream, self._logs[-1]))
             await self._wait_for_connections(_MAX_CONNECTING_COUNT)
         await self._wait_for_connections(0)
         gc.freeze()
 
     async def _wait_for_connections(self, max_connecting_count: int) -> None:
-        while sum(not (log.gateway_url or log.error) for log in self._logs) > max_connecting_count:
-            await asyncio.sleep(_POLL_INTERVAL_S)
+        while len(self._connecting_logs) > max_connecting_count:
+            await asyncio.sleep(_CONNECTION_POLL_INTERVAL_S)
+            self._connecting_logs = [
+                log for log in self._connecting_logs if not (log.gateway_url or log.error)
+            ]
 
     async def wait_for_batches(self, batch_count: int, timeout_s: float) -> bool:
         deadline = time.monotonic() + timeout_s
@@ -113,10 +121,12 @@ class LoadWorker:
         return self._logs
 
     def _decode_block(self, decoder: BlockDecoder, body: bytes) -> StreamRecord:
-        key = len(body), body[-16:]  # A Zstandard frame ends with the checksum of its content.
-        entry = self._blocks.get(key)
+        entry = self._blocks.get(body[-16:])  # A Zstandard frame ends with the checksum of its content.
         if entry is None or entry[0] != body:
-            entry = self._blocks[key] = body, decoder.decode_block(body)
+            if self._block_bytes > _BLOCK_CACHE_BYTES:
+                self._blocks, self._block_bytes = {}, 0
+            entry = self._blocks[body[-16:]] = body, decoder.decode_block(body)
+            self._block_bytes += len(body) + 1024
         return entry[1]
 
     async def _run_subscriber(self, gateways: GatewayPool, stream: EventStream, log: SubscriberLog) -> None:
@@ -136,9 +146,14 @@ class LoadWorker:
             await gateways.close()
 
     def _record_delivery(self, log: SubscriberLog, delivery: BatchDelivery) -> None:
-        values = (getattr(delivery.envelope, name) for name in ReceivedBatch.__struct_fields__[:-1])
-        batch = ReceivedBatch(*map(_intern_value, (*values, compute_columns_digest(delivery))))
-        log.batches.append(self._batches.setdefault(batch, batch))
+        envelope, entries = delivery.envelope, self._batches_by_envelope
+        if (entry := entries.get(id(envelope))) is None:
+            if len(entries) > _MAX_CACHED_ENVELOPES:
+                entries.clear()
+            values = (getattr(envelope, name) for name in ReceivedBatch.__struct_fields__[:-1])
+            batch = ReceivedBatch(*map(_intern_value, (*values, compute_columns_digest(delivery))))
+            entry = entries[id(envelope)] = envelope, self._batches.setdefault(batch, batch)
+        log.batches.append(entry[1])
         log.receive_times.append(time.monotonic())
 
 
@@ -160,6 +175,7 @@ def _intern_value(value: Any) -> Any:
 async def serve_load_worker(worker_type: type[LoadWorker] = LoadWorker) -> None:
     logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)  # Each subscriber would log a warning.
     raise_open_file_limit()
+    start_periodic_collection()
     worker = worker_type()
     await serve_parent(worker)
     await worker.tasks.close()
