@@ -80,6 +80,9 @@ class Reader(TlsTransport):
     def set_cork(self, is_corked):
         pass
 
+    def set_long_queue(self, is_long):
+        pass
+
     @property
     def image_ids(self):
         return [delivery.envelope.image_id for delivery in self.deliveries]
@@ -154,6 +157,22 @@ async def test_small_batches_share_a_write_and_only_a_busy_stream_waits(config):
     assert idle.image_ids == ["9", "31", "53", "75", "97"]
     assert max(gateway.list_delays_s(busy)[57], *gateway.list_delays_s(idle)) < 0.001
     assert busy.deliveries[-1].pending_count == 0
+
+
+@use_virtual_time
+async def test_workers_that_plan_at_different_moments_form_the_same_rounds(config, monkeypatch):
+    gateway = Gateway(config, worker_count=2)
+    readers = [await gateway.open_stream(index=index) for index in range(2)]
+    start_timer = gateway.workers[1].groups._start_timer
+    monkeypatch.setattr(gateway.workers[1].groups, "_start_timer", lambda due: start_timer(due + 0.1))
+    for _ in range(110):
+        await gateway.add_batch(3)
+        await asyncio.sleep(1 / 22)
+    await asyncio.sleep(1)
+    assert readers[0].image_ids == readers[1].image_ids == list(gateway.batches)
+    assert readers[0].times != readers[1].times
+    first, second = ([item.ends_group for item in reader.deliveries] for reader in readers)
+    assert first == second
 
 
 @use_virtual_time

@@ -8,7 +8,7 @@ from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_ch
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.payloads import BatchList
 from polaris_relay.gateway_api.cursor import format_suffix
-from polaris_relay.gateway_api.stream import MAX_GROUPED_BATCHES, Checkpoint
+from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES, Checkpoint
 
 if TYPE_CHECKING:
     from polaris_relay.gateway.worker_state import WorkerState
@@ -16,6 +16,8 @@ if TYPE_CHECKING:
 SLICE_BYTES = 65_528
 """With its 8 bytes of chunk framing, a slice fills four TLS records."""
 _MAX_ROUND_ALERTS = 16_384
+_UPDATE_MARGIN_S = 0.008
+"""The time in which a batch reaches every worker. With GROUP_INTERVAL_S it stays below 0.25 s."""
 
 
 class RoundEntry(NamedTuple):
@@ -55,6 +57,19 @@ def cut_at_large_batch(
     for index, batch in enumerate(selected):
         if batch.is_large:
             return batches[: batches.index(batch) + (index == 0)], selected[: max(index, 1)]
+    return batches, selected
+
+
+def cut_at_interval(
+    batches: list[EncodedBatch], selected: list[EncodedBatch], now: float
+) -> tuple[list[EncodedBatch], list[EncodedBatch]]:
+    """Omit the batches of the present interval, unless no other is selected.
+
+    Workers that plan at different moments of an interval thus form the same round, and share its encodings.
+    """
+    cutoff_time = now // GROUP_INTERVAL_S * GROUP_INTERVAL_S - _UPDATE_MARGIN_S
+    if earlier := [batch for batch in selected if batch.served.load_monotonic < cutoff_time]:
+        return [batch for batch in batches if batch.served.load_monotonic < cutoff_time], earlier
     return batches, selected
 
 
@@ -115,7 +130,8 @@ class Round:
         """`payloads` are those of the first batches."""
         self._counters["delivered_batches"] += stream_count * len(payloads)
         self._counters["delivered_bytes"] += stream_count * sum(map(len, payloads))
-        self._counters["late_deliveries"] += stream_count * sum(self.batches.late_flags[: len(payloads)])
+        if late_count := sum(self.batches.late_flags[: len(payloads)]):
+            self._counters["late_deliveries"] += stream_count * late_count
 
     def get_checkpoints(self, stream_format: StreamFormat) -> tuple[list[bytes], list[bytes]]:
         """Return the Checkpoint of each batch for the end of a chunk, and for any other position."""
@@ -138,7 +154,12 @@ class Round:
         self, payloads: list[bytes], stream_format: StreamFormat, frame_chunk: Callable[[bytes], bytes]
     ) -> list[Chunk]:
         final, inner = self.get_checkpoints(stream_format)
-        parts: list[bytes] = []
+        if payloads and sum(map(len, payloads)) + sum(map(len, inner)) <= SLICE_BYTES:
+            parts, checkpoint_index = [b""] * (2 * len(payloads)), not stream_format.is_checkpoint_first
+            parts[1 - checkpoint_index :: 2], parts[checkpoint_index::2] = payloads, inner
+            parts[checkpoint_index - 2] = final[-1]
+            return [Chunk(frame_chunk(b"".join(parts)), len(payloads), 0)]
+        parts = []
         chunks, size, last_index = [], 0, len(payloads) - 1
         for index, payload in enumerate(payloads):
             size += len(payload) + len(inner[index])

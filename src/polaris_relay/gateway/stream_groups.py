@@ -30,7 +30,7 @@ from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.group_replay import GroupReplay
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.payloads import BatchList
-from polaris_relay.gateway.rounds import Chunk, Round, cut_at_large_batch, is_round_full
+from polaris_relay.gateway.rounds import Chunk, Round, cut_at_interval, cut_at_large_batch, is_round_full
 from polaris_relay.gateway.scheduler import Computation
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, OVERLOAD_DELAY_S
@@ -209,8 +209,14 @@ class StreamGroups:
         if now < cohort.due_time and is_complete and not any(batch.is_large for batch in selected):
             self._start_timer(cohort.due_time)
             return
+        if is_complete and not any(batch.is_large for batch in selected):
+            (batches, selected), has_backlog = cut_at_interval(batches, selected, now), False
+        else:
+            batches, selected = cut_at_large_batch(batches, selected)
+            has_backlog = len(batches) < len(backlog.fresh)
+        next_due_time = -math.inf if has_backlog else (now // GROUP_INTERVAL_S + 1) * GROUP_INTERVAL_S
         try:
-            self._start_round(cohort, *cut_at_large_batch(batches, selected), now)
+            self._start_round(cohort, batches, selected, now, next_due_time)
         except PolarisError:
             self._release_cohort(cohort)
 
@@ -239,7 +245,12 @@ class StreamGroups:
         self._schedule_iteration()
 
     def _start_round(
-        self, cohort: Cohort, batches: list[EncodedBatch], selected: list[EncodedBatch], now: float
+        self,
+        cohort: Cohort,
+        batches: list[EncodedBatch],
+        selected: list[EncodedBatch],
+        now: float,
+        next_due_time: float,
     ) -> None:
         """Advance `cohort` past `batches`, and send those that are in `selected`."""
         worker = self._worker
@@ -254,9 +265,8 @@ class StreamGroups:
                 self.add_group(group, current_round.end_cursor, cohort.due_time)
             return
         due_time = max(selected[0].served.load_monotonic, min(cohort.due_time, now))
-        has_backlog = len(batches) < len(worker.cursors.get_backlog(cohort.cursor).fresh)
-        next_due_time = -math.inf if has_backlog else (now // GROUP_INTERVAL_S + 1) * GROUP_INTERVAL_S
-        for group in _rotate_groups(groups):
+        # Small rounds keep the order, so that the gaps between a stream's writes stay even.
+        for group in _rotate_groups(groups) if selected[0].is_large else groups:
             group.cohort = None
             self._deliveries.append(_Delivery(group, current_round, due_time, next_due_time))
 
@@ -325,6 +335,7 @@ class StreamGroups:
             return
         delay_s = now - max(due_time, group.join_time)
         is_reported = group.find_payer(now) is not None
+        is_delayed, is_sliced = is_reported and delay_s >= OVERLOAD_DELAY_S, len(chunks) > 1
         complete_count = 0
         while members and now < deadline:
             if (member := members.pop()).group is not group:
@@ -333,10 +344,10 @@ class StreamGroups:
                 complete_count += 1
             else:
                 current_round.count_deliveries(payloads[:batch_count], 1)
-            if delay_s >= OVERLOAD_DELAY_S and is_reported:
+            if is_delayed:
                 member.report_delay(delay_s)
             start_time, now = now, time.monotonic()
-            if len(chunks) > 1:
+            if is_sliced:
                 member.urgent_account.budget.charge_time(now - start_time, now)
         current_round.count_deliveries(payloads, complete_count)
         if is_reported:

@@ -100,6 +100,8 @@ class Subscription:
         self._transport = get_transport(request)
         encode_chunk = encode_http_chunk if request.version >= HttpVersion11 else bytes
         self._encode_chunk: Callable[[bytes], bytes] = encode_binary_frame if is_websocket else encode_chunk
+        self._is_websocket = is_websocket
+        """Its client judges `late` on receipt, so the time in the kernel's queue cannot falsify that flag."""
         self._claims = claims
         self.cursor = cursor
         self._selector = selector
@@ -187,13 +189,16 @@ class Subscription:
         if transport.get_write_buffer_size() or time.time() >= self._claims.expiry_time:
             self.leave_group()
             return 0
-        if is_corked := len(chunks) > 1 or len(chunks[0].data) > RECORD_BYTES:
-            transport.set_cork(True)
-        for data, batch_count, offset in chunks:  # noqa: B007
+        data, batch_count, offset = chunks[0]
+        if len(chunks) == 1 and len(data) <= RECORD_BYTES and not current_round.is_replay:
             transport.write(data)
-            if is_blocked := transport.get_write_buffer_size():
-                break
-        if is_corked:
+        else:
+            transport.set_long_queue(self._is_websocket and not current_round.is_replay)
+            transport.set_cork(True)
+            for data, batch_count, offset in chunks:  # noqa: B007
+                transport.write(data)
+                if transport.get_write_buffer_size():
+                    break
             transport.set_cork(False)
         self._write_time = self._idle_time = time.monotonic()
         if batch_count:
@@ -207,7 +212,7 @@ class Subscription:
             self._interrupted_write = _Write(key, account, checkpoints[batch_count], cursor, offset)
             self._payload = self._worker.payloads.intern_payload(key, payloads[batch_count])
             self._sequence, self._is_inside_batch = sequence, True
-        if is_blocked:
+        if transport.get_write_buffer_size():
             self.leave_group()
         return batch_count
 

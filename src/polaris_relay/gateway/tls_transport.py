@@ -24,6 +24,8 @@ RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
 _UNSENT_KERNEL_BYTES = 65_536
 """Bounds the kernel memory of a stalled reader, and the replayed bytes queued ahead of a fresh batch."""
+_LONG_QUEUE_BYTES = 1024**2
+"""Holds an unfiltered batch of 20,000 alerts. Blocked writes would double the CPU time of its delivery."""
 _MAX_WRITE_BYTES = 256 * 1024
 _WOULD_BLOCK = (SSL.WantReadError, SSL.WantWriteError)
 
@@ -59,7 +61,7 @@ class TlsTransport(asyncio.Transport):
         self._is_drained = asyncio.Event()
         self._is_closing = False
         self._has_started = False
-        self._is_corked = False
+        self._is_corked = self._has_long_queue = False
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
         self._loop.add_reader(self._descriptor, self._queue_handshake)
 
@@ -142,6 +144,14 @@ class TlsTransport(asyncio.Transport):
         if is_corked != self._is_corked and not self._is_closing:
             self._is_corked = is_corked
             set_tcp_option(self._socket, "TCP_CORK", is_corked)
+
+    def set_long_queue(self, is_long: bool) -> None:
+        """Let the kernel hold _LONG_QUEUE_BYTES that it cannot send yet, instead of _UNSENT_KERNEL_BYTES."""
+        if is_long != self._has_long_queue and not self._is_closing:
+            self._has_long_queue = is_long
+            set_tcp_option(
+                self._socket, "TCP_NOTSENT_LOWAT", _LONG_QUEUE_BYTES if is_long else _UNSENT_KERNEL_BYTES
+            )
 
     def _send_unsent(self) -> None:
         del self._unsent[: self._send_available(self._unsent)]

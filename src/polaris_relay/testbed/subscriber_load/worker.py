@@ -21,16 +21,15 @@ from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
 from polaris_relay.client.tls_sessions import TlsContexts
 from polaris_relay.gateway_api.stream import BINARY_QUERY, BatchDelivery, BatchEnvelope
-from polaris_relay.gateway_api.stream_codec import BlockDecoder, StreamDecoder, StreamRecord
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.runtime.tasks import TaskSet
+from polaris_relay.testbed.subscriber_load.decoding import DecodingCache, SharingDecoder
 from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.testbed.worker_process import serve_parent
 
-_BLOCK_CACHE_BYTES = 32 * 1024**2
 _MAX_CACHED_ENVELOPES = 16_384
 _POLL_INTERVAL_S = 0.05
 _CONNECTION_POLL_INTERVAL_S = 0.01
@@ -68,8 +67,7 @@ class LoadWorker:
         self._logs: list[SubscriberLog] = []
         self._connecting_logs: list[SubscriberLog] = []
         self._batches: dict[ReceivedBatch, ReceivedBatch] = {}
-        self._blocks: dict[bytes, tuple[bytes, StreamRecord]] = {}
-        self._block_bytes = 0
+        self._cache = DecodingCache()
         self._batches_by_envelope: dict[int, tuple[BatchEnvelope, ReceivedBatch]] = {}
         """By the envelope's `id`, which the entry keeps in use. Each block has its own envelope."""
 
@@ -89,7 +87,7 @@ class LoadWorker:
             gateways.source_address = (source_host, 0) if source_host else None
             query = BINARY_QUERY | {"start": start, "filter": load_filter.text}
             stream = EventStream(
-                gateways, path, query, None, create_decoder=lambda: StreamDecoder(self._decode_block)
+                gateways, path, query, None, create_decoder=lambda: SharingDecoder(self._cache)
             )
             self._logs.append(SubscriberLog(load_filter))
             self._connecting_logs.append(self._logs[-1])
@@ -119,15 +117,6 @@ class LoadWorker:
 
     async def get_logs(self) -> list[SubscriberLog]:
         return self._logs
-
-    def _decode_block(self, decoder: BlockDecoder, body: bytes) -> StreamRecord:
-        entry = self._blocks.get(body[-16:])  # A Zstandard frame ends with the checksum of its content.
-        if entry is None or entry[0] != body:
-            if self._block_bytes > _BLOCK_CACHE_BYTES:
-                self._blocks, self._block_bytes = {}, 0
-            entry = self._blocks[body[-16:]] = body, decoder.decode_block(body)
-            self._block_bytes += len(body) + 1024
-        return entry[1]
 
     async def _run_subscriber(self, gateways: GatewayPool, stream: EventStream, log: SubscriberLog) -> None:
         try:
