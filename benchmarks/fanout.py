@@ -45,18 +45,22 @@ CASES = (
     "small",
     "small-distinct",
     "small-late",
+    "small-mosaic",
     "burst",
     "interference",
     "kill",
     "pause",
 )
 DELIVERY_TIMEOUT_S = 60
-IDLE_INTERVAL_S = 2
-"""With one gateway no subscriber has a standby, so `gateway_cpu_s` includes a heartbeat a second."""
+IDLE_INTERVAL_S = 7
+"""The period of slow heartbeats."""
 BURST_BATCH_COUNT = 15
 """Batches committed at once in the burst case, as after an outage. Every seventh is crowded."""
 SMALL_BATCHES_PER_S = 22
-"""In the case small-late, every second one is past its deadline, as while a backlog drains."""
+"""In the case small-late, every second one is past its deadline, as while a backlog drains.
+
+The case small-mosaic has one batch of 10,000 alerts among them.
+"""
 
 
 def log_progress(message: str) -> None:
@@ -172,6 +176,8 @@ class FanoutRun:
         rng = random.Random(self.options.seed)
         sizes = (rng.lognormvariate(4.5, 1.1) for _ in range(SMALL_BATCHES_PER_S * self.options.duration_s))
         batches = [self.create_batch(min(round(size), 1000) * (rng.random() > 0.2), 1) for size in sizes]
+        if self.case == "small-mosaic":
+            batches.insert(len(batches) // 3, self.create_batch(10_000))
         offsets_s = sorted(rng.uniform(0, self.options.duration_s) for _ in batches)
         await asyncio.sleep(self.options.interval_s)
         load_pids = [process.pid for process in load.processes]
@@ -212,7 +218,10 @@ class FanoutRun:
             load = await stack.enter_async_context(
                 self.create_load(filters, self.options.load_processes, "latest")
             )
+            while self.options.two_sites and await load.count_handshakes() < 1.98 * len(filters):
+                await asyncio.sleep(0.5)
             log_progress("connected")
+            await asyncio.sleep(1)  # The clients ask for slow heartbeats.
             start_cpu_s, _ = measure_processes(self.pids)
             await asyncio.sleep(IDLE_INTERVAL_S)
             idle_cores = (measure_processes(self.pids)[0] - start_cpu_s) / IDLE_INTERVAL_S
@@ -226,6 +235,8 @@ class FanoutRun:
         latencies = [round(max(receive_times[key]) - start, 3) for key, start in self.commit_times.items()]
         result = {"case": self.case, "subscribers": len(filters), "median_s": statistics.median(latencies)}
         if is_small:
+            delays = [np.subtract(receive_times[key], start) for key, start in self.commit_times.items()]
+            result["delivery_p50_and_p99_s"] = np.percentile(delays, [50, 99]).round(3).tolist()
             result["p99_and_max_s"] = np.percentile(latencies, [99, 100]).round(3).tolist()
             result["deliveries_per_core_s"] = round(len(filters) * len(latencies) / self.cpu_times[0])
             result["subscriber_us_per_delivery"] = round(
@@ -240,6 +251,9 @@ class FanoutRun:
             result["gateway_kb_per_connection"] = round(
                 (resident_bytes - idle_bytes) / connection_count / 1e3
             )
+        if self.options.two_sites:
+            urls = self.harness.access.urls
+            result["subscribers_by_gateway"] = [sum(log.gateway_url == url for log in logs) for url in urls]
         if replay:
             result["replayed_batches"] = sum(len(log.batches) for log in replay_logs)
             result["still_replaying"] = sum(len(log.batches) < len(self.batches) for log in replay_logs)
@@ -252,7 +266,10 @@ async def run_cases(options: argparse.Namespace) -> None:
     for case in options.cases or CASES:
         gateway_count = 2 if case in ("kill", "pause") else options.gateways
         with tempfile.TemporaryDirectory() as directory:
-            async with GatewayHarness(Path(directory), gateway_count, options.workers) as harness:
+            sites = ("main", "base")[: 1 + options.two_sites]
+            harness = GatewayHarness(Path(directory), gateway_count, options.workers, sites=sites)
+            harness.remove_unstarted_gateways()
+            async with harness:
                 print(json.dumps(await FanoutRun(case, options, harness).measure_case()), flush=True)
 
 
@@ -261,6 +278,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
     parser.add_argument("--subscribers", type=int, default=5000)
     parser.add_argument("--gateways", type=int, default=1)
+    parser.add_argument("--two-sites", action="store_true", help="each has half the streams and standbys")
     parser.add_argument("--workers", type=int, default=8, help="stream workers of each gateway")
     parser.add_argument("--load-processes", type=int, default=8)
     parser.add_argument("--images", type=int, default=7)

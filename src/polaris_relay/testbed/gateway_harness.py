@@ -151,6 +151,15 @@ class GatewayHarness:
     async def __aexit__(self, *exception: object) -> None:
         await self._stack.aclose()
 
+    def remove_unstarted_gateways(self) -> None:
+        """Call before entering. Subscribers otherwise keep trying the gateways of the other sites."""
+        nodes = {
+            name: node
+            for name, node in self.config.nodes.items()
+            if node.role is not NodeRole.GATEWAY or name in self._gateway_names
+        }
+        self.config = replace(self.config, nodes=nodes)
+
     def commit_batch(self, batch: CommittedBatch, age_s: float | None = 0.0) -> None:
         """`age_s` is the monotonic time since readout, or None if the ledger has lost it."""
         for ledger in self._ledgers:

@@ -115,9 +115,12 @@ class SubscriberLoad:
     async def find_wrong_deliveries(self, logs: Sequence[SubscriberLog]) -> list[str]:
         """Fetch each committed batch from a gateway, and compare every delivery with its filter's oracle."""
         deliveries: defaultdict[str, set[tuple[LoadFilter, ReceivedBatch]]] = defaultdict(set)
-        for log in logs:
-            for batch in log.batches:
-                deliveries[batch.image_id].add((log.load_filter, batch))
+        batches_by_filter: defaultdict[LoadFilter, dict[int, ReceivedBatch]] = defaultdict(dict)
+        for log in logs:  # Equal deliveries of one process are one object.
+            batches_by_filter[log.load_filter].update(zip(map(id, log.batches), log.batches, strict=True))
+        for load_filter, batches in batches_by_filter.items():
+            for batch in batches.values():
+                deliveries[batch.image_id].add((load_filter, batch))
         variant_count = sum(len(variants) + _VARIANTS_PER_IMAGE for variants in deliveries.values())
         process_count = min(variant_count // _VARIANTS_PER_CHECKING_PROCESS, get_core_count())
         urls, token, ca_path = self._access
