@@ -151,7 +151,7 @@ class SubscriberLoad:
 
 
 def _distribute_filters(filters: Sequence[LoadFilter], process_count: int) -> list[dict[int, LoadFilter]]:
-    """Return each process's filters by index. Equal ones go together, because a process decodes a block once."""
+    """Return each process's filters by index. Equal ones stay together, to share their decoding."""
     shares: list[dict[int, LoadFilter]] = [{} for _ in range(process_count)]
     run_length = 1 + min(len(filters) // (32 * process_count), _MAX_RUN_LENGTH)
     for position, (index, item) in enumerate(sorted(enumerate(filters), key=lambda pair: pair[1].values)):
