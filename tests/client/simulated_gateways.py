@@ -22,13 +22,16 @@ from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.tls_sessions import TlsContexts
 from polaris_relay.gateway.announcer import Announcer
+from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.stream_socket import StreamSocket
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S
 from polaris_relay.gateway_api.stream_codec import encode_event, encode_header
 from polaris_relay.model.avro import Codec
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.times import format_time
 from tests.gateway_api.blocks import encode_batch
 
 CODEC, TIME, TICK_INTERVAL_S = Codec.ZSTANDARD, "2027-01-08T03:00:00Z", 0.25
@@ -69,9 +72,9 @@ def block_event_loop(duration_s):
 
 
 @functools.cache
-def encode_delivery(index):
-    digest = blake3(b"").hexdigest()
-    envelope = stream.BatchEnvelope(f"image-{index}", "00", TIME, TIME, False, "main", 0, 0, digest, [], None)
+def encode_delivery(index, commit_time):
+    digest, times = blake3(b"").hexdigest(), (TIME, format_time(commit_time))
+    envelope = stream.BatchEnvelope(f"image-{index}", "00", *times, False, "main", 0, 0, digest, [], None)
     return encode_batch(envelope, b"", CODEC) + encode_event(stream.Checkpoint(str(index + 1), 0), CODEC)
 
 
@@ -149,7 +152,7 @@ class ScriptedSubscription:
                 heartbeat_time, reported_urls = time.monotonic(), heartbeat.gateway_urls
                 send_bytes(encode_event(heartbeat, CODEC))
             while self.position < gateway.batch_count:
-                send_bytes(encode_delivery(self.position))
+                send_bytes(encode_delivery(self.position, gateway.cluster.commit_times[self.position]))
                 self.position += 1
             self.has_change.clear()
             with contextlib.suppress(TimeoutError):
@@ -182,7 +185,7 @@ class SimulatedGateway:
         )
 
     def add_batch(self, index):
-        served = SimpleNamespace(sequence=SequenceNumber(1, index), instrument=None, readout_time=1.0)
+        served = SimpleNamespace(sequence=SequenceNumber(1, index), exposure=Exposure(1.0), readout_time=1.0)
         batch = SimpleNamespace(served=served, batch=SimpleNamespace(image_id=f"image-{index}"))
         self.announcer.add_batch(batch, 60)
         asyncio.get_running_loop().call_later(self.delivery_delay_s, self._release_batch, index)
@@ -217,7 +220,7 @@ class SimulatedGateway:
             transport=server,
             announcer=self.announcer,
             claims=CLAIMS,
-            instruments=None,
+            batch_selection=BatchSelection(),
             parse_cursor=parse_cursor,
             create_subscription=functools.partial(ScriptedSubscription, self, server),
             run_subscription=ScriptedSubscription.send_batches,

@@ -4,10 +4,13 @@ from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 
 BATCH_BYTES = 400_000
+TIME = "2027-01-08T03:00:00Z"
 
 
 def create_delivery(image_id):
-    return BatchDelivery(BatchEnvelope(image_id, "", "", "", False, "main", 0, 0, "", [], None), b"", "", 0)
+    return BatchDelivery(
+        BatchEnvelope(image_id, "", TIME, TIME, False, "main", 0, 0, "", [], None), b"", "", 0
+    )
 
 
 def transfer_batch(policy, image_id, bytes_per_s):

@@ -51,6 +51,18 @@ async def test_failover_takes_under_half_a_second_at_any_batch_rate(interval_s, 
         assert 0.25 < cluster.check_deliveries() < 0.4
 
 
+@pytest.mark.parametrize("healthy_count", [30, 60, 90, 120])
+@use_virtual_time
+async def test_subscriber_leaves_a_gateway_that_delivers_steadily_and_falls_behind(healthy_count):
+    cluster = await start_subscriber()
+    await cluster.commit_batches(healthy_count, 1 / 22)
+    for _ in range(22 * 8):
+        cluster.gateways[0].delivery_delay_s += 0.5 / 22
+        await cluster.commit_batches(1, 1 / 22)
+    await asyncio.sleep(5)
+    assert cluster.check_deliveries() < 1.1
+
+
 @use_virtual_time
 async def test_stream_without_a_standby_detects_silence_within_two_seconds():
     cluster = await start_subscriber(sites=("main", "base", "third"))

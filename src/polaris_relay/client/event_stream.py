@@ -192,7 +192,12 @@ class EventStream:
     async def _send_commands(self, connection: StreamConnection) -> None:
         """Have the gateways send as few messages as will still reveal a failure of the stream in time."""
         standby = self._standby
-        if standby.is_paused and self._stall_s >= _STALL_TIMEOUT_S and self._cursor:
+        if (
+            standby.is_paused
+            and (self._stall_s >= _STALL_TIMEOUT_S or self._hedge.is_lagging)
+            and self._cursor
+        ):
+            self._hedge.reset_lag()
             await standby.report_stall(self._cursor)
         if not (isinstance(connection, GatewaySocket) and connection.accepts_commands):
             return

@@ -19,6 +19,7 @@ from collections.abc import Iterable, Sequence
 from polaris_relay.gateway_api.stream import SILENCE_TIMEOUT_S, BatchDelivery, BatchEnvelope
 from polaris_relay.gateway_api.stream_codec import StreamEvent
 from polaris_relay.model.alerts import Packet
+from polaris_relay.model.times import decode_time
 
 _IDLE_CREDIT_S = 0.03
 """For a stream that has not begun the batch. The gateway has already delayed the announcement."""
@@ -34,6 +35,8 @@ _REQUIRED_RATE_FRACTION = 1 / 8
 _MAX_REQUIRED_BYTES_PER_S = 1e6
 _MIN_MEASURED_BYTES = 16_384
 _MIN_MEASURED_S = 0.02
+_MAX_LAG_GROWTH_S = 1.0
+"""Exceeds the variation from grouping, and from the distance of the two publishing sites."""
 _REMEMBERED_IMAGE_COUNT = 2048
 """Exceeds the batches that are within a deadline of 60 s at 22 a second."""
 
@@ -45,6 +48,10 @@ class HedgePolicy:
         self.credit_s = 0.0
         self.penalty_s = 0.0
         """The least credit, after moves that may have been needless."""
+        self.is_lagging = False
+        """Whether the stream's lag has grown by _MAX_LAG_GROWTH_S since `reset_lag`."""
+        self._lag_s = self._min_lag_s = math.inf
+        """From publication to receipt. They include the difference of the two clocks."""
         self._has_packets = has_packets
         self._known_ids: deque[str] = deque(maxlen=_REMEMBERED_IMAGE_COUNT)
         self._required_bytes_per_s = _MAX_REQUIRED_BYTES_PER_S
@@ -87,6 +94,10 @@ class HedgePolicy:
         if not is_inside_event:
             self._transfer_bytes, self._transfer_s = 0, 0.0
 
+    def reset_lag(self) -> None:
+        """Call when the standby has been asked for its newest batches."""
+        self.is_lagging, self._min_lag_s = False, self._lag_s
+
     def record_move(self) -> None:
         self._known_ids.extendleft(self.awaited_ids)
         self._moved_ids, self.awaited_ids, self._move_time = self.awaited_ids, set(), time.monotonic()
@@ -99,6 +110,10 @@ class HedgePolicy:
         if self._moved_ids or self.penalty_s or self.awaited_ids:
             for envelope in envelopes:
                 self._record_awaited_batch(envelope.image_id)
+        if not envelopes[-1].late:
+            self._lag_s = time.monotonic() - decode_time(envelopes[-1].publication_time)
+            self._min_lag_s = min(self._min_lag_s, self._lag_s)
+            self.is_lagging = self._lag_s > self._min_lag_s + _MAX_LAG_GROWTH_S
         self._known_ids.extendleft([sys.intern(item.image_id) for item in envelopes if not item.late])
 
     def _record_awaited_batch(self, image_id: str) -> None:

@@ -23,7 +23,6 @@ from polaris_relay.client.tls_sessions import TlsContexts
 from polaris_relay.gateway_api.stream import BINARY_QUERY, BatchDelivery, BatchEnvelope
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError
-from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.testbed.subscriber_load.decoding import DecodingCache, SharingDecoder
@@ -31,6 +30,7 @@ from polaris_relay.testbed.subscriber_load.mix import LoadFilter
 from polaris_relay.testbed.worker_process import serve_parent
 
 _MAX_CACHED_ENVELOPES = 16_384
+_YOUNG_GENERATION_OBJECTS = 50_000
 _POLL_INTERVAL_S = 0.05
 _CONNECTION_POLL_INTERVAL_S = 0.01
 _MAX_CONNECTING_COUNT = 32
@@ -164,7 +164,7 @@ def _intern_value(value: Any) -> Any:
 async def serve_load_worker(worker_type: type[LoadWorker] = LoadWorker) -> None:
     logging.getLogger("polaris_relay.client").setLevel(logging.ERROR)  # Each subscriber would log a warning.
     raise_open_file_limit()
-    start_periodic_collection()
+    gc.set_threshold(_YOUNG_GENERATION_OBJECTS)
     worker = worker_type()
     await serve_parent(worker)
     await worker.tasks.close()
