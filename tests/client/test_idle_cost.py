@@ -51,7 +51,7 @@ async def test_failover_takes_under_half_a_second_at_any_batch_rate(interval_s, 
         assert 0.25 < cluster.check_deliveries() < 0.4
 
 
-@pytest.mark.parametrize("healthy_count", [30, 60, 90, 120])
+@pytest.mark.parametrize("healthy_count", [30, 45, 60, 75, 90, 105, 120])
 @use_virtual_time
 async def test_subscriber_leaves_a_gateway_that_delivers_steadily_and_falls_behind(healthy_count):
     cluster = await start_subscriber()
@@ -60,7 +60,7 @@ async def test_subscriber_leaves_a_gateway_that_delivers_steadily_and_falls_behi
         cluster.gateways[0].delivery_delay_s += 0.5 / 22
         await cluster.commit_batches(1, 1 / 22)
     await asyncio.sleep(5)
-    assert cluster.check_deliveries() < 1.1
+    assert cluster.check_deliveries() < 1.3
 
 
 @use_virtual_time

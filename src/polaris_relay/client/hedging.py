@@ -52,6 +52,8 @@ class HedgePolicy:
         """Whether the stream's lag has grown by _MAX_LAG_GROWTH_S since `reset_lag`."""
         self._lag_s = self._min_lag_s = math.inf
         """From publication to receipt. They include the difference of the two clocks."""
+        self._has_reported_lag = False
+        """Until a move or the last awaited batch, a delivery restores no credit, because it is behind."""
         self._has_packets = has_packets
         self._known_ids: deque[str] = deque(maxlen=_REMEMBERED_IMAGE_COUNT)
         self._required_bytes_per_s = _MAX_REQUIRED_BYTES_PER_S
@@ -84,7 +86,8 @@ class HedgePolicy:
         has_content = envelopes or any(isinstance(event, Packet) for event in events)
         full_credit_s = self._get_full_credit_s(is_transferring=True)
         if has_content or (is_inside_event and not self._transfer_bytes):
-            self.credit_s = full_credit_s
+            if not (self._has_reported_lag and envelopes):
+                self.credit_s = full_credit_s
         elif is_inside_event:
             self.credit_s = min(self.credit_s + size / self._required_bytes_per_s, full_credit_s)
         self._transfer_s += wait_s if self._transfer_bytes else 0.0
@@ -96,12 +99,13 @@ class HedgePolicy:
 
     def reset_lag(self) -> None:
         """Call when the standby has been asked for its newest batches."""
+        self._has_reported_lag |= self.is_lagging
         self.is_lagging, self._min_lag_s = False, self._lag_s
 
     def record_move(self) -> None:
         self._known_ids.extendleft(self.awaited_ids)
         self._moved_ids, self.awaited_ids, self._move_time = self.awaited_ids, set(), time.monotonic()
-        self._transfer_bytes, self._transfer_s = 0, 0.0
+        self._transfer_bytes, self._transfer_s, self._has_reported_lag = 0, 0.0, False
 
     def _record_batches(self, envelopes: list[BatchEnvelope]) -> None:
         if self._transfer_bytes >= _MIN_MEASURED_BYTES:
@@ -122,7 +126,9 @@ class HedgePolicy:
             self._moved_ids, self._decay_time = set(), time.monotonic()
         elif image_id not in self.awaited_ids and time.monotonic() - self._decay_time >= _DECAY_INTERVAL_S:
             self.penalty_s, self._decay_time = _PENALTY_DECAY * self.penalty_s, time.monotonic()
-        self.awaited_ids.discard(image_id)
+        if image_id in self.awaited_ids:
+            self.awaited_ids.remove(image_id)
+            self._has_reported_lag &= bool(self.awaited_ids)
 
     def _get_full_credit_s(self, *, is_transferring: bool) -> float:
         credit_s = _TRANSFER_CREDIT_S if is_transferring else _IDLE_CREDIT_S
