@@ -24,6 +24,7 @@ SLOW_PATHS = (
     "health/test_displays.py",
     "health/test_host_failures.py",
     "node/",
+    "programs/test_cluster.py",
     "pipeline/test_pool.py",
     "simulation/test_schedules.py",
     "simulation/test_sealing.py",

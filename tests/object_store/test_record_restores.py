@@ -84,7 +84,13 @@ def create_ledger_with_bucket(monkeypatch, ledger, groups):
 
 async def request_status(api, query=""):
     match_info = {"kind": "image", "id": "image"}
-    await api._get_object(make_mocked_request("GET", f"/?{query}", match_info=match_info))
+    subject = [[("commonName", "admin"), ("organizationalUnitName", "admin")]]
+    transport = MagicMock(
+        get_extra_info={"peercert": {"subject": subject, "notAfter": "Jan 1 00:00:00 2099 GMT"}}.get
+    )
+    await api._get_object(
+        make_mocked_request("GET", f"/?{query}", match_info=match_info, transport=transport)
+    )
 
 
 @pytest.mark.parametrize(("ledger", "query"), [(ARCHIVE, ""), (SUMMIT, "requires_complete=1")])

@@ -6,7 +6,7 @@ import typer
 
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import print_json, print_table
-from polaris_relay.cli.token import publish_revocation, update_bundles
+from polaris_relay.cli.token import ProgramsOption, parse_programs, publish_revocation, update_bundles
 from polaris_relay.config.cluster import CA_NAME
 from polaris_relay.config.file import load_config
 from polaris_relay.deployment import certificates
@@ -66,11 +66,15 @@ def retire_authorities(config_path: ConfigOption) -> None:
 
 @app.command("add-reader")
 def add_reader(
-    name: Annotated[str, typer.Argument(help="Who the reader is.")], config_path: ConfigOption
+    name: Annotated[str, typer.Argument(help="Who the reader is.")],
+    config_path: ConfigOption,
+    programs: ProgramsOption = None,
 ) -> None:
     """Write a bundle with which one person downloads images and subscribes. It is valid at once."""
     config = load_config(config_path)
-    certificates.add_reader(config, name, lambda: write_bundles(config, config_path.parent))
+    certificates.add_reader(
+        config, name, lambda: write_bundles(config, config_path.parent), parse_programs(config, programs)
+    )
     typer.echo(f"Give {config_path.parent / 'clients' / READER_PREFIX / name}/ to the reader.")
 
 

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, warn_of_unknown_programs
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
 from polaris_relay.client.watch.heartbeat import forget_watcher
@@ -17,6 +17,7 @@ from polaris_relay.health.problems import format_count
 from polaris_relay.model.api import Milestone, ObjectStatus
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import ImageManifest
+from polaris_relay.model.programs import validate_program_name
 from polaris_relay.model.times import parse_time
 
 app = create_app()
@@ -26,6 +27,9 @@ FieldOption = Annotated[str | None, typer.Option(help="Sky field. Default: the F
 BandOption = Annotated[str | None, typer.Option(help="Filter band. Default: the FITS headers.")]
 InstrumentOption = Annotated[
     str | None, typer.Option(metavar="NAME", help="The camera, or '' for none. Default: INSTRUME.")
+]
+ProgramOption = Annotated[
+    str | None, typer.Option(metavar="NAME", help="The observing program. Default: the instrument's.")
 ]
 SubmissionOption = Annotated[
     bytes | None,
@@ -75,6 +79,7 @@ def print_submission(status: ObjectStatus, as_json: bool) -> None:
     if status.abandoned_files:
         details.append(f"partial: {len(status.abandoned_files)} abandoned")
     labels = {"instrument": exposure.instrument, "field": exposure.field, "band": exposure.band}
+    labels["program"] = exposure.program
     details += [f"{name} {value}" for name, value in labels.items() if value]
     if reference_id is not None:
         details.append(f"reference {reference_id}")
@@ -103,6 +108,7 @@ def ingest_image(
         bool | None, typer.Option("--calibration/--science", help="Frame type. Default: the FITS headers.")
     ] = None,
     instrument: InstrumentOption = None,
+    program: ProgramOption = None,
     archive_only: Annotated[
         bool | None,
         typer.Option(
@@ -166,6 +172,8 @@ def ingest_image(
     as_json: JsonOption = False,
 ) -> None:
     """Submit the files as one image, and return when the summit holds it durably. Idempotent."""
+    if program is not None:
+        warn_of_unknown_programs(load_config(config_path), [validate_program_name(program)])
     if is_announcement:
         if paths or watched_directory or retired_watcher:
             raise typer.BadParameter("--announce excludes PATH, --watch and --forget-watcher")
@@ -211,6 +219,7 @@ def ingest_image(
             is_calibration=is_calibration,
             instrument=instrument,
             archive_only=archive_only,
+            program=program,
         )
         notices = saved_directory and SavedNotices(saved_directory, watched_directory)
 
@@ -245,6 +254,7 @@ def ingest_image(
                 is_calibration=is_calibration,
                 instrument=instrument,
                 archive_only=archive_only,
+                program=program,
                 submission_id=submission_id,
                 wait=wait,
                 resubmit=resubmit,

@@ -3,11 +3,13 @@
 import dataclasses
 import functools
 import inspect
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
+
+from polaris_relay.config.cluster import ClusterConfig
 
 _CONFIG_OPTION = typer.Option(
     "--config", "-c", envvar="POLARIS_CONFIG", metavar="FILE", help="Cluster configuration file."
@@ -60,3 +62,10 @@ def expand_option_groups(command: Callable[..., None]) -> Callable[..., None]:
         [parameter.replace(kind=parameter.KEYWORD_ONLY) for parameter in parameters]
     )
     return run_command
+
+
+def warn_of_unknown_programs(config: ClusterConfig, names: Iterable[str]) -> None:
+    for name in sorted(set(names).difference(config.programs)):
+        typer.echo(
+            f"Warning: the configuration has no [programs.{name}], so that program is private", err=True
+        )

@@ -11,12 +11,19 @@ from polaris_relay.cli.ingest import (
     FieldOption,
     InstrumentOption,
     JournalDirectoryOption,
+    ProgramOption,
     TimeoutOption,
     WaitOption,
     print_submission,
 )
 from polaris_relay.cli.operator_session import run_operator_query, warn_of_unreachable_sites
-from polaris_relay.cli.options import AllowPartialOption, ConfigOption, JsonOption, create_app
+from polaris_relay.cli.options import (
+    AllowPartialOption,
+    ConfigOption,
+    JsonOption,
+    create_app,
+    warn_of_unknown_programs,
+)
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
 from polaris_relay.client.ingest import IngestClient
 from polaris_relay.client.listing import Listing, list_cluster_objects
@@ -27,6 +34,7 @@ from polaris_relay.config.file import load_config
 from polaris_relay.model.api import CopyState, Milestone
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.programs import validate_program_name
 from polaris_relay.model.times import format_time
 
 app = create_app("Add, list and retire reference images.")
@@ -40,6 +48,7 @@ def add_reference(
     field: FieldOption = None,
     band: BandOption = None,
     instrument: InstrumentOption = None,
+    program: ProgramOption = None,
     wait: WaitOption = Milestone.DISTRIBUTED,
     timeout_s: TimeoutOption = None,
     journal_directory: JournalDirectoryOption = None,
@@ -50,6 +59,8 @@ def add_reference(
     While the primary site is unreachable, return when the standby site holds it.
     """
     config = load_config(config_path)
+    if program is not None:
+        warn_of_unknown_programs(config, [validate_program_name(program)])
     with IngestClient(config, journal_directory) as client, show_progress(reference_id) as update:
         status = client.add_reference(
             paths,
@@ -57,6 +68,7 @@ def add_reference(
             field=field,
             band=band,
             instrument=instrument,
+            program=program,
             wait=wait,
             timeout_s=timeout_s,
             on_progress=update,

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, warn_of_unknown_programs
 from polaris_relay.cli.output import print_json, print_table
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.config.cluster import ClusterConfig
@@ -17,10 +17,22 @@ from polaris_relay.deployment.bundles import write_bundles
 from polaris_relay.gateway_api.stream import REVOCATIONS_PATH
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.model.programs import parse_program_names
 from polaris_relay.model.times import format_time
 from polaris_relay.security import tokens
 
 app = create_app("Issue, list and revoke subscriber tokens, and rotate the key that signs them.")
+
+ProgramsOption = Annotated[
+    list[str] | None,
+    typer.Option("--programs", metavar="NAME[,NAME]", help="Grant the pixels and alerts of these programs."),
+]
+
+
+def parse_programs(config: ClusterConfig, values: list[str] | None) -> frozenset[str]:
+    names = parse_program_names(",".join(values)) if values else frozenset()
+    warn_of_unknown_programs(config, names)
+    return names
 
 
 @app.command("issue")
@@ -36,15 +48,17 @@ def issue_token(
         int, typer.Option(min=1, help="Request rate at one gateway.")
     ] = tokens.DEFAULT_REQUESTS_PER_S,
     is_broker: Annotated[bool, typer.Option("--broker", help="Allow the full-packet stream.")] = False,
+    programs: ProgramsOption = None,
 ) -> None:
     """Print a new token. It is valid at every gateway at once, and cannot be shown again."""
     token = tokens.issue_token(
-        load_config(config_path),
+        config := load_config(config_path),
         subject,
         lifetime_s=days * 86_400,
         max_streams=max_streams,
         requests_per_s=requests_per_s,
         is_broker=is_broker,
+        programs=parse_programs(config, programs),
     )
     typer.echo(token)
 
@@ -56,6 +70,7 @@ def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
     revoked_ids = tokens.read_revocations(config).keys()
     outdated_ids = tokens.list_outdated_ids(config)
     columns = ["token_id", "subject", "state", "expiry_time", "max_streams", "requests_per_s", "is_broker"]
+    columns.append("programs")
     rows = []
     for claims in sorted(tokens.list_tokens(config), key=lambda claims: claims.subject):
         state = "valid" if claims.expiry_time > time.time() else "expired"
@@ -63,7 +78,8 @@ def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
             state = "old key"
         if claims.token_id in revoked_ids:
             state = "revoked"
-        limits = claims.max_streams, claims.requests_per_s, claims.is_broker
+        programs = sorted(claims.programs) if as_json else ",".join(sorted(claims.programs))
+        limits = claims.max_streams, claims.requests_per_s, claims.is_broker, programs
         rows.append((claims.token_id, claims.subject, state, format_time(claims.expiry_time), *limits))
     if as_json:
         print_json([dict(zip(columns, row, strict=True)) for row in rows])

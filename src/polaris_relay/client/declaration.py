@@ -27,6 +27,7 @@ from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import MAX_FILE_BYTES, ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, Exposure
+from polaris_relay.model.programs import validate_program_name
 from polaris_relay.model.submissions import create_provenance, is_same_submission
 
 logger = logging.getLogger(__name__)
@@ -91,6 +92,7 @@ def create_declaration(
     is_calibration: bool | None = None,
     instrument: str | None = None,
     archive_only: bool | None = None,
+    program: str | None = None,
     config: ClusterConfig | None = None,
     keywords: KeywordMap | None = None,
 ) -> Declaration:
@@ -101,6 +103,8 @@ def create_declaration(
     readout_time = time.time() if readout_time is None else readout_time
     if reference_id is not None:
         validate_identifier(reference_id, "reference ID")
+    if program is not None:
+        validate_program_name(program)
     headers = read_fits_headers(files)
 
     def find_label(name: str, find: Callable[[Header], HeaderLabel]) -> str | None:
@@ -128,6 +132,7 @@ def create_declaration(
         "is_calibration": bool(is_calibration),
         "instrument": instrument or None,
         "is_archive_only": bool(archive_only),
+        "program": program,
     }
     try:
         exposure = msgspec.convert(exposure_fields, Exposure)
@@ -192,7 +197,9 @@ def complete_declaration(declaration: Declaration, earlier: Declaration) -> Decl
 
     return msgspec.structs.replace(
         declaration,
-        exposure=earlier.exposure,
+        exposure=msgspec.structs.replace(
+            earlier.exposure, program=declaration.exposure.program or earlier.exposure.program
+        ),
         files=[*map(describe_file, earlier.files), *new_files],
         reference_id=declaration.reference_id or earlier.reference_id,
         camera_id=earlier.camera_id or declaration.camera_id,

@@ -144,6 +144,7 @@ class AsyncIngestClient(AsyncClient):
         is_calibration: bool | None = None,
         instrument: str | None = None,
         archive_only: bool | None = None,
+        program: str | None = None,
         submission_id: bytes | None = None,
         wait: Milestone = Milestone.HELD,
         resubmit: bool = False,
@@ -153,7 +154,8 @@ class AsyncIngestClient(AsyncClient):
         """Submit the files and directories in `paths` as one image, and return when it reaches `wait`.
 
         `readout_time` (Unix seconds) defaults to now, and `field` to `archive_only` default to the
-        FITS headers. Pass `resubmit` if the image may have been submitted without this client's journal.
+        FITS headers. `program` defaults to the instrument's, and never changes later.
+        Pass `resubmit` if the image may have been submitted without this client's journal.
         `submission_id` states which submission the files belong to, if their fingerprints cannot show it.
         Raises ConflictError if `image_id` already names other bytes, or is sealed with another given label.
         """
@@ -171,6 +173,7 @@ class AsyncIngestClient(AsyncClient):
                 is_calibration=is_calibration,
                 instrument=instrument,
                 archive_only=archive_only,
+                program=program,
                 config=self.config,
             )
             return replace(
@@ -183,7 +186,9 @@ class AsyncIngestClient(AsyncClient):
         status = await self._submit_files(
             object_key, describe_files, files, Milestone(wait), resubmit, timeout_s, on_progress, credit
         )
-        _check_labels(status, field=field, band=band, instrument=instrument and instrument.strip())
+        _check_labels(
+            status, field=field, band=band, instrument=instrument and instrument.strip(), program=program
+        )
         _check_labels(status, is_calibration=is_calibration, is_archive_only=archive_only)
         return status
 
@@ -195,6 +200,7 @@ class AsyncIngestClient(AsyncClient):
         field: str | None = None,
         band: str | None = None,
         instrument: str | None = None,
+        program: str | None = None,
         wait: Milestone = Milestone.DISTRIBUTED,
         timeout_s: float | None = None,
         on_progress: ProgressCallback | None = None,
@@ -209,10 +215,13 @@ class AsyncIngestClient(AsyncClient):
             field=field,
             band=band,
             instrument=instrument,
+            program=program,
             config=self.config,
         )
         status = await self.submit_object(declaration, files, Milestone(wait), False, timeout_s, on_progress)
-        _check_labels(status, field=field, band=band, instrument=instrument and instrument.strip())
+        _check_labels(
+            status, field=field, band=band, instrument=instrument and instrument.strip(), program=program
+        )
         return status
 
     async def announce_field(

@@ -182,6 +182,7 @@ def _collect_properties(
         "supplement_ids": max((status.supplement_ids for status in statuses.values()), key=len),
         "readout_time": format_time(summary.exposure.readout_time),
         "instrument": summary.exposure.instrument,
+        "program": summary.exposure.program,
         "field": summary.exposure.field,
         "band": summary.exposure.band,
         "file_count": len(

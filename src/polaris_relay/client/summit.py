@@ -74,6 +74,8 @@ class Summit:
         return await self._call_ledger(lambda name: self._connections.request_json(name, request, reply_type))
 
     async def request_plan(self, declaration: Declaration, first_ledger: str | None = None) -> UploadPlan:
+        if program := self._connections.get_config().get_program(declaration.exposure.instrument):
+            declaration = msgspec.structs.replace(declaration, default_program=program)
         send_request = partial(
             self._send_request, RequestKind.DECLARATION, UploadPlan, encode_body(declaration)
         )

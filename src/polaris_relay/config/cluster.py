@@ -202,6 +202,16 @@ class ClusterConfig(_Table, frozen=True, dict=True):
     def get_instrument(self, instrument: str | None) -> InstrumentConfig:
         return self.instruments.get(instrument or "", _DEFAULT_INSTRUMENT)
 
+    def get_program(self, instrument: str | None) -> str | None:
+        """The case of `instrument` is ignored, because a mismatch would make its images public."""
+        if instrument in self.instruments:
+            return self.instruments[instrument].program
+        return self._programs_by_instrument.get((instrument or "").casefold())
+
+    @functools.cached_property
+    def _programs_by_instrument(self) -> dict[str, str]:
+        return {name.casefold(): table.program for name, table in self.instruments.items() if table.program}
+
     def get_deadline_s(self, instrument: str | None) -> float:
         return self.get_instrument(instrument).deadline_s or self.settings.deadline_s
 

@@ -5,7 +5,7 @@ Keys are ECDSA P-256, because browsers do not accept Ed25519 certificates.
 
 import ipaddress
 import secrets
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from datetime import UTC, datetime, timedelta
 from typing import NamedTuple
 
@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from polaris_relay.config.file import is_ip_address
-from polaris_relay.security.credentials import Identity
+from polaris_relay.security.credentials import PROGRAM_URI_PREFIX, Identity
 
 AUTHORITY_VALIDITY = timedelta(days=3650)
 CERTIFICATE_VALIDITY = timedelta(days=730)
@@ -37,7 +37,11 @@ def create_authority() -> CertifiedKey:
 
 
 def create_certificate(
-    authority: CertifiedKey, identity: Identity, hosts: Sequence[str], generation: int = 0
+    authority: CertifiedKey,
+    identity: Identity,
+    hosts: Sequence[str],
+    generation: int = 0,
+    programs: Collection[str] = (),
 ) -> CertifiedKey:
     """Certify a new key for `identity`. With no `hosts`, it can authenticate a client but not a server."""
     private_key = ec.generate_private_key(ec.SECP256R1())
@@ -50,8 +54,9 @@ def create_certificate(
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
     if hosts:
         usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
-        names = x509.SubjectAlternativeName(map(_create_alternative_name, hosts))
-        builder = builder.add_extension(names, critical=False)
+    uris = (x509.UniformResourceIdentifier(PROGRAM_URI_PREFIX + name) for name in sorted(programs))
+    if names := [*map(_create_alternative_name, hosts), *uris]:
+        builder = builder.add_extension(x509.SubjectAlternativeName(names), critical=False)
     builder = builder.add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     return CertifiedKey(builder.sign(authority.private_key, hashes.SHA256()), private_key)
 
@@ -66,6 +71,15 @@ def is_certificate_for(
         return True
     names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
     return set(map(_create_alternative_name, hosts)) <= set(names)
+
+
+def list_certificate_programs(certificate: x509.Certificate) -> list[str]:
+    try:
+        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
+    except x509.ExtensionNotFound:
+        return []
+    uris = names.get_values_for_type(x509.UniformResourceIdentifier)
+    return [uri.removeprefix(PROGRAM_URI_PREFIX) for uri in uris]
 
 
 def get_certificate_generation(certificate: x509.Certificate) -> int:

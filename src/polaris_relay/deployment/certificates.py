@@ -5,7 +5,7 @@ authority signs nothing until the first renewal, because the running nodes may n
 """
 
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
 from cryptography import x509
@@ -21,6 +21,7 @@ from polaris_relay.deployment.authority import (
     create_certificate,
     get_certificate_generation,
     is_certificate_for,
+    list_certificate_programs,
 )
 from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError, NotFoundError
 from polaris_relay.model.identifiers import validate_identifier
@@ -105,7 +106,10 @@ def list_reader_names(config: ClusterConfig) -> list[str]:
 
 
 def add_reader(
-    config: ClusterConfig, reader_name: str, write_bundles: Callable[[], None] = lambda: None
+    config: ClusterConfig,
+    reader_name: str,
+    write_bundles: Callable[[], None] = lambda: None,
+    programs: Collection[str] = (),
 ) -> None:
     """The call can be repeated until `write_bundles` has returned."""
     validate_identifier(reader_name, "reader name")
@@ -122,15 +126,21 @@ def add_reader(
     read_authority(config)
     get_credential_path(config, READER_PREFIX).mkdir(mode=0o700, exist_ok=True)
     write_private_file(pending_path, b"")
-    issue_reader_token(config, name)
-    _issue_certificate(config, Identity(name, CredentialRole.READER))
+    issue_reader_token(config, name, programs)
+    _issue_certificate(config, Identity(name, CredentialRole.READER), programs)
     write_bundles()
     pending_path.unlink()
 
 
-def issue_reader_token(config: ClusterConfig, name: str) -> None:
-    token = issue_token(config, name, token_id=compute_holder_id(name))
+def issue_reader_token(config: ClusterConfig, name: str, programs: Collection[str]) -> None:
+    token = issue_token(config, name, programs=programs, token_id=compute_holder_id(name))
     write_private_file(get_credential_path(config, f"{name}.token"), token.encode())
+
+
+def _read_programs(config: ClusterConfig, name: str) -> list[str]:
+    """A reader's certificate is the record of the reader's programs, so that a renewal keeps them."""
+    is_reader = name.startswith(READER_PREFIX)
+    return list_certificate_programs(read_certificates(config, name)[0]) if is_reader else []
 
 
 def revoke_reader(config: ClusterConfig, reader_name: str) -> str:
@@ -145,7 +155,7 @@ def revoke_reader(config: ClusterConfig, reader_name: str) -> str:
 def issue_bundled_tokens(config: ClusterConfig) -> None:
     issue_operator_token(config)
     for name in list_reader_names(config):
-        issue_reader_token(config, name)
+        issue_reader_token(config, name, _read_programs(config, name))
 
 
 def list_installed_names(config: ClusterConfig) -> list[str]:
@@ -184,9 +194,12 @@ def issue_certificates(config: ClusterConfig, names: Iterable[str]) -> None:
         _issue_certificate(config, identity)
 
 
-def _issue_certificate(config: ClusterConfig, identity: Identity) -> None:
+def _issue_certificate(
+    config: ClusterConfig, identity: Identity, programs: Collection[str] | None = None
+) -> None:
+    programs = _read_programs(config, identity.name) if programs is None else programs
     hosts, generation = _list_hosts(config, identity.name), _get_generation(config, identity.name)
-    issued = create_certificate(read_authority(config), identity, hosts, generation)
+    issued = create_certificate(read_authority(config), identity, hosts, generation, programs)
     _write_private_key(get_key_path(config, identity.name), issued.private_key)
     _write_certificates(get_certificate_path(config, identity.name), [issued.certificate])
 

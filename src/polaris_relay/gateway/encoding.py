@@ -212,6 +212,7 @@ class EncodedBatch:
             pipeline_id=self.served.pipeline_id,
             field=self.served.field,
             instrument=self.served.instrument,
+            program=self.served.exposure.program,
             footprints=self._footprints if has_footprints else None,
             withdrawn_image_id=withdrawal.image_id if withdrawal else None,
             withdrawn_image_ids=withdrawal.image_ids if withdrawal else None,

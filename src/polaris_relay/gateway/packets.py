@@ -42,10 +42,12 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
 
 
 def _find_embargo(worker: WorkerState, batch: EncodedBatch, principal: Principal) -> EmbargoError | None:
-    exposure = batch.served.exposure
-    if is_visible(worker.config, principal, exposure, Resource.PIXELS):
-        return None
-    return EmbargoError(describe_embargo(worker.config, exposure))
+    exposure, reference = batch.served.exposure, batch.served.reference_exposure
+    if not is_visible(worker.config, principal, exposure, Resource.PIXELS):
+        return EmbargoError(describe_embargo(worker.config, exposure))
+    if reference and not is_visible(worker.config, principal, reference, Resource.PIXELS):
+        return EmbargoError("the pixels of the image's reference are under embargo")
+    return None
 
 
 async def fetch_alert_cutouts(

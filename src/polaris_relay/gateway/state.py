@@ -34,6 +34,8 @@ class ServedBatch(msgspec.Struct, frozen=True):
     load_monotonic: float
     """When the main process received the batch, or read it from the store."""
     exposure: Exposure
+    reference_exposure: Exposure | None
+    """None unless the reference has a program."""
 
     @classmethod
     def from_batch(cls, batch: CommittedBatch, readout_monotonic: float) -> Self:
@@ -42,15 +44,14 @@ class ServedBatch(msgspec.Struct, frozen=True):
         inputs = get_batch_inputs(manifest)
         labels = manifest.exposure.field, manifest.exposure.instrument
         origin = inputs.reference_id, inputs.pipeline_id, *labels, batch.processing_site
-        return cls(
-            manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic(), manifest.exposure
-        )
+        exposures = manifest.exposure, manifest.reference_exposure or None
+        return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic(), *exposures)
 
     @property
     def identity(self) -> tuple[object, ...]:
         """Every value on which the batch's bytes in a stream depend."""
         labels = self.reference_id, self.pipeline_id, self.field, self.instrument, self.processing_site
-        return self.digest, *labels, self.publication_time, self.readout_time
+        return self.digest, *labels, self.exposure.program, self.publication_time, self.readout_time
 
     @property
     def age_s(self) -> float:

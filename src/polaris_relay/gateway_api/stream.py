@@ -157,6 +157,8 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     withdrawn_image_ids: tuple[str, ...] | None = None
     """`withdrawn_image_id`, and the supplementary images that are retracted with it."""
     withdrawal_reason: str | None = None
+    program: str | None = None
+    """The observing program. None if the image has none."""
 
 
 class Checkpoint(msgspec.Struct, frozen=True):
@@ -272,3 +274,4 @@ class ImageListing(msgspec.Struct, frozen=True):
     instrument: str | None = None
     archive_only: bool = False
     """Such an image has no `frame_type`, unless it is a calibration frame."""
+    program: str | None = None

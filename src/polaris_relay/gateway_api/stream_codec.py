@@ -96,6 +96,7 @@ _OPTIONAL_FIELDS: dict[int, dict[str, dict[str, object]]] = {
             "withdrawn_image_id": "string",
             "withdrawn_image_ids": {"type": "array", "items": "string"},
             "withdrawal_reason": "string",
+            "program": "string",
         }
     },
 }

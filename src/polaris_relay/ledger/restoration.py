@@ -116,6 +116,7 @@ class BatchRestorer:
             inputs = summary.inputs if summary else None
             needs_confirmation = inputs is None and manifest.reference_selection is not None
             if manifest := self._pins.restore_inputs(manifest, inputs) if inputs else manifest:
+                manifest = self._pins.record_reference_program(manifest, manifest.reference_id)
                 results = ImageResults(now)
                 self._window[sequence] = _Restoration(header, manifest, results, needs_confirmation)
                 if header.summary.processing_site == self._context.site and not needs_confirmation:

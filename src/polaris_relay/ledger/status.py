@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from typing import NoReturn
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import health_facts
@@ -57,6 +58,13 @@ def check_bucket_restored(core: LedgerCore, key: ObjectKey) -> None:
         )
 
 
+def raise_unknown_object(core: LedgerCore, key: ObjectKey, *, requires_complete: bool) -> NoReturn:
+    # A camera asks the source site about new IDs, and must not wait for a bucket.
+    if core.ingest is None or requires_complete:
+        check_bucket_restored(core, key)
+    raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
+
+
 def get_object_status(
     core: LedgerCore, key: ObjectKey, now: float, *, requires_complete: bool = False
 ) -> ObjectStatus:
@@ -68,10 +76,7 @@ def get_object_status(
     elif submission is not None:
         exposure = submission.exposure
     else:
-        # A camera asks the source site about new IDs, and must not wait for a bucket.
-        if core.ingest is None or requires_complete:
-            check_bucket_restored(core, key)
-        raise NotFoundError(f"site {core.context.site} knows no {key.kind} {key.object_id!r}")
+        raise_unknown_object(core, key, requires_complete=requires_complete)
     missing_names, abandoned_names = list_absent_names(contents, submission)
     unsealed_files = sorted(set(submission.files.values()) - contents.files) if submission else []
     provenances = contents.list_provenances() or ([submission.get_provenance()] if submission else [])

@@ -28,6 +28,7 @@ from polaris_relay.model.manifest import (
     Label,
     convert_record,
 )
+from polaris_relay.model.programs import ProgramName
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.watchers import WatcherProblems
 
@@ -103,6 +104,8 @@ class Declaration(msgspec.Struct, frozen=True):
     """Declarations with equal values are one submission. The summit derives one if it is None."""
     is_readout_time_default: bool = False
     """The caller stated no readout time, so that of an earlier declaration of the same exposure applies."""
+    default_program: ProgramName | None = None
+    """From the camera's configuration. It applies to a new object for which the summit's names no program."""
 
 
 class Abandonment(msgspec.Struct, frozen=True):

@@ -161,7 +161,7 @@ Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER
 
 class _BaseManifest(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind"):
     format_version: Literal[1, 2] = 1
-    """2 with a program, so that release 0.6.0, which would serve the image to anyone, cannot decode it."""
+    """2 if a program applies, so that release 0.6.0, which would serve it to anyone, cannot decode it."""
     sequence: SequenceNumber
     object_key: ObjectKey
     exposure: Exposure
@@ -201,6 +201,8 @@ class _BaseBatchManifest(_BaseManifest, frozen=True, kw_only=True):
 
     An image that the summit derives from another copies them from that image's committed manifest.
     """
+    reference_exposure: Exposure | msgspec.UnsetType = msgspec.UNSET
+    """Set by the proposer if the reference has a program, because cutouts show the reference's pixels."""
 
     def list_tasks(self) -> list[DetectorTask]:
         key = self.object_key if isinstance(self, SupplementaryManifest) else None
@@ -326,6 +328,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     retried_extensions: dict[str, tuple[str, ...]] = {}
     partner: Partner | None = None
     incarnations: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
+    reference_exposure: Exposure | msgspec.UnsetType = msgspec.UNSET
     provenance: Provenance | None = None
     absent_detectors: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET

@@ -11,6 +11,8 @@ MAX_EMBARGO_HOURS = 1e6
 """Stands for an embargo without an end, because JSON has no infinity."""
 MAX_PROGRAMS_PER_PRINCIPAL = 64
 """Keeps a token within the size limit of an HTTP header."""
+UNASSIGNED_PROGRAM = "unassigned"
+"""Of watched files that name no instrument, and so may be of one that has a program."""
 _NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9._+-]{0,63}\Z"
 
 ProgramName = Annotated[str, msgspec.Meta(pattern=_NAME_PATTERN)]
@@ -36,10 +38,9 @@ def validate_program_name(name: str) -> str:
     return name
 
 
-def parse_program_names(text: str | None) -> frozenset[str]:
+def parse_program_names(text: str) -> frozenset[str]:
     """Parse the comma-separated value of `--programs`."""
-    parts = () if text is None else text.split(",")
-    names = frozenset(validate_program_name(part.strip()) for part in parts)
+    names = frozenset(validate_program_name(part.strip()) for part in text.split(","))
     if len(names) > MAX_PROGRAMS_PER_PRINCIPAL:
         raise InvalidInputError(f"too many programs: count={len(names)} limit={MAX_PROGRAMS_PER_PRINCIPAL}")
     return names

@@ -65,6 +65,7 @@ async def serve_subscribers(
     app = create_application(worker)
     add_monitoring_routes(
         app,
+        admits_readers=not config.programs,
         is_ready=lambda: worker.state.is_ready,
         collect=collect_status,
         is_cut_off=is_cut_off,

@@ -167,6 +167,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     record_process_metrics(config, node_name)
     add_monitoring_routes(
         app,
+        admits_readers=not config.programs,
         is_ready=lambda: ledger.is_ready,
         collect=ledger.collect_status,
         list_channels=ledger.mesh.get_channel_statuses,

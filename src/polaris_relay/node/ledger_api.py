@@ -1,5 +1,7 @@
 """HTTP routes of a ledger. docs/http-api.md describes them."""
 
+import contextlib
+import time
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -12,16 +14,18 @@ from polaris_relay.model.api import (
     Abandonment,
     Declaration,
     Milestone,
+    ObjectStatus,
     PipelineActivation,
     SiteStatus,
 )
-from polaris_relay.model.errors import InvalidInputError, RetryableError
+from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH
 from polaris_relay.node.http_server import (
     OBJECT_KIND_PATTERN,
     get_object_key,
+    get_principal,
     get_query_number,
     read_json_body,
     require_role,
@@ -29,8 +33,10 @@ from polaris_relay.node.http_server import (
 from polaris_relay.node.ingest_api import require_ingest
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.node.ledger_listing import LedgerLister
+from polaris_relay.node.object_access import restrict_status
 from polaris_relay.runtime.http import create_json_response
-from polaris_relay.security.credentials import CredentialRole
+from polaris_relay.security.access import UNRESTRICTED
+from polaris_relay.security.credentials import CredentialRole, get_peer_identity
 
 _REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
@@ -61,7 +67,10 @@ class LedgerApi:
             web.post(ANNOUNCEMENTS_PATH, require_role(self._announce_field, ingest)),
             web.post("/v1/reference-predictions", require_role(self._predict_reference, ingest)),
             web.post("/v1/objects/image/{id}/abandonment", require_role(self._abandon_files, ingest)),
-            web.get(objects_path + "/{id}", require_role(self._get_object, ingest, CredentialRole.READER)),
+            web.get(
+                objects_path + "/{id}",
+                require_role(self._get_object, ingest, CredentialRole.READER, CredentialRole.RELAY),
+            ),
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
             web.get("/v1/status", require_role(self._get_status)),
             web.get("/v1/outages", require_role(self._list_outages)),
@@ -103,6 +112,24 @@ class LedgerApi:
 
     async def _get_object(self, request: web.Request) -> web.Response:
         key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
+        requires_complete, principal = "requires_complete" in request.query, get_principal(request)
+        if get_peer_identity(request.get_extra_info("peercert")).role is CredentialRole.INGEST:
+            principal = UNRESTRICTED  # A camera follows its own images, and can download no file.
+
+        def get_status(core: LedgerCore, now: float) -> ObjectStatus:
+            status = ledger_status.get_object_status(core, key, now, requires_complete=requires_complete)
+            if (visible := restrict_status(core.context.config, principal, status)) is None:
+                ledger_status.raise_unknown_object(core, key, requires_complete=requires_complete)
+            return visible
+
+        def has_reached(core: LedgerCore, milestone: Milestone) -> bool:
+            """The wait for a hidden object lasts as long as that for an absent one."""
+            with contextlib.suppress(PolarisError):
+                return core.milestones.has_reached(key, milestone) and (
+                    principal.is_unrestricted or bool(get_status(core, time.monotonic()))
+                )
+            return False
+
         if (wait := request.query.get("wait")) is not None:
             if wait not in list(Milestone):
                 raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
@@ -112,15 +139,10 @@ class LedgerApi:
                     f"plan's submission_id to {WAITS_PATH}, and compare the digests of the reply"
                 )
             await self._driver.wait_until(
-                lambda core: core.milestones.has_reached(key, Milestone(wait)),
+                lambda core: has_reached(core, Milestone(wait)),
                 MAX_WAIT_S if timeout_s is None else timeout_s,
             )
-        requires_complete = "requires_complete" in request.query
-        status = await self._driver.call_core(
-            lambda core, now: ledger_status.get_object_status(
-                core, key, now, requires_complete=requires_complete
-            )
-        )
+        status = await self._driver.call_core(get_status)
         if wait is not None and status.abandoned_files:  # The caller may have uploaded one of them since.
             raise InvalidInputError(
                 f"{key} has abandoned files, so a wait must name its submission: upgrade the client, "
@@ -134,6 +156,12 @@ class LedgerApi:
         kind = ObjectKind(request.match_info["kind"])
         since, until = get_query_number(request, "since"), get_query_number(request, "until")
         limit = int(get_query_number(request, "limit", MAX_LIST_LIMIT) or DEFAULT_LIST_LIMIT)
+        if (
+            "applies_programs" not in request.query
+            and get_peer_identity(request.get_extra_info("peercert")).role is CredentialRole.GATEWAY
+            and await self._driver.call_core(lambda core, now: bool(core.context.config.programs))
+        ):
+            raise InvalidInputError("a gateway of release 0.6.0 would list private images: upgrade it")
         if "requires_complete" in request.query:
             offered = await self._driver.call_core(lambda core, now: core.offers.find_unknown_manifests())
             await self._driver.wait_until(

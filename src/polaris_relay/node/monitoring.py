@@ -10,7 +10,7 @@ from polaris_relay.health.problems import HealthProblem
 from polaris_relay.model.api import Liveness, NodeStatus, SiteStatus
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.node.metrics import render_metrics
-from polaris_relay.security.credentials import get_peer_identity
+from polaris_relay.security.credentials import CredentialRole, get_peer_identity
 from polaris_relay.transport.channel_table import ChannelStatus
 
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -23,6 +23,7 @@ def add_monitoring_routes(
     *,
     is_ready: Callable[[], bool],
     collect: Callable[[], Awaitable[Status]],
+    admits_readers: bool = False,
     is_cut_off: Callable[[], bool] = bool,
     list_channels: Callable[[], list[ChannelStatus]] = list,
     find_problems: Callable[[Status], list[HealthProblem]] = lambda status: [],
@@ -44,11 +45,13 @@ def add_monitoring_routes(
 
     async def handle_metrics(request: web.Request) -> web.Response:
         try:
-            get_peer_identity(request.get_extra_info("peercert"))
+            identity = get_peer_identity(request.get_extra_info("peercert"))
         except ProtocolError as error:
             return web.json_response(
                 {"error": f"/metrics requires a client certificate: {error}"}, status=403
             )
+        if identity.role is CredentialRole.READER and not admits_readers:
+            return web.json_response({"error": "/metrics counts the images of every program"}, status=403)
         status = await collect()
         return web.Response(
             body=render_metrics(status, list_channels(), find_problems(status), find_contacts(status)),

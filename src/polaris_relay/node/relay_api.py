@@ -21,7 +21,14 @@ from polaris_relay.model.errors import (
 )
 from polaris_relay.model.identifiers import DIGEST_BYTES, MAX_FILE_BYTES, FileKey, ObjectKey, parse_digest
 from polaris_relay.model.ranges import RangeSet
-from polaris_relay.node.http_server import OBJECT_KIND_PATTERN, get_object_key, get_query_number, require_role
+from polaris_relay.node.http_server import (
+    OBJECT_KIND_PATTERN,
+    get_object_key,
+    get_principal,
+    get_query_number,
+    require_role,
+)
+from polaris_relay.node.object_access import FileAuthorizer
 from polaris_relay.node.relay_driver import RelayDriver
 from polaris_relay.node.upload_service import UploadService
 from polaris_relay.node.upload_stream import STALL_TIMEOUT_S, UploadStreamServer, compute_upload_memory
@@ -61,7 +68,8 @@ class _WriteTracker:
 class RelayApi:
     """Also the UploadSink of its upload streams."""
 
-    def __init__(self, driver: RelayDriver, store: FileStore) -> None:
+    def __init__(self, driver: RelayDriver, store: FileStore, authorizer: FileAuthorizer) -> None:
+        self._authorizer = authorizer
         self._driver = driver
         self._store = store
         self._upload_streams = UploadStreamServer(self, store.memory)
@@ -178,6 +186,9 @@ class RelayApi:
         size = int(get_query_number(request, "size", MAX_FILE_BYTES) or 0)
         digest = parse_digest(request.query.get("digest", ""))
         file = FileKey(get_object_key(request), request.match_info["name"], size, digest)
+        # Checked first, so that the reply does not show whether this relay holds a hidden file.
+        if not await self._authorizer.check_file(get_principal(request), file):
+            raise NotFoundError(f"this relay does not hold {file}")
         if (path := await self._store.get_path(file)) is not None:
             with contextlib.suppress(FileNotFoundError):  # The file may have just been released.
                 # web.FileResponse is unsuitable: it serves a sibling NAME.gz in place of NAME.

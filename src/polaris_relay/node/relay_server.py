@@ -8,6 +8,7 @@ from polaris_relay.model.api import DiskHistory
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
+from polaris_relay.node.object_access import FileAuthorizer
 from polaris_relay.node.relay_api import RelayApi
 from polaris_relay.node.relay_driver import RelayDriver
 from polaris_relay.pipeline.pool import WorkerPool
@@ -35,12 +36,13 @@ async def serve_relay(
         driver.start()
         app = create_application()
         refuse_revoked_readers(app, lambda: driver.revocations.token_ids)
-        api = RelayApi(driver, store)
+        api = RelayApi(driver, store, FileAuthorizer(config, node_name))
         stack.push_async_callback(api.close)
         app.add_routes(api.list_routes())
         record_process_metrics(config, node_name)
         add_monitoring_routes(
             app,
+            admits_readers=not config.programs,
             is_ready=driver.is_ready,
             collect=driver.collect_status,
             list_channels=driver.mesh.get_channel_statuses,

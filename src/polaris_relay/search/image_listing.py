@@ -189,6 +189,7 @@ class ImageLister:
     ) -> tuple[list[ObjectSummary], bool]:
         """Return a ledger's images, and whether they are complete. An incomplete list is the fallback."""
         parameters = {name: value for name, value in query.items() if math.isfinite(value)}
+        parameters["applies_programs"] = 1
         attempts = deque((url, True) for url in self._ledger_urls)
         while attempts:
             url, requires_complete = attempts.popleft()
@@ -240,5 +241,6 @@ def _add_exposure(listing: ImageListing, exposure: Exposure) -> ImageListing:
         band=exposure.band,
         frame_type=FrameType.CALIBRATION if exposure.is_calibration else frame_type,
         instrument=exposure.instrument,
+        program=exposure.program,
         archive_only=exposure.is_archive_only,
     )

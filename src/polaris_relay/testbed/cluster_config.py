@@ -16,6 +16,7 @@ from polaris_relay.config.cluster import (
     ObjectStoreConfig,
     PositiveFloat,
     PositiveInt,
+    ProgramConfig,
     Settings,
     SiteConfig,
     SiteRole,
@@ -104,6 +105,7 @@ class Topology(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pipelines: dict[str, PipelineTable] = {}
     keywords: KeywordMap = COMMON_KEYWORDS
     instruments: dict[str, InstrumentConfig] = {}
+    programs: dict[str, ProgramConfig] = {}
     format_version: Literal[1] = 1
 
 
@@ -131,6 +133,7 @@ def plan_cluster(options: ClusterOptions) -> ClusterPlan:
         pipelines=topology.pipelines,
         keywords=topology.keywords,
         instruments=topology.instruments,
+        programs=topology.programs,
     )
     config = _assign_node_resources(config, options.worker_count, profile)
     if options.edit_config is not None:

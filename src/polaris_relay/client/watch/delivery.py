@@ -21,10 +21,12 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.client.watch.inspection import WatchOptions
 from polaris_relay.client.watch.intake import PendingFile
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone, ObjectStatus
 from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, UploadRequiredError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT
+from polaris_relay.model.programs import UNASSIGNED_PROGRAM
 
 logger = logging.getLogger(__name__)
 
@@ -85,6 +87,20 @@ def create_declaration(
         total_bytes=sum(item.file.size for item in files),
         file_count=first.file_count,
     )
+
+
+def add_program(declaration: Declaration, options: WatchOptions, config: ClusterConfig) -> Declaration:
+    """An attachment, such as a FITS file with a damaged header, has no instrument to take a program from."""
+    exposure, default_program = declaration.exposure, None
+    if exposure.key is None:  # An earlier release has declared it.
+        return declaration
+    if exposure.instrument is None and exposure.is_archive_only:
+        if options.instrument is not None:
+            default_program = config.get_program(options.instrument.strip())
+        elif any(table.program for table in config.instruments.values()):
+            default_program = UNASSIGNED_PROGRAM
+    exposure = replace(exposure, program=options.program)
+    return replace(declaration, exposure=exposure, default_program=default_program)
 
 
 class DeliveryQueue:
@@ -238,7 +254,7 @@ class DeliveryQueue:
         )
         try:
             handle = await self._client.deliver_files(
-                declaration,
+                add_program(declaration, self._options, self._client.config),
                 {name: item.copy_path or item.file.path for name, item in files.items()},
                 resubmit=self._options.resubmit or predates_journal,
             )

@@ -59,6 +59,7 @@ class WatchOptions(msgspec.Struct, frozen=True, kw_only=True):
     is_calibration: bool | None = None
     instrument: str | None = None
     archive_only: bool | None = None
+    program: str | None = None
 
 
 class Inspection(msgspec.Struct, frozen=True):

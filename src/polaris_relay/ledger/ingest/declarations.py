@@ -16,6 +16,7 @@ from polaris_relay.ledger.ingest.keyed_files import assign_keyed_files
 from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjects
 from polaris_relay.ledger.ingest.pairing import assign_files, is_ignored
 from polaris_relay.ledger.ingest.pinning import Pinner
+from polaris_relay.ledger.ingest.programs import assign_program, check_program, copy_program
 from polaris_relay.ledger.ingest.readiness import Readiness
 from polaris_relay.ledger.ingest.spreading import FileSpreader
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
@@ -71,7 +72,7 @@ def _has_other_processing(exposure: Exposure, earlier: Exposure) -> bool:
     stated = {
         name: getattr(exposure, name) or getattr(earlier, name) for name in ("field", "band", "instrument")
     }
-    return replace(exposure, readout_time=earlier.readout_time, **stated) != earlier
+    return replace(copy_program(exposure, earlier), readout_time=earlier.readout_time, **stated) != earlier
 
 
 def _find_sealed_exposure(provenance: Provenance, contents: ObjectContents) -> ObjectContents | None:
@@ -152,6 +153,7 @@ class DeclarationResolver:
         own = _find_sealed_exposure(provenance, contents)
         if own is not None and own is not contents:
             rival, rival_id = convert_contents(own), self._contents.find_rival_id(own)
+            check_program(declaration, rival.exposure)
             if all(rival.get_label(file) in rival.files for file in declaration.files):
                 # Until then its camera keeps supplying lost files. A keyed image's files are saved singly.
                 if rival_id and not rival.is_keyed and self._inventories.is_saved(*own.sequences):
@@ -162,6 +164,7 @@ class DeclarationResolver:
             declaration = replace(declaration, object_key=ObjectKey(ObjectKind.IMAGE, rival_id))
             contents = self._contents.get_contents(declaration.object_key)
         submission = self._find_submission(declaration, provenance, contents, now)
+        check_program(declaration, submission.exposure)
         if not all(submission.get_label(file) in contents.entries for file in declaration.files):
             self._open_submission(submission, declaration, now)
         return submission, contents
@@ -271,10 +274,18 @@ class DeclarationResolver:
         self, declaration: Declaration, provenance: Provenance, earlier: Submission, now: float
     ) -> Submission:
         """It has its own exposure and pairing. An image ID has one partner, so the token stays."""
-        return replace(self._create_submission(declaration, provenance, now), token=earlier.token)
+        competitor = replace(self._create_submission(declaration, provenance, now), token=earlier.token)
+        exposure = competitor.exposure
+        # It may be a repetition that omits the program.
+        if earlier.exposure.program and (
+            exposure.program is None or exposure.instrument == earlier.exposure.instrument
+        ):
+            competitor.set_exposure(copy_program(exposure, earlier.exposure))
+        return competitor
 
     def _create_submission(self, declaration: Declaration, provenance: Provenance, now: float) -> Submission:
-        key, exposure, token = declaration.object_key, declaration.exposure, declaration.token
+        key, token = declaration.object_key, declaration.token
+        exposure = assign_program(self._context, declaration)
         # A client asks for a token only before its first submission, so no older manifest is expected.
         self._readiness.check_new_object(
             now, is_first_submission=bool(token and self._is_token_issuer(token))

@@ -15,6 +15,7 @@ import msgspec
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.ingest.contents import ContentsIndex, ObjectContents
+from polaris_relay.ledger.ingest.programs import copy_program
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
 from polaris_relay.model.manifest import scale_retry_interval
@@ -322,6 +323,9 @@ class OpenObjects:
     ) -> None:
         open_object = self.objects.get(key := received.object_key)
         if open_object and (submission := open_object.submissions.get(received.submission_id)):
+            if received.exposure.program and not submission.exposure.program:  # Configurations can differ.
+                submission.set_exposure(copy_program(submission.exposure, received.exposure))
+                open_object.has_unsaved_changes = True
             if not received.assignments.keys() <= submission.assignments.keys():
                 submission.assignments = received.assignments | submission.assignments
                 submission.file_count = submission.file_count or received.file_count

@@ -43,6 +43,16 @@ class Submission(msgspec.Struct):
     """Whether each client that got tickets of this submission has every file."""
     counts_only_paired_files: bool = True
     """Whether a keyed image counts only the detectors of its reference, because no larger count is stated."""
+    has_program: bool | bytes | msgspec.UnsetType = msgspec.field(
+        default=msgspec.UNSET, name="declaration_digest"
+    )
+    """Release 0.6.0 expects bytes under this name. It then fails, instead of sealing without the program."""
+
+    def __post_init__(self) -> None:
+        self.set_exposure(self.exposure)
+
+    def set_exposure(self, exposure: Exposure) -> None:
+        self.exposure, self.has_program = exposure, True if exposure.program else msgspec.UNSET
 
     @property
     def storage_key(self) -> ObjectKey:

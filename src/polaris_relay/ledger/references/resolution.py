@@ -7,6 +7,7 @@ has the sequence number, the files and the placement of the sealed one.
 
 import contextlib
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
@@ -134,6 +135,12 @@ class PinResolver:
                     return _name_absent_detectors(restored, reference, self._context.config)
         return None
 
+    def record_reference_program(self, manifest: BatchManifest, reference_id: str | None) -> BatchManifest:
+        references = self._references.list_manifests(reference_id) if reference_id else []
+        if exposure := next((item.exposure for item in references if item.exposure.program), None):
+            return replace(manifest, reference_exposure=exposure, format_version=2)
+        return replace(manifest, reference_exposure=UNSET) if manifest.reference_exposure else manifest
+
     def list_outdated_images(self, now: float) -> list[OpenImage]:
         """Return the open images that are due to be resolved again."""
         references = self._manifests.references, self._context.sets.distributed
@@ -168,6 +175,7 @@ class PinResolver:
     def _apply_reference(self, manifest: BatchManifest, reference: ReferenceManifest | None) -> BatchManifest:
         """Return `manifest` with its files paired with those of `reference`."""
         reference_id = reference.object_id if reference else None
+        manifest = self.record_reference_program(manifest, reference_id)
         if not isinstance(manifest, SupplementaryManifest):
             is_lone_image = has_lone_image(manifest.entries, manifest.missing_files)
             pair_files = pair_sealed_files if manifest.exposure.key else pair_entries

@@ -1,0 +1,126 @@
+"""Applies `security.access` to the requests of readers, at ledgers and at relays."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterator
+
+import aiohttp
+import msgspec
+from cachetools import TTLCache
+from msgspec.structs import replace
+
+from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.model.api import ObjectStatus
+from polaris_relay.model.errors import EmbargoError, NotFoundError, RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.supplements import is_supplement_id
+from polaris_relay.security.access import Principal, Resource, describe_embargo, is_visible
+from polaris_relay.security.credentials import create_client_context
+
+_LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0)
+_MAX_CACHED_FILES = 100_000
+_CACHE_LIFETIME_S = 10.0
+
+_ExposuresByFile = dict[FileKey, set[Exposure]]
+
+
+def check_pixels(config: ClusterConfig, principal: Principal, exposures: set[Exposure]) -> bool:
+    """Return False if the object must appear absent. Raises EmbargoError if only its pixels are hidden."""
+    withheld = [item for item in exposures if not is_visible(config, principal, item, Resource.PIXELS)]
+    if not all(is_visible(config, principal, item, Resource.ALERTS) for item in withheld):
+        return False
+    if withheld:
+        raise EmbargoError(describe_embargo(config, withheld[0]))
+    return True
+
+
+def restrict_status(config: ClusterConfig, principal: Principal, status: ObjectStatus) -> ObjectStatus | None:
+    """Return what `principal` may see of `status`, or None if it is nothing. Raises EmbargoError."""
+    exposures = {status.summary.exposure, *(manifest.exposure for manifest in status.manifests)}
+    if not check_pixels(config, principal, exposures):
+        return None
+    if all(is_visible(config, principal, item, Resource.ALERTS) for item in exposures):
+        return status
+    # The embargo has ended and the alerts stay private, so only what a download needs remains.
+    if is_supplement_id(status.summary.object_key.object_id):
+        return None
+    return ObjectStatus(
+        status.site,
+        replace(status.summary, batch=None),
+        status.milestones,
+        status.manifests,
+        events=[],
+        waiting_reason=None,
+        missing_files=status.missing_files,
+        abandoned_files=status.abandoned_files,
+        unsealed_files=status.unsealed_files,
+    )
+
+
+def _list_files(status: ObjectStatus) -> Iterator[tuple[FileKey, Exposure]]:
+    yield from ((file, status.summary.exposure) for file in status.unsealed_files)
+    for manifest in status.manifests:
+        yield from ((entry.file, manifest.exposure) for entry in manifest.batch_entries)
+
+
+class FileAuthorizer:
+    """A relay has no manifests, so it asks a ledger of its site which exposure a file belongs to."""
+
+    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+        self._config = config
+        self._context = create_client_context(config, node_name)
+        self._site = config.nodes[node_name].site
+        ledgers = (config.nodes[name] for name in config.list_ledgers(self._site))
+        self._ledger_urls = [replace(ledger, public_host=None).url for ledger in ledgers]
+        self._lock = asyncio.Lock()
+        """Readers cost the ledger one request at a time, and the files of an image share it."""
+        self._cache = TTLCache[ObjectKey, _ExposuresByFile](
+            _MAX_CACHED_FILES, _CACHE_LIFETIME_S, getsizeof=lambda files: min(len(files), _MAX_CACHED_FILES)
+        )
+
+    async def check_file(self, principal: Principal, file: FileKey) -> bool:
+        """Like `check_pixels`. A file that no ledger of the site knows appears absent."""
+        if principal.is_unrestricted:
+            return True
+        if not (exposures := self._find_cached_exposures(file)):
+            async with self._lock:
+                exposures = self._find_cached_exposures(file) or await self._fetch_exposures(file)
+        return bool(exposures) and check_pixels(self._config, principal, exposures)
+
+    def _find_cached_exposures(self, file: FileKey) -> set[Exposure]:
+        return self._cache.get(file.object_key, {}).get(file, set())
+
+    async def _fetch_exposures(self, file: FileKey) -> set[Exposure]:
+        has_answer = False
+        for url in list(self._ledger_urls):
+            try:
+                with contextlib.suppress(NotFoundError):
+                    if file in (files := await self._fetch_files(url, file.object_key)):
+                        self._cache[file.object_key] = files
+                        return files[file]
+                has_answer = True
+            except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+                self._ledger_urls.sort(key=url.__eq__)  # The next request tries this ledger last.
+        if not has_answer:
+            raise RetryableError(f"cannot check a reader's access: no ledger of site {self._site} answers")
+        return set()
+
+    async def _fetch_files(self, ledger_url: str, key: ObjectKey) -> _ExposuresByFile:
+        """The files of a rival image are stored under the ID that it has lost."""
+        async with aiohttp.ClientSession(ledger_url, timeout=_LEDGER_TIMEOUT) as session:
+            statuses = [await self._fetch_status(session, key)]
+            for rival_id in statuses[0].rival_ids:
+                statuses.append(await self._fetch_status(session, ObjectKey(ObjectKind.IMAGE, rival_id)))
+        files: _ExposuresByFile = {}
+        for status in statuses:
+            for file, exposure in _list_files(status):
+                files.setdefault(file, set()).add(exposure)
+        return files
+
+    async def _fetch_status(self, session: aiohttp.ClientSession, key: ObjectKey) -> ObjectStatus:
+        async with session.get(f"/v1/objects/{key}", ssl=self._context) as response:
+            if response.status == 404:
+                raise NotFoundError(str(key))
+            response.raise_for_status()
+            return msgspec.json.decode(await response.read(), type=ObjectStatus)

@@ -1,0 +1,236 @@
+"""Programs on a running cluster with an edge site, through the commands of the manual."""
+
+import asyncio
+import contextlib
+import json
+import ssl
+import subprocess
+from pathlib import Path
+from urllib.parse import quote
+
+import aiohttp
+import pytest
+from blake3 import blake3
+
+from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.config.file import load_config
+from polaris_relay.security.credentials import create_client_context
+from tests.end_to_end.cli_cluster import POLARIS, CliCluster, read_files
+from tests.polling import block_until
+from tests.programs.routes import GATEWAY_PROBES
+
+TOPOLOGY = """
+[cluster]
+deadline_s = 3600
+[sites.asia]
+role = "edge"
+[programs.secret]
+private_alerts = true
+[programs.survey]
+embargo_hours = 80
+[programs.expired]
+embargo_hours = 1e-6
+private_alerts = true
+[instruments.private-camera]
+program = "secret"
+"""
+INGEST_OPTIONS = {
+    "image-public": (),
+    "image-survey": ("--program", "survey", "--readout-time", "2020-01-01T00:00:00"),
+    "image-expired": ("--program", "expired"),
+    "image-unknown": ("--program", "unknown"),
+    "image-template": ("--reference-id", "sky-survey"),
+    "image-secret": ("--instrument", "private-camera"),
+}
+PUBLIC_IDS = {"image-public", "image-survey", "image-template"}
+GATEWAYS = ["main-gateway-0", "asia-gateway-0"]
+
+
+@pytest.fixture(scope="module")
+def cli(tmp_path_factory):
+    cli = CliCluster(directory := tmp_path_factory.mktemp("programs"))
+    (topology_path := directory / "topology.toml").write_text(TOPOLOGY)
+    options = "--profile", "tiny", "--network", "proxy", "--relays-per-site", 1, "--topology", topology_path
+    with cli.start_command("cluster", "up", *options) as process:
+        cli.sky.write_reference(sky_directory := cli.frames_directory / "sky")
+        block_until(lambda: (cli.directory / "cluster.json").exists() or process.poll() is not None)
+        cli.config = load_config(cli.description["config"])
+        cli.read_output(
+            "reference", "add", sky_directory, "--reference-id", "sky-survey", "--program", "survey"
+        )
+        cli.read_output("reference", "add", sky_directory, "--reference-id", "sky")
+        for index, (image_id, options) in enumerate(INGEST_OPTIONS.items()):
+            options = "--image-id", image_id, "--reference-id", "sky", *options
+            cli.read_output("ingest", cli.write_exposure(index), *options)
+        cli.tokens = {
+            "outsider": cli.read_output("token", "issue", "outsider", "--broker", "--programs", "other"),
+            "member": cli.read_output("token", "issue", "member", "--broker", "--programs", "secret,survey"),
+        }
+        cli.read_output("certificates", "add-reader", "outsider")
+        cli.read_output("certificates", "add-reader", "member", "--programs", "secret,survey")
+        cli.read_output("certificates", "renew", "readers/member")
+        block_until(lambda: cli.run_command("verify").returncode == 0)
+        for gateway in GATEWAYS:
+            asyncio.run(wait_for_batches(cli, gateway))
+        yield cli
+
+
+async def wait_for_batches(cli, gateway):
+    async with asyncio.timeout(120):
+        for image_id in (*PUBLIC_IDS, "image-secret"):
+            while (await request_gateway(cli, "member", f"/v1/images/{image_id}/batch", gateway))[0] != 200:
+                await asyncio.sleep(0.2)
+
+
+@contextlib.asynccontextmanager
+async def open_session(cli, holder, gateway):
+    context = ssl.create_default_context(cafile=cli.description["ca_certificate"])
+    async with aiohttp.ClientSession(
+        cli.config.nodes[gateway].url,
+        headers={"Authorization": f"Bearer {cli.tokens[holder].strip()}"},
+        connector=aiohttp.TCPConnector(ssl=context),
+    ) as session:
+        yield session
+
+
+async def request_gateway(cli, holder, path, gateway=GATEWAYS[0]):
+    """Return the status, and the headers and the body as text. A stream is read until it has caught up."""
+    async with open_session(cli, holder, gateway) as session, session.get(path) as response:
+        if response.content_type != "text/event-stream":
+            return response.status, str(response.headers) + "\n" + (await response.read()).decode("latin-1")
+        body = b""
+        while b'"pending_count":0' not in body:
+            body += await response.content.readany()
+        return response.status, body.decode()
+
+
+async def get_first_alert(cli, image_id):
+    _, text = await request_gateway(cli, "member", f"/v1/images/{image_id}/batch")
+    return json.loads(text.partition("\n")[2])["alerts"][0]
+
+
+def create_subscriber(cli, holder):
+    urls, ca_path = cli.description["sites"]["main"]["gateway_urls"], Path(cli.description["ca_certificate"])
+    return AsyncSubscriber(urls, cli.tokens[holder].strip(), ca_path, start="earliest")
+
+
+def get_reader_config(cli, name):
+    return Path(cli.description["config"]).parent / "clients/readers" / name / "polaris.toml"
+
+
+async def request_node(cli, reader, node_name, path):
+    context = create_client_context(load_config(get_reader_config(cli, reader)), "reader")
+    async with (
+        aiohttp.ClientSession(cli.config.nodes[node_name].url) as session,
+        session.get(path, ssl=context) as response,
+    ):
+        return response.status, await response.read()
+
+
+@pytest.mark.parametrize("gateway", GATEWAYS)
+@pytest.mark.parametrize("template", [path for paths in GATEWAY_PROBES.values() for path in paths])
+async def test_only_a_member_learns_of_a_private_image(cli, gateway, template):
+    alert = await get_first_alert(cli, "image-secret")
+    path = template.format(image_id="image-secret", alert_id=quote(alert["alertId"]), **alert)
+    status, text = await request_gateway(cli, "member", path, gateway)
+    assert status == 200 and "image-secret" in text
+    status, text = await request_gateway(cli, "outsider", path, gateway)
+    if "image-secret" in path:
+        absent = await request_gateway(cli, "outsider", path.replace("secret", "absent"), gateway)
+        body = text.partition("\n")[2].replace("secret", "absent")
+        assert status != 200 and (status, body) == (absent[0], absent[1].partition("\n")[2])
+    else:
+        assert status == 200
+        assert not [name for name in ("secret", "expired", "unknown", "private-camera") if name in text]
+
+
+async def test_limits_count_only_visible_images(cli):
+    async with create_subscriber(cli, "outsider") as subscriber:
+        images = await subscriber.list_images(limit=3)
+    assert {image.image_id for image in images} == PUBLIC_IDS and images[-1].program == "survey"
+
+
+@pytest.mark.parametrize("gateway", GATEWAYS)
+@pytest.mark.parametrize(
+    ("image_id", "expected_status"),
+    [("image-public", 200), ("image-survey", 403), ("image-template", 403), ("image-secret", 404)],
+)
+async def test_cached_cutouts_obey_the_embargo(cli, gateway, image_id, expected_status):
+    path = f"/v1/alerts/{quote((await get_first_alert(cli, image_id))['alertId'])}/cutouts/reference"
+    assert (await request_gateway(cli, "member", path, gateway))[0] == 200
+    assert (await request_gateway(cli, "outsider", path, gateway))[0] == expected_status
+
+
+@pytest.mark.parametrize("holder", ["member", "outsider"])
+async def test_packets_have_only_visible_alerts_and_cutouts(cli, holder):
+    results = set()
+    async with create_subscriber(cli, holder) as subscriber, asyncio.timeout(120):
+        alert_count = sum(image.alert_count for image in await subscriber.list_images())
+        async with contextlib.aclosing(subscriber.stream_packets()) as packets:
+            for _ in range(alert_count):
+                packet = await anext(packets)
+                results.add((packet.alert_id.partition(":")[0], packet.cutout_science is not None))
+    assert results == (
+        {(image_id, True) for image_id in (*PUBLIC_IDS, "image-secret")}
+        if holder == "member"
+        else {(image_id, image_id == "image-public") for image_id in PUBLIC_IDS}
+    )
+
+
+@pytest.mark.parametrize("path", ["/v1/batches/standby", "/v1/packets/standby"])
+async def test_standby_connection_announces_only_visible_images(cli, path):
+    for holder, expected_ids in [("member", {"image-secret"}), ("outsider", set())]:
+        image_ids = set()
+        async with (
+            open_session(cli, holder, GATEWAYS[0]) as session,
+            session.ws_connect(path + "?start=earliest") as socket,
+            asyncio.timeout(120),
+        ):
+            while not image_ids >= (expected_ids := expected_ids | {"image-public", "image-template"}):
+                image_ids.update((await socket.receive_json())["image_ids"])
+        assert image_ids == expected_ids
+
+
+@pytest.mark.parametrize(
+    ("image_id", "expected_status"),
+    [("image-survey", 403), ("image-secret", 404), ("image-unknown", 404), ("image-expired", 200)],
+)
+async def test_reader_who_knows_the_digest_gets_no_embargoed_file(cli, image_id, expected_status):
+    content = (cli.frames_directory / str(list(INGEST_OPTIONS).index(image_id)) / "D000.fits.fz").read_bytes()
+    path = f"/v1/files/image/{image_id}/D000.fits.fz?size={len(content)}&digest={blake3(content).hexdigest()}"
+    for site in cli.config.sites:
+        if image_id != "image-unknown":
+            assert await request_node(cli, "member", f"{site}-relay-0", path) == (200, content)
+        assert (await request_node(cli, "outsider", f"{site}-relay-0", path))[0] == expected_status
+        status, body = await request_node(cli, "outsider", f"{site}-ledger", f"/v1/objects/image/{image_id}")
+        assert status == expected_status and b"alert_count" not in body
+
+
+async def test_reader_gets_neither_metrics_nor_an_embargoed_reference(cli):
+    for node_name in ("main-ledger", "main-relay-0", "main-gateway-0"):
+        assert (await request_node(cli, "member", node_name, "/metrics"))[0] == 403
+    for reader, expected_status in [("member", 200), ("outsider", 403)]:
+        status, _ = await request_node(cli, reader, "main-ledger", "/v1/objects/reference/sky-survey")
+        assert status == expected_status
+
+
+def test_fetch_with_a_reader_bundle(cli, tmp_path):
+    def fetch_image(reader, image_id, *options):
+        options = options or ("--output", tmp_path / reader / image_id)
+        command = [*POLARIS, "fetch", image_id, *options, "--config", get_reader_config(cli, reader)]
+        return subprocess.run(command, env=cli.environment, capture_output=True, text=True)
+
+    assert fetch_image("member", "image-secret").returncode == 0
+    assert read_files(tmp_path / "member/image-secret") == read_files(cli.frames_directory / "5")
+    assert fetch_image("member", "image-secret", "--batch").returncode == 0
+    assert fetch_image("outsider", "image-expired").returncode == 0
+    assert "'survey' are under embargo until" in fetch_image("outsider", "image-survey").stderr
+    hidden, absent = (fetch_image("outsider", name) for name in ("image-secret", "image-absent"))
+    assert hidden.returncode and hidden.stderr.replace("secret", "absent") == absent.stderr
+
+
+def test_repeated_ingest_keeps_the_program(cli):
+    arguments = "ingest", cli.frames_directory / "1", "--image-id", "image-survey"
+    assert "cannot change to 'secret'" in cli.read_error(*arguments, "--program", "secret")
+    assert "invalid program name" in cli.read_error(*arguments, "--program", "")
+    assert cli.read_json(*arguments)["exposure"]["program"] == "survey"
