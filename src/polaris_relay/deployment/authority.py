@@ -73,15 +73,6 @@ def is_certificate_for(
     return set(map(_create_alternative_name, hosts)) <= set(names)
 
 
-def list_certificate_programs(certificate: x509.Certificate) -> list[str]:
-    try:
-        names = certificate.extensions.get_extension_for_class(x509.SubjectAlternativeName).value
-    except x509.ExtensionNotFound:
-        return []
-    uris = names.get_values_for_type(x509.UniformResourceIdentifier)
-    return [uri.removeprefix(PROGRAM_URI_PREFIX) for uri in uris]
-
-
 def get_certificate_generation(certificate: x509.Certificate) -> int:
     attributes = certificate.subject.get_attributes_for_oid(NameOID.GENERATION_QUALIFIER)
     return int(attributes[0].value) if attributes else 0

@@ -21,7 +21,6 @@ from polaris_relay.deployment.authority import (
     create_certificate,
     get_certificate_generation,
     is_certificate_for,
-    list_certificate_programs,
 )
 from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputError, NotFoundError
 from polaris_relay.model.identifiers import validate_identifier
@@ -39,7 +38,13 @@ from polaris_relay.security.credentials import (
     get_key_path,
 )
 from polaris_relay.security.generations import GenerationTable
-from polaris_relay.security.tokens import compute_holder_id, issue_token, read_revocations, revoke_token
+from polaris_relay.security.tokens import (
+    compute_holder_id,
+    issue_token,
+    read_holder_programs,
+    read_revocations,
+    revoke_token,
+)
 
 _PEM = serialization.Encoding.PEM
 _MAX_COMMON_NAME_LENGTH = 64
@@ -127,7 +132,7 @@ def add_reader(
     get_credential_path(config, READER_PREFIX).mkdir(mode=0o700, exist_ok=True)
     write_private_file(pending_path, b"")
     issue_reader_token(config, name, programs)
-    _issue_certificate(config, Identity(name, CredentialRole.READER), programs)
+    _issue_certificate(config, Identity(name, CredentialRole.READER))
     write_bundles()
     pending_path.unlink()
 
@@ -135,12 +140,6 @@ def add_reader(
 def issue_reader_token(config: ClusterConfig, name: str, programs: Collection[str]) -> None:
     token = issue_token(config, name, programs=programs, token_id=compute_holder_id(name))
     write_private_file(get_credential_path(config, f"{name}.token"), token.encode())
-
-
-def _read_programs(config: ClusterConfig, name: str) -> list[str]:
-    """A reader's certificate is the record of the reader's programs, so that a renewal keeps them."""
-    is_reader = name.startswith(READER_PREFIX)
-    return list_certificate_programs(read_certificates(config, name)[0]) if is_reader else []
 
 
 def revoke_reader(config: ClusterConfig, reader_name: str) -> str:
@@ -155,7 +154,7 @@ def revoke_reader(config: ClusterConfig, reader_name: str) -> str:
 def issue_bundled_tokens(config: ClusterConfig) -> None:
     issue_operator_token(config)
     for name in list_reader_names(config):
-        issue_reader_token(config, name, _read_programs(config, name))
+        issue_reader_token(config, name, read_holder_programs(config, name))
 
 
 def list_installed_names(config: ClusterConfig) -> list[str]:
@@ -194,10 +193,8 @@ def issue_certificates(config: ClusterConfig, names: Iterable[str]) -> None:
         _issue_certificate(config, identity)
 
 
-def _issue_certificate(
-    config: ClusterConfig, identity: Identity, programs: Collection[str] | None = None
-) -> None:
-    programs = _read_programs(config, identity.name) if programs is None else programs
+def _issue_certificate(config: ClusterConfig, identity: Identity) -> None:
+    programs = read_holder_programs(config, identity.name)
     hosts, generation = _list_hosts(config, identity.name), _get_generation(config, identity.name)
     issued = create_certificate(read_authority(config), identity, hosts, generation, programs)
     _write_private_key(get_key_path(config, identity.name), issued.private_key)

@@ -176,6 +176,12 @@ def list_tokens(config: ClusterConfig) -> list[TokenClaims]:
     return [msgspec.json.decode(path.read_bytes(), type=TokenClaims) for path in paths]
 
 
+def read_holder_programs(config: ClusterConfig, holder_name: str) -> frozenset[str]:
+    """The record of a named reader's token keeps the reader's programs for each renewal."""
+    path = _get_registry_directory(config) / f"{compute_holder_id(holder_name)}.json"
+    return msgspec.json.decode(path.read_bytes(), type=TokenClaims).programs if path.exists() else frozenset()
+
+
 def mark_tokens_outdated(config: ClusterConfig) -> None:
     """Record that an earlier key than the signing one has signed every token so far."""
     for claims in list_tokens(config):

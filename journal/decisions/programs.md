@@ -1,0 +1,36 @@
+# Programs, embargo and private alerts
+
+## Problem
+
+Any reader got seconds-old pixels, and any token got every alert. Observatories hold raw images for days, and restrict alerts by
+program. The rule must hold on every route, on nodes with an outdated configuration, and next to nodes of release 0.6.0.
+Nothing here was chosen by measurement; the options were compared by the leaks that each leaves.
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where the program is stored | In `Exposure`, which manifests, listed headers and supplements already copy | In the batch: it would change digests, and an image has pixels before it has a batch. |
+| Start of the embargo | The summit ledger's clock at the first declaration | The readout time: a camera with a wrong clock or `--readout-time` would end it. The sealing time: the exposure in upload tickets would differ from the manifest's, so every detector would be processed twice. |
+| Outdated tables | The record holds the summit's terms, the stricter side applies, and `revision` relaxes | Only the node's table: an older file with a shorter embargo leaks. Only the record: nothing could be released, or tightened after a mistake. File times do not order two configurations. |
+| Private alerts after the embargo | They stay private | A stream's cursor has passed the batch by then, so "public later" would deliver to some subscribers and not to others. |
+| Streams | `BatchSelection` replaces the instrument selection in the key of cohorts and standby sets | `AlertSelector.key`: it would split the encoded payloads by token, although a visible batch has the same bytes for all. |
+| Search | Only tables of images with a program have a `program` column, so they go to their own index files | A header lookup for each candidate image, which was the first version. It would cost every search one SQLite read for each image, also without programs. |
+| Relays, which have no manifests | One status request to a ledger of the site for each image, cached for 10 s | The digest as a capability: digests get published. Skipping the check without `[programs]`: an outdated file would leak. A signed grant in the status: it breaks documented plain HTTP downloads. |
+| Release 0.6.0 | Its decoder rejects manifests (`format_version` 2) and open submissions (a field of another type) | It ignores unknown fields, so it would drop the program when it re-encodes a manifest, and upgraded nodes would then serve that copy. |
+| The operator's token | No programs, and no wildcard | A Kafka export that already runs with it would publish private alerts after the next renewal. |
+
+## Wrong first guesses
+
+- "A node without the table hides everything" loses alerts. A gateway with an outdated file would skip the public alerts of an
+  embargoed program, and its subscribers' cursors would pass them for good. It now serves what the summit has recorded as public.
+- A public image can leak an embargoed reference through its cutouts. Refusing the pairing would drop alerts, so the proposer records
+  the reference's exposure in the manifest. Batch restoration had to do so too, because it can start from the sealed manifest.
+- The client's journal replaces the exposure of a partial resubmission, which silently dropped a newly stated program.
+- The watcher archives a FITS file with a damaged header as an attachment without an instrument, which was public.
+- An `INSTRUME` in another case than its table gets only a warning and the defaults. The program's lookup therefore ignores the case.
+
+## Not solved
+
+Cursors are sets of sequence numbers that all subscribers share, so they reveal the number and times of hidden batches. Hiding those
+needs a cursor that gateways encrypt, and checkpoints and heartbeats that do not follow hidden batches.
