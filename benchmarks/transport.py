@@ -67,8 +67,9 @@ class Benchmark:
         ]
 
     async def send_files(self, urgency: Urgency, file_count: int, file_bytes: int) -> None:
-        for index in range(self.options.relays):
-            count = len(range(index, file_count, self.options.relays))
+        relay_count = self.options.sending_relays or self.options.relays
+        for index in range(relay_count):
+            count = len(range(index, file_count, relay_count))
             await self.call_node(
                 f"base-relay-{index}", "send_files", f"main-relay-{index}", urgency, count, file_bytes
             )
@@ -174,7 +175,9 @@ async def start_benchmark(options: argparse.Namespace) -> AsyncIterator[Benchmar
         directory = stack.enter_context(tempfile.TemporaryDirectory())
         addresses = stack.enter_context(contextlib.closing(reserve_address_block(directory)))
         settings = Settings(credentials_directory=directory, link_probe_mb=options.probe_mb)
-        network = NetnsEmulator(replace(plan.config, settings=settings), addresses)
+        caps = {name: getattr(options, name) or None for name in ("max_mbps", "bulk_max_mbps")}
+        links = plan.config.links | {LINK: replace(plan.config.links[LINK], **caps)}
+        network = NetnsEmulator(replace(plan.config, settings=settings, links=links), addresses)
         stack.push_async_callback(network.close)
         await network.start(conditions)
         create_credentials(network.config)
@@ -203,14 +206,17 @@ async def run_benchmark(options: argparse.Namespace) -> None:
             await benchmark.network.change_link(LINK, LinkChange(rate_mbps=options.changed_rate_mbps))
         measure = getattr(benchmark, f"measure_{options.measure}")
         start_cpu_s = {site: sum(await benchmark.list_statistics(site, "cpu_s")) for site in ("base", "main")}
+        start_counters, start_time = await benchmark.network.get_counters(LINK, "forward"), time.monotonic()
         values = [await asyncio.wait_for(measure(), 300) for _ in range(options.count)]
         median = statistics.median(values)
         print(f"{options.measure}: median={median:.4g} min={min(values):.4g} max={max(values):.4g}")
         print("  values:", " ".join(f"{value:.4g}" for value in values))
         duplicate_bytes = sum(await benchmark.list_statistics("base", "tail_duplicate_bytes"))
         counters = await benchmark.network.get_counters(LINK, "forward")
+        packet_bytes = counters.delivered_bytes - start_counters.delivered_bytes
         print(
-            f"  duplicate_mb={duplicate_bytes / 1e6:.0f}",
+            f"  packet_mbps={packet_bytes * 8e-6 / (time.monotonic() - start_time):.1f}",
+            f"duplicate_mb={duplicate_bytes / 1e6:.0f}",
             f"channel_failures={sum(await benchmark.list_statistics('base', 'channel_failures'))}",
             f"stopped_streams={sum(await benchmark.list_statistics('base', 'stopped_streams'))}",
             f"queue_overflow={counters.overflow_packets / counters.delivered_packets:.1%}",
@@ -235,7 +241,10 @@ def parse_options() -> argparse.Namespace:
         "queue-ms": 50.0,
         "reorder-percent": 0.0,
         "mtu": 1500,
+        "max-mbps": 0.0,
+        "bulk-max-mbps": 0.0,
         "relays": 2,
+        "sending-relays": 0,
         "count": 5,
         "interval-s": 5.0,
         "delay-s": 1.0,

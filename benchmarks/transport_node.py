@@ -94,7 +94,7 @@ class BenchmarkNode:
             (priority for priority in self._received_bytes if self._queues.get((peer, priority))), None
         )
 
-    def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
+    def take_chunk(self, peer: str, max_bytes: int, priority: Priority, allows_bulk: bool) -> Chunk | None:
         if not (queue := self._queues.get((peer, priority))):
             return None
         chunk = queue.popleft()

@@ -208,6 +208,15 @@ def test_fresh_image_precedes_the_backlog_again_after_a_bounded_number_of_bytes(
     assert order.index("fresh") == BACKLOG_CREDIT_RATIO
 
 
+def test_backlog_does_not_replace_a_fresh_chunk_while_its_cap_forbids_it(queue):
+    add_file(queue, "backlog", Urgency.BACKLOG, block_count=100)
+    unfinished = add_file(queue, "unfinished", readout=1, block_count=2)
+    queue.take_chunk(BLOCK_BYTES, Priority.FRESH, 1.0)
+    queue.demote_object(unfinished.object_key, Urgency.BACKLOG)
+    fresh = add_file(queue, "fresh", readout=2)
+    assert queue.take_chunk(BLOCK_BYTES, Priority.FRESH, 2.0, allows_bulk=False).file == fresh
+
+
 def test_image_that_was_sent_while_fresh_gives_the_backlog_no_precedence(queue):
     add_file(queue, "backlog", Urgency.BACKLOG, block_count=1000)
     assert count_completed_images(queue, blocks_per_period=10, period_count=20) == 20

@@ -15,11 +15,15 @@ from polaris_relay.testbed.network.emulator import NetworkEmulator
 from polaris_relay.transport.mesh import Mesh
 from tests.polling import wait_until
 
-_PLANNED_CONFIG = plan_cluster(ClusterOptions()).config
-CONFIG = replace(
-    _PLANNED_CONFIG,
-    nodes={name: replace(node, host="127.0.0.1") for name, node in _PLANNED_CONFIG.nodes.items()},
-)
+
+def create_config(relays_per_site: int | None = None) -> ClusterConfig:
+    config = plan_cluster(ClusterOptions(relays_per_site=relays_per_site)).config
+    return replace(
+        config, nodes={name: replace(node, host="127.0.0.1") for name, node in config.nodes.items()}
+    )
+
+
+CONFIG = create_config()
 RELAY_LINKS = {name for name, link in CONFIG.links.items() if link.role == "relay"}
 PRIMARY, BACKUP = "base-main-primary", "base-main-backup"
 
@@ -52,7 +56,7 @@ class MemoryChunkHandler:
     def get_pending_priority(self, peer: str) -> Priority | None:
         return next((priority for priority in Priority if self.queues.get((peer, priority))), None)
 
-    def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
+    def take_chunk(self, peer: str, max_bytes: int, priority: Priority, allows_bulk: bool) -> Chunk | None:
         queue = self.queues.get((peer, priority))
         return queue.popleft() if queue else None
 

@@ -3,6 +3,7 @@
 import pytest
 
 from polaris_relay.protocol.network import LinkEstimate, Priority
+from polaris_relay.transport.channel import NO_LINK_USAGE
 from polaris_relay.transport.frames import Frame, LinkReport, LinkRoute, Padding
 from tests.transport.harness import BACKUP, PRIMARY, create_message
 from tests.transport.test_router import deliver_frames
@@ -95,7 +96,7 @@ def exchange_feedback(node, peer, link=PRIMARY):
     ends = [(node, node.get_channel(peer.name, link)), (peer, peer.get_channel(node.name, link))]
     for (sender, outgoing), (receiver, incoming) in (ends, ends[::-1]):
         sender.table.update_heartbeat_needs(0.0)
-        outgoing.write_feedback(Priority.BULK, [], 0.0)
+        outgoing.write_feedback(Priority.BULK, NO_LINK_USAGE, 0.0)
         receiver.scheduler.handle_feedback(incoming, sender.frames[outgoing][-1].header, 0.0)
     return ends[0][1].monitor.stall_timeout_s
 
@@ -124,7 +125,7 @@ def test_idle_channel_sends_every_heartbeat_and_repeats_a_change_as_feedback():
     channel, feedback_times = node.get_channel("base-ledger"), []
     for now in (index / 4 for index in range(28)):
         assert now >= channel.next_heartbeat_time
-        channel.write_heartbeat(Priority.BULK if now < 4 else Priority.FRESH, [], now)
+        channel.write_heartbeat(Priority.BULK if now < 4 else Priority.FRESH, NO_LINK_USAGE, now)
         if node.frames[channel].pop() != Frame(Padding()):
             feedback_times.append(now)
     assert feedback_times == [0, 0.25, 0.5, 0.75, 2, 4, 4.25, 4.5, 4.75, 6]
@@ -137,7 +138,7 @@ def test_link_stalls_sooner_only_if_the_peer_announces_faster_heartbeats(is_anno
         node.get_channel("main-relay-0", PRIMARY),
         peer.get_channel("base-relay-0", PRIMARY),
     )
-    peer_channel.write_feedback(Priority.BULK, [], 0.0)
+    peer_channel.write_feedback(Priority.BULK, NO_LINK_USAGE, 0.0)
     announced_s = peer.frames[peer_channel][-1].header.stall_timeout_s
     node.receive_feedback(channel, stall_timeout_s=announced_s if is_announced else None)
     silence_s = 0.0

@@ -5,6 +5,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData
 from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.channel import Channel
@@ -55,10 +56,16 @@ class VirtualNode:
     """Every channel starts up, with two control streams."""
 
     def __init__(
-        self, name: str, link_probe_mb: float = 0, data_stream_count: int = 2, *, rate_control: bool = True
+        self,
+        name: str,
+        link_probe_mb: float = 0,
+        data_stream_count: int = 2,
+        *,
+        rate_control: bool = True,
+        config: ClusterConfig = CONFIG,
     ) -> None:
         config = replace(
-            CONFIG, settings=replace(CONFIG.settings, link_probe_mb=link_probe_mb, rate_control=rate_control)
+            config, settings=replace(config.settings, link_probe_mb=link_probe_mb, rate_control=rate_control)
         )
         self.name, self.now = name, 0.0
         self.handler = MemoryChunkHandler()

@@ -17,6 +17,8 @@ CLIENT_NAMES = ("admin", "ingest", "monitor", "reader")
 """Certificate holders that are not nodes. Each name is also the holder's role."""
 
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0, le=1e9)]
+LinkRateMbps = Annotated[float, msgspec.Meta(ge=1, le=1e9)]
+"""Heartbeats and votes alone can exceed a lower rate."""
 PositiveInt = Annotated[int, msgspec.Meta(gt=0)]
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
@@ -130,6 +132,10 @@ class LinkConfig(_Table, frozen=True):
     """Routing preference: files follow the cheapest live links. Ties go to the link listed first."""
     role: Literal["relay", "gateway"] = "relay"
     """Which nodes the link joins. A gateway link carries only committed batches, and no routed traffic."""
+    max_mbps: LinkRateMbps | None = None
+    """Cap on all that each of the two sites sends to the link."""
+    bulk_max_mbps: LinkRateMbps | None = None
+    """Cap on the part of it that is of the class BULK."""
 
 
 class InstrumentConfig(_Table, frozen=True):

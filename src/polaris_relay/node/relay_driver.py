@@ -168,9 +168,9 @@ class RelayDriver:
         return priority
 
     @exit_on_error
-    def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
+    def take_chunk(self, peer: str, max_bytes: int, priority: Priority, allows_bulk: bool) -> Chunk | None:
         self._announced_priorities[peer] = None
-        return self._core.take_chunk(peer, max_bytes, priority, time.monotonic())
+        return self._core.take_chunk(peer, max_bytes, priority, time.monotonic(), allows_bulk=allows_bulk)
 
     async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
         contents = await self._store.read_chunks(chunks)

@@ -12,6 +12,7 @@ from polaris_relay.config.cluster import (
     ClusterConfig,
     InstrumentConfig,
     LinkConfig,
+    LinkRateMbps,
     NodeConfig,
     ObjectStoreConfig,
     PositiveFloat,
@@ -89,6 +90,8 @@ class TopologyLink(LinkChange, frozen=True):
     sites: tuple[str, str] | None = None
     cost: PositiveInt | None = None
     role: Literal["relay", "gateway"] | None = None
+    max_mbps: LinkRateMbps | None = None
+    bulk_max_mbps: LinkRateMbps | None = None
 
 
 class Topology(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -193,7 +196,8 @@ def _plan_link(name: str, link: TopologyLink) -> LinkConfig:
     else:
         suggestion = suggest_choice(name, STANDARD_LINKS)
         raise ConfigError(f"links.{name}.sites: required, because this is not a standard link; {suggestion}")
-    return LinkConfig(link.sites or default.sites, link.cost or default.cost, link.role or default.role)
+    changes = {key: value for key in LinkConfig.__struct_fields__ if (value := getattr(link, key))}
+    return replace(default, **changes)
 
 
 def _plan_settings(topology: Topology, profile: ClusterProfile) -> Settings:

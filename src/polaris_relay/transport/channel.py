@@ -10,6 +10,7 @@ Invariants:
 import itertools
 import math
 from collections import Counter, deque
+from typing import NamedTuple
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.protocol.network import Priority
@@ -22,7 +23,16 @@ from polaris_relay.transport.capacity import (
     SLOW_LINK_BYTES_PER_S,
     CapacityEstimator,
 )
-from polaris_relay.transport.frames import ChunkHeader, Feedback, Fragment, Frame, LinkReport, Padding
+from polaris_relay.transport.frames import (
+    BundleList,
+    ChunkHeader,
+    Feedback,
+    Fragment,
+    Frame,
+    LinkReport,
+    Padding,
+)
+from polaris_relay.transport.link_cap import LinkCap
 from polaris_relay.transport.link_monitor import LinkMonitor
 from polaris_relay.transport.peering import ChannelSpec
 from polaris_relay.transport.rate_control import BbrRateController, RateController, SenderState
@@ -46,6 +56,8 @@ _PROBE_PAYLOAD = bytes(64 * 1024)
 _PROBE_DURATION_S = 4.0
 _UNMEASURED_PROBE_DURATION_S = 30.0
 """Urgent traffic or a busy host can interrupt a measurement."""
+_CAPPED_PROBE_S = 1.0
+"""The probe counts as bulk, and may take this much of a link's cap from a backlog."""
 _SLOW_LINK_PROBE_INTERVAL_S = 60.0
 """A probe after each reconnection would keep a slow link that flaps saturated in both directions."""
 _REVERSE_PROBE_SHARE = 0.25
@@ -69,9 +81,25 @@ IDLE_FEEDBACK_INTERVAL_S = 2.0
 _HEARTBEAT = Frame(Padding())
 
 
+class LinkUsage(NamedTuple):
+    """What a node tells its siblings of its traffic on the links. `Feedback` describes the fields."""
+
+    urgent_links: list[str]
+    capped_bytes: dict[str, list[int]]
+
+
+NO_LINK_USAGE = LinkUsage([], {})
+
+
 class Channel:
-    def __init__(self, spec: ChannelSpec, settings: Settings, *, uses_bbr: bool) -> None:
+    def __init__(
+        self, spec: ChannelSpec, settings: Settings, *, uses_bbr: bool, cap: LinkCap | None = None
+    ) -> None:
         self.spec = spec
+        self.cap = cap
+        """The channels of a link share it."""
+        self.max_rate = (cap.get_rate(Priority.FRESH) if cap else math.inf) / spec.partner_count
+        """An even share of the link's `max_mbps`, in bytes per second."""
         self.monitor = LinkMonitor(settings.link_timeout_s, is_link=spec.link is not None)
         self.estimator = CapacityEstimator()
         self.watchdog = StreamWatchdog()
@@ -126,7 +154,8 @@ class Channel:
         self.next_fragment_time = 0.0
         """On a slow link, no urgent fragment starts before this time."""
         share = (1.0 if self.spec.is_upstream else _REVERSE_PROBE_SHARE) / self.spec.partner_count
-        self._probe_bytes = self._settings.link_probe_mb * 1e6 * share
+        max_bytes = _CAPPED_PROBE_S * self.cap.get_rate(Priority.BULK) if self.cap else math.inf
+        self._probe_bytes = min(self._settings.link_probe_mb * 1e6, max_bytes) * share
 
     @property
     def rtt_s(self) -> float:
@@ -140,7 +169,8 @@ class Channel:
     def is_measured_slow(self) -> bool:
         """An overflow bounds the rate too, because messages can keep interrupting the probe's measurement."""
         bound = self.estimator.peak_rate if self.rate_controller.has_overflowed else math.inf
-        return (self.estimator.capacity or bound) * self.spec.partner_count < SLOW_LINK_BYTES_PER_S
+        rate = min(self.estimator.capacity or bound, self.max_rate)
+        return rate * self.spec.partner_count < SLOW_LINK_BYTES_PER_S
 
     @property
     def is_throttled(self) -> bool:
@@ -218,7 +248,7 @@ class Channel:
         rate = self.estimator.peak_rate if is_rate_known else math.inf
         if not (is_rate_known or self.spec.is_upstream):
             rate = self.downstream_capacity or math.inf
-        minimum_count = count_minimum_streams(self.spec, self.rtt_s, rate)
+        minimum_count = count_minimum_streams(self.spec, self.rtt_s, min(rate, self.max_rate))
         stream_count = max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
         stream_count += self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
         return max(stream_count, len(self._overdue_streams) + 1)  # A hedge needs another stream.
@@ -257,6 +287,9 @@ class Channel:
         for _ in streams[:copy_count]:
             self._control_write_count += 1
             streams[self._control_write_count % len(streams)].write_frame(frame)
+            if self.cap:
+                header = frame.header
+                self.cap.record_frame(len(header.data if isinstance(header, BundleList) else frame.payload))
         return bool(streams)
 
     def reserve_spare_bytes(self, byte_count: int, now: float) -> bool:
@@ -265,7 +298,8 @@ class Channel:
             return True
         if self._spare_time > now + _MAX_SPARE_BURST_S:
             return False
-        rate = max(self.estimator.capacity or self.estimator.peak_rate, _MAX_IDLE_BYTES_PER_S)
+        rate = min(self.estimator.capacity or self.estimator.peak_rate, self.max_rate)
+        rate = max(rate, _MAX_IDLE_BYTES_PER_S)
         self._spare_time = max(self._spare_time, now) + byte_count / (_SPARE_RATE_SHARE * rate)
         return True
 
@@ -275,15 +309,16 @@ class Channel:
             self._sent_report = report
             self.control_streams[0].write_frame(Frame(report))
 
-    def write_heartbeat(self, lowest_accepted: Priority, urgent_links: list[str], now: float) -> None:
+    def write_heartbeat(self, lowest_accepted: Priority, usage: LinkUsage, now: float) -> None:
         """On an idle channel, most heartbeats are empty frames, which cost far less to handle."""
         if now < self.idle_time or now >= self._next_feedback_time:
-            self.write_feedback(lowest_accepted, urgent_links, now)
+            self.write_feedback(lowest_accepted, usage, now)
         else:
             self.write_control(_HEARTBEAT)
         self.next_heartbeat_time = get_next_period_time(now, self.monitor.heartbeat_interval_s)
 
-    def write_feedback(self, lowest_accepted: Priority, urgent_links: list[str], now: float) -> None:
+    def write_feedback(self, lowest_accepted: Priority, usage: LinkUsage, now: float) -> None:
+        usage = usage if self.spec.link is None else NO_LINK_USAGE
         self.monitor.set_heartbeat_rate(
             is_fast=self.needs_fast_heartbeats
             or self.peer_feedback is None
@@ -296,12 +331,13 @@ class Channel:
             acknowledged_ids=[transfer_id for ids in self._acknowledged_ids for transfer_id in ids],
             refused_ids=self._refused_ids,
             lowest_accepted=lowest_accepted,
-            urgent_links=urgent_links if self.spec.link is None else [],
+            urgent_links=usage.urgent_links,
             stream_count=self._count_sending_streams(),
             capacity_bytes_per_s=self.estimator.capacity,
             stall_timeout_s=self.monitor.announced_stall_timeout_s,
             accepts_bundles=True,
             needs_fast_heartbeats=self.needs_fast_heartbeats,
+            capped_bytes=usage.capped_bytes,
         )
         state = (lowest_accepted, feedback.urgent_links, feedback.stream_count, feedback.stall_timeout_s)
         if state != self._sent_state:
@@ -463,6 +499,8 @@ class Channel:
             ]
             for stream in streams:
                 stream.write_frame(Frame(Padding()))
+                if self.cap:
+                    self.cap.record_frame(0)
             has_messages = any(self.pending_bytes[: Priority.FRESH])
             interval_s = 0.0 if has_messages else len(streams) / _MAX_CHUNK_PADDING_FRAMES_PER_S
             self._next_padding_time = now + max(interval_s, _TAIL_PADDING_INTERVAL_S)

@@ -1,5 +1,6 @@
 """A node's channels, the choice among them, and their figures by link. Sans-I/O."""
 
+import math
 from collections import Counter
 from typing import NamedTuple
 
@@ -8,6 +9,7 @@ from polaris_relay.model.api import LinkStatus
 from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.capacity import CapacityEstimator
 from polaris_relay.transport.channel import Channel
+from polaris_relay.transport.link_cap import LinkCap
 from polaris_relay.transport.link_state import merge_estimates
 from polaris_relay.transport.peering import list_channel_specs
 
@@ -35,7 +37,14 @@ class ChannelTable:
     def __init__(self, config: ClusterConfig, node_name: str, *, uses_bbr: bool) -> None:
         specs = list_channel_specs(config, node_name)
         specs.sort(key=lambda spec: config.links[spec.link].cost if spec.link else 0)
-        self.channels = [Channel(spec, config.settings, uses_bbr=uses_bbr) for spec in specs]
+        links = {spec.link: config.links[spec.link] for spec in specs if spec.link}
+        self.caps = {
+            name: LinkCap(link) for name, link in links.items() if link.max_mbps or link.bulk_max_mbps
+        }
+        self.channels = [
+            Channel(spec, config.settings, uses_bbr=uses_bbr, cap=self.caps.get(spec.link or ""))
+            for spec in specs
+        ]
         self.by_peer: dict[str, list[Channel]] = {}
         """Cheapest link first."""
         self.by_link: dict[str, list[Channel]] = {}
@@ -57,8 +66,10 @@ class ChannelTable:
         """Return the live channels to `peer`, starting with the one that delivers urgent data soonest."""
         channels = [channel for channel in self.by_peer.get(peer, ()) if channel.monitor.is_up]
         for index in range(1, len(channels)):
-            capacity, other = channels[0].estimator.capacity, channels[index].estimator
-            if capacity and (other.capacity or other.peak_rate) > _PREFERENCE_RATE_RATIO * capacity:
+            best, other = channels[0], channels[index]
+            best_rate = min(best.estimator.capacity or math.inf, best.max_rate)
+            other_rate = min(other.estimator.capacity or other.estimator.peak_rate, other.max_rate)
+            if other_rate > _PREFERENCE_RATE_RATIO * best_rate:
                 channels.insert(0, channels.pop(index))
         return channels
 

@@ -15,8 +15,11 @@ class ChunkHandler(Protocol):
     def get_pending_priority(self, peer: str) -> Priority | None:
         """Return the most urgent class that has a chunk for `peer`. Called for every scheduling decision."""
 
-    def take_chunk(self, peer: str, max_bytes: int, priority: Priority) -> Chunk | None:
-        """Dequeue a chunk to be sent in class `priority`: one or more blocks of a file, up to `max_bytes`."""
+    def take_chunk(self, peer: str, max_bytes: int, priority: Priority, allows_bulk: bool) -> Chunk | None:
+        """Dequeue a chunk to be sent in class `priority`: one or more blocks of a file, up to `max_bytes`.
+
+        With `allows_bulk`, a bulk chunk may take the place of a fresh one.
+        """
 
     async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
         """Return the bytes of a frame's chunks. The transport drops one with None, without a callback."""

@@ -62,6 +62,8 @@ class Feedback(_Header, frozen=True, tag=1):
     """False from release 0.6.0."""
     needs_fast_heartbeats: bool = True
     """On a link: the sender has no other channel that would show it the link's failure as soon."""
+    capped_bytes: dict[str, list[Annotated[int, msgspec.Meta(ge=0, lt=2**62)]]] = {}
+    """Inside a site: the sender's `LinkCap.create_report` for each of its links that has a cap."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):

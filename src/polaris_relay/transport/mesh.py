@@ -26,7 +26,7 @@ from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
 from polaris_relay.security.credentials import get_peer_generation
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.transport.bundles import decode_bundles
-from polaris_relay.transport.channel import IDLE_FEEDBACK_INTERVAL_S, Channel
+from polaris_relay.transport.channel import IDLE_FEEDBACK_INTERVAL_S, Channel, LinkUsage
 from polaris_relay.transport.channel_table import ChannelStatus, ChannelTable, sum_sent_bytes
 from polaris_relay.transport.chunk_handler import ChunkHandler
 from polaris_relay.transport.chunk_receiver import ChunkReceiver
@@ -102,7 +102,12 @@ class Mesh:
         self._paced_peers: set[str] = set()
         """Peers for which a timer will run the scheduler."""
         self._channels_to_acknowledge: set[Channel] = set()
-        self._urgent_links: list[str] = []
+        self._usage = LinkUsage([], {link: cap.create_report() for link, cap in self._table.caps.items()})
+        role = config.nodes[node_name].role
+        self._siblings = [
+            channel for channel in self._table.local if config.nodes[channel.spec.peer].role is role
+        ]
+        """The channels to the nodes that share this node's links."""
         self._stalled_channels: set[Channel] = set()
         self._is_view_pending = False
         self._is_bulk_paused = False
@@ -326,7 +331,7 @@ class Mesh:
     def _write_feedback(self, channels: list[Channel]) -> None:
         for channel in channels:
             self._channels_to_acknowledge.discard(channel)
-            channel.write_feedback(self._lowest_accepted, self._urgent_links, time.monotonic())
+            channel.write_feedback(self._lowest_accepted, self._usage, time.monotonic())
 
     def _request_scheduling(self, peers: Iterable[str]) -> None:
         for peer in peers:
@@ -344,12 +349,21 @@ class Mesh:
                 self._paced_peers.add(peer)
                 self._loop.call_later(max(resume_time - now, _MIN_TIMER_S), self._resume_peer, peer)
         urgent_links = self._scheduler.policy.observe_links(time.monotonic())
-        if urgent_links != self._urgent_links:
-            self._urgent_links = urgent_links
-            self._write_feedback(
-                [channel for channel in self._table.local if self._is_relay(channel.spec.peer)]
-            )
+        self._report_capped_bytes()
+        if urgent_links != self._usage.urgent_links:
+            self._usage = self._usage._replace(urgent_links=urgent_links)
+            self._write_feedback([channel for channel in self._siblings if self._is_relay(channel.spec.peer)])
             self._request_scheduling(self._table.by_peer)
+
+    def _report_capped_bytes(self) -> None:
+        caps = self._table.caps
+        for cap in caps.values():
+            cap.settle_frames(time.monotonic())
+        if any(cap.is_report_due for cap in caps.values()):
+            reports = {link: cap.create_report() for link, cap in caps.items()}
+            self._usage = self._usage._replace(capped_bytes=reports)
+            for channel in self._siblings:
+                self._request_acknowledgement(channel)
 
     def _resume_peer(self, peer: str) -> None:
         self._paced_peers.remove(peer)
@@ -427,6 +441,7 @@ class Mesh:
         if is_active or stalled_channels:
             next_time = min(next_time, get_next_period_time(now, _TICK_INTERVAL_S))
             self._table.sample_link_rates(now)
+        self._report_capped_bytes()
         self._check_view(stalled_channels, now, is_active=is_active)
         self._request_tick(next_time)
 
@@ -452,7 +467,7 @@ class Mesh:
             self._fail_channel(channel, TimeoutError(f"the peer is silent: link_timeout_s={timeout_s}"))
             return math.inf
         if now >= channel.next_heartbeat_time:
-            channel.write_heartbeat(self._lowest_accepted, self._urgent_links, now)
+            channel.write_heartbeat(self._lowest_accepted, self._usage, now)
         remaining_s = monitor.stall_timeout_s - monitor.silence_s
         return min(channel.next_heartbeat_time, now + remaining_s if remaining_s > 0 else math.inf)
 

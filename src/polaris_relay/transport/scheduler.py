@@ -7,6 +7,7 @@ Invariants:
 - A chunk is taken from the handler only when a channel can send it.
 """
 
+import math
 from collections.abc import Callable, Sequence
 
 from polaris_relay.model.identifiers import BLOCK_BYTES
@@ -48,13 +49,14 @@ class Scheduler:
         self._router = router
         self._handler = handler
         self._start_read = start_read
+        self._resume_time = math.inf
 
     def schedule_peer(self, peer: str, now: float) -> float | None:
         """Start every transfer to `peer` that the channels have capacity for.
 
-        Returns the time at which a paced fragment may start, if that is later.
+        Returns the time at which to call again, if pacing or a link's cap has held a transfer back.
         """
-        channels = self._table.list_live_channels(peer)
+        channels, self._resume_time = self._table.list_live_channels(peer), math.inf
         for channel in channels:
             if not (channel.transfers or channel.is_throttled or self.has_work(channel, now)):
                 channel.observe_idle(now)
@@ -72,7 +74,7 @@ class Scheduler:
                     channel.write_transfers(now)
                 if priority is Priority.ALERT and not self._start_paced_fragments(channel, now):
                     break
-                while channel.has_capacity(priority):
+                while self._may_start(channel, priority, now):
                     transfer = self._take_fragment(channel, priority, now)
                     if transfer is None and (channel is channels[0] or priority is Priority.BULK):
                         transfer = self._take_transfer(channel, priority, now)
@@ -81,7 +83,17 @@ class Scheduler:
                     self._start_transfer(channel, transfer, now)
             channel.observe_load(now)
             channel.pad_tails(now)
-        return min((time for channel in channels if (time := channel.next_fragment_time) > now), default=None)
+            if channel.next_fragment_time > now:
+                self._resume_time = min(self._resume_time, channel.next_fragment_time)
+        return self._resume_time if self._resume_time < math.inf else None
+
+    def _may_start(self, channel: Channel, priority: Priority, now: float) -> bool:
+        if not channel.has_capacity(priority):
+            return False
+        if channel.cap and (wait_s := channel.cap.compute_wait_s(channel, priority, now)):
+            self._resume_time = min(self._resume_time, now + wait_s)
+            return False
+        return True
 
     def has_work(self, channel: Channel, now: float) -> bool:
         """Return whether `schedule_peer` might start a transfer on `channel`."""
@@ -105,7 +117,7 @@ class Scheduler:
         if link_rate is None:
             return True
         rate = _FRAGMENT_PACING_GAIN * link_rate / channel.spec.partner_count
-        while channel.next_fragment_time <= now and channel.has_capacity(Priority.ALERT):
+        while channel.next_fragment_time <= now and self._may_start(channel, Priority.ALERT, now):
             if (transfer := self._take_fragment(channel, Priority.ALERT, now)) is None:
                 return True
             start_time = max(channel.next_fragment_time, now - _MAX_FRAGMENT_BURST_S)
@@ -130,8 +142,14 @@ class Scheduler:
         channel.mark_ready(transfer_id, now)
 
     def handle_feedback(self, channel: Channel, feedback: Feedback, now: float) -> None:
+        previous = channel.peer_feedback
         channel.handle_feedback(feedback, now)
         link = channel.spec.link
+        if feedback.capped_bytes and link is None and previous and channel.peer_feedback is feedback:
+            send_time = channel.monitor.convert_peer_time(feedback.send_time, now)
+            for name, cap in self._table.caps.items():
+                earlier, report = (item.capped_bytes.get(name, ()) for item in (previous, feedback))
+                cap.handle_report(earlier, report, send_time)
         is_secondary = link is not None and not channel.spec.is_partner
         channel.update_limits(
             self._table.by_link[link][0].estimator.peak_rate if link and is_secondary else 0.0
@@ -221,13 +239,17 @@ class Scheduler:
         max_bytes = (
             channel.limits.bulk_chunk_bytes if priority is Priority.BULK else channel.limits.chunk_bytes
         )
-        if is_pending and (chunk := self._handler.take_chunk(peer, max_bytes, priority)):
+        allows_bulk = True
+        if cap := channel.cap:
+            max_bytes = cap.limit_chunk_bytes(max_bytes, priority)
+            allows_bulk = not cap.is_bulk_limited(channel, now)
+        if is_pending and (chunk := self._handler.take_chunk(peer, max_bytes, priority, allows_bulk)):
             chunks, total_bytes = [chunk], chunk.size
             while (
                 chunk.file.block_count == 1
                 and total_bytes + BLOCK_BYTES <= max(max_bytes, 2 * BLOCK_BYTES - 1)
                 and len(chunks) <= MAX_APPENDED_CHUNKS
-                and (chunk := self._handler.take_chunk(peer, BLOCK_BYTES, priority))
+                and (chunk := self._handler.take_chunk(peer, BLOCK_BYTES, priority, allows_bulk))
             ):
                 chunks.append(chunk)
                 total_bytes += chunk.size
@@ -263,6 +285,10 @@ class Scheduler:
 
     def _start_transfer(self, channel: Channel, transfer: Transfer, now: float) -> None:
         transfer_id = channel.add_transfer(transfer)
+        if channel.cap:
+            chunks = transfer.header.chunks if isinstance(transfer.header, ChunkHeader) else []
+            bulk_bytes = sum(chunk.size for chunk in chunks if chunk.urgency.priority > transfer.priority)
+            channel.cap.record_transfer(channel, transfer.priority, transfer.size, now, bulk_bytes=bulk_bytes)
         if isinstance(transfer.header, ChunkHeader):
             self._start_read(channel, transfer_id, transfer.header.chunks)
         else:

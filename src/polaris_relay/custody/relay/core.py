@@ -244,9 +244,11 @@ class RelayCore:
     def list_pending_peers(self) -> list[str]:
         return [peer for peer, queue in self._sender.queues.items() if queue.has_sendable_transfer]
 
-    def take_chunk(self, peer: str, max_bytes: int, priority: Priority, now: float) -> Chunk | None:
+    def take_chunk(
+        self, peer: str, max_bytes: int, priority: Priority, now: float, *, allows_bulk: bool = True
+    ) -> Chunk | None:
         queue = self._sender.queues.get(peer)
-        return None if queue is None else queue.take_chunk(max_bytes, priority, now)
+        return None if queue is None else queue.take_chunk(max_bytes, priority, now, allows_bulk=allows_bulk)
 
     def take_instructions(self, now: float, *, defers_file_messages: bool = False) -> list[Instruction]:
         """Move the coalesced messages to the outbox, and return the instructions to execute.

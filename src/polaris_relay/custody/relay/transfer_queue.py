@@ -192,7 +192,9 @@ class TransferQueue:
         transfer = self._get_next_transfer()
         return None if transfer is None else transfer.urgency.priority
 
-    def take_chunk(self, max_bytes: int, priority: Priority, now: float) -> Chunk | None:
+    def take_chunk(
+        self, max_bytes: int, priority: Priority, now: float, *, allows_bulk: bool = True
+    ) -> Chunk | None:
         transfer = self._get_next_transfer()
         if transfer is None or transfer.urgency.priority is not priority:
             return None
@@ -201,7 +203,7 @@ class TransferQueue:
             self._credit_bytes = 0
         else:
             is_credited = transfer.order.instrument == self._credit_instrument and self._credit_bytes > 0
-        if oldest and oldest.urgency <= self.lowest_sent_urgency:
+        if allows_bulk and oldest and oldest.urgency <= self.lowest_sent_urgency:
             # It takes the fresh chunk's class, so that no pause of bulk idles the link.
             transfer = oldest if is_credited else self._sendable.get_starved() or transfer
         start, stop = transfer.unsent.boundaries[:2]
