@@ -21,6 +21,7 @@ COMMAND_SUMMARIES = {
     "abandon": "Give up the missing files of a partial image.",
     "reference": "Add, list and retire reference images.",
     "reprocess": "Publish the alerts of an image's failed or skipped detectors.",
+    "withdraw": "Retract the alerts of an image.",
     "subscribe": "Stream alert batches from the gateways.",
     "fetch": "Download an image, an alert batch or an alert's cutouts.",
     "images": "List a night's images with the state of each batch.",

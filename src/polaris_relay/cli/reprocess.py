@@ -31,6 +31,8 @@ def _print_result(result: reprocessing.Reprocessing) -> None:
             f"image {result.image_id}: {result.batch.alert_count:,} alerts from "
             f"{format_count(len(result.detectors), 'detector')} of image {result.parent_image_id} "
             f"(reference {result.reference_id})"
+            + f", {'already ' * result.is_repeat}supersedes {', '.join(result.withdrawn_image_ids)}"
+            * bool(result.withdrawn_image_ids)
         )
 
 
@@ -53,6 +55,13 @@ def reprocess_images(
             help="Publish the withheld files too, or only stop reporting them. Default selection: all.",
         ),
     ] = None,
+    supersede: Annotated[
+        bool,
+        typer.Option("--supersede", help="Withdraw the image's alerts, and publish new ones in their place."),
+    ] = False,
+    reason: Annotated[
+        str | None, typer.Option(metavar="TEXT", help="With --supersede: why, for the subscribers.")
+    ] = None,
     timeout_s: Annotated[
         float, typer.Option("--timeout", min=0, metavar="SECONDS", help="How long to wait for each batch.")
     ] = reprocessing.DEFAULT_TIMEOUT_S,
@@ -61,13 +70,15 @@ def reprocess_images(
 ) -> None:
     """Publish the alerts of the detectors that failed or had no reference, under a supplementary image ID.
 
-    Name one image, or select images as for `polaris images`. No detector's alerts are published twice.
+    Name one image, or select images as for `polaris images`. No detector's alerts are published twice,
+    unless --supersede withdraws the earlier ones.
     The exit status is 1 if a detector still has no alerts.
     """
     selects_withheld = withheld_action is not None and image_id is None and not image_options.has_condition
     has_selection = image_options.has_condition or selects_withheld
     if has_selection == (image_id is not None):
         raise typer.BadParameter("expected either IMAGE_ID or a selection, such as --problems any")
+    reprocessing.resolve_reason(reason, supersede, withheld_action)
     config = load_config(config_path)
     results: list[reprocessing.Reprocessing] = []
     failed_ids: list[str] = []
@@ -91,6 +102,8 @@ def reprocess_images(
                     selected_id,
                     reference_id=reference_id,
                     withheld_action=withheld_action,
+                    supersede=supersede,
+                    reason=reason,
                     timeout_s=timeout_s,
                 )
             except (InvalidInputError, NotFoundError, ConflictError) as error:
@@ -112,7 +125,11 @@ def reprocess_images(
         elif image_id is None:
             images = stack.enter_context(image_options.list_images(get_gateway_access(config)))
             image_ids = list_exposure_ids(
-                [image for image in images if image.frame_type is FrameType.SCIENCE]
+                [
+                    image
+                    for image in images
+                    if image.frame_type is FrameType.SCIENCE and (supersede or image.is_valid)
+                ]
             )
             typer.echo(f"Reprocessing {format_count(len(image_ids), 'image')}", err=True)
         else:

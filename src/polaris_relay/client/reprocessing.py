@@ -1,6 +1,8 @@
-"""Publishes the alerts that an image's batch lacks, and retires a mistaken reference."""
+"""Publishes the alerts that an image's batch lacks, withdraws wrong ones, and retires a mistaken reference."""
 
+import abc
 import asyncio
+from typing import Generic, TypeVar
 
 import msgspec
 
@@ -10,10 +12,10 @@ from polaris_relay.client.operator import AsyncOperatorClient, select_replies
 from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.fits.keywords import get_detector_keyword
-from polaris_relay.model.api import BatchSummary
+from polaris_relay.model.api import BatchSummary, ObjectStatus
 from polaris_relay.model.batch_outcome import ProblemCount
-from polaris_relay.model.errors import NotFoundError, PolarisError, RetryableError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.errors import InvalidInputError, NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import SupplementaryManifest
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.model.supplements import (
@@ -21,11 +23,16 @@ from polaris_relay.model.supplements import (
     ReprocessReply,
     ReprocessRequest,
     ReprocessState,
+    WithdrawalRequest,
     WithheldAction,
 )
+from polaris_relay.model.withdrawals import validate_reason
 
 DEFAULT_TIMEOUT_S = 300.0
-_POLL_INTERVAL_S = 0.2
+DEFAULT_SUPERSEDE_REASON = "superseded by a new subtraction"
+_MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.02, 0.2
+
+T = TypeVar("T")
 
 
 class Reprocessing(msgspec.Struct, frozen=True):
@@ -37,11 +44,28 @@ class Reprocessing(msgspec.Struct, frozen=True):
     reference_id: str | None = None
     detectors: list[str] = []
     batch: BatchSummary | None = None
+    withdrawn_image_ids: tuple[str, ...] = ()
+    """The images that `image_id` supersedes."""
+    is_repeat: bool = False
+    """Whether an earlier request had superseded them with the same inputs. Every detector has its alerts."""
 
     def list_failures(self) -> list[ProblemCount]:
         """Return the counts of the detectors that still lack alerts, wholly or in some extension."""
-        losses = self.batch.outcome.losses if self.batch and self.batch.outcome else ()
+        losses = self.batch.outcome.losses if self.batch and self.batch.outcome and not self.is_repeat else ()
         return [loss for loss in losses if loss.status in RETRIED_STATUSES]
+
+
+class WithdrawalResult(msgspec.Struct, frozen=True):
+    image_id: str
+    """The supplementary image whose batch has the withdrawal."""
+    withdrawn_image_id: str
+    withdrawn_image_ids: tuple[str, ...]
+    """Every image that this batch retracts."""
+    reason: str
+    superseding_image_id: str | None
+    """The image that has replaced the withdrawn one, and whose alerts still stand."""
+    is_repeat: bool
+    """Whether another request had sealed the withdrawal."""
 
 
 async def retire_reference(client: AsyncOperatorClient, reference_id: str) -> list[str]:
@@ -62,12 +86,23 @@ async def list_withheld_images(client: AsyncOperatorClient) -> list[str]:
     )
 
 
+def resolve_reason(reason: str | None, supersede: bool, withheld_action: WithheldAction | None) -> str | None:
+    """Return the reason of a superseding image, or None without `supersede`. Raises InvalidInputError."""
+    if reason is not None and not supersede:
+        raise InvalidInputError("--reason applies only with --supersede")
+    if supersede and withheld_action:
+        raise InvalidInputError("--supersede and --withheld exclude each other: run them one after the other")
+    return validate_reason(DEFAULT_SUPERSEDE_REASON if reason is None else reason) if supersede else None
+
+
 async def reprocess_image(
     client: AsyncOperatorClient,
     image_id: str,
     *,
     reference_id: str | None = None,
     withheld_action: WithheldAction | None = None,
+    supersede: bool = False,
+    reason: str | None = None,
     timeout_s: float = DEFAULT_TIMEOUT_S,
 ) -> Reprocessing:
     """Subtract the detectors of the image that have no alerts, and return when their batch is committed.
@@ -75,79 +110,76 @@ async def reprocess_image(
     The batch belongs to a new supplementary image. No detector's alerts are published twice, so the call
     is safe to repeat, also after the RetryableError that it raises when `timeout_s` has passed.
     `withheld_action` first releases the image's withheld files, or only dismisses them.
+    With `supersede`, the same batch withdraws the image for `reason`, and has new alerts of its detectors.
+    That happens once for a reference and pipeline version.
     """
-    reprocessor = _Reprocessor(
-        client,
-        ObjectKey(ObjectKind.IMAGE, image_id),
-        ReprocessRequest(reference_id, withheld_action=withheld_action),
-    )
-    try:
-        async with asyncio.timeout(timeout_s):
-            while (outcome := await reprocessor.advance_request()) is None:
-                await asyncio.sleep(_POLL_INTERVAL_S)
-            return outcome
-    except TimeoutError:
-        raise RetryableError(
-            f"reprocessing image {image_id} timed out after {timeout_s:g} s: {reprocessor.waiting_reason}"
-        ) from None
+    request = ReprocessRequest(reference_id, withheld_action=withheld_action)
+    reprocessor = _Reprocessor(client, image_id, request, resolve_reason(reason, supersede, withheld_action))
+    return await reprocessor.complete_request(f"reprocessing image {image_id}", timeout_s)
 
 
-class _Reprocessor:
-    def __init__(self, client: AsyncOperatorClient, key: ObjectKey, request: ReprocessRequest) -> None:
+async def withdraw_image(
+    client: AsyncOperatorClient, image_id: str, *, reason: str, timeout_s: float = DEFAULT_TIMEOUT_S
+) -> WithdrawalResult:
+    """Retract the alerts of the image and of its later supplementary images. No file is deleted.
+
+    Returns when the withdrawal is committed. An image is withdrawn once, so the call is safe to repeat, also
+    after the RetryableError that it raises when `timeout_s` has passed. The first `reason` stands.
+    """
+    withdrawer = _Withdrawer(client, image_id, WithdrawalRequest(validate_reason(reason)))
+    return await withdrawer.complete_request(f"withdrawing image {image_id}", timeout_s)
+
+
+class _SupplementRequester(abc.ABC, Generic[T]):
+    """Repeats a request until a committed batch satisfies it. Any ledger can continue it."""
+
+    def __init__(self, client: AsyncOperatorClient, image_id: str) -> None:
+        validate_identifier(image_id, "image ID")
         self._client = client
-        self._key = key
-        self._request = request
-        self._ledger: str | None = None
-        self._created: ReprocessReply | None = None
-        self.waiting_reason = "no site has answered"
+        self._key = ObjectKey(ObjectKind.IMAGE, image_id)
+        self._waiting_reason = "no site has answered"
 
-    async def advance_request(self) -> Reprocessing | None:
-        """Take one step, and return the outcome if there is one. A failure selects the ledger again."""
+    async def complete_request(self, description: str, timeout_s: float) -> T:
+        ledger, interval_s = None, _MIN_POLL_INTERVAL_S
         try:
-            self._ledger = ledger = self._ledger or await self._prepare_request()
-            if self._created is None:
-                request = Request.with_json("POST", f"/v1/objects/{self._key}/supplements", self._request)
-                reply = await self._client.connections.request_json(ledger, request, ReprocessReply)
-                if reply.state is ReprocessState.COMPLETE:
-                    return Reprocessing(reply.image_id)
-                self._created = reply if reply.state is ReprocessState.CREATED else None
-            return await self._find_outcome(ledger, self._created or reply)
-        except RetryableError as error:
-            self._ledger, self.waiting_reason = None, str(error)
-            return None
+            async with asyncio.timeout(timeout_s):
+                while True:
+                    try:
+                        ledger = ledger or await self._select_ledger()
+                        if (outcome := await self._advance_request(ledger)) is not None:
+                            return outcome
+                    except RetryableError as error:
+                        ledger, self._waiting_reason = None, str(error)
+                    await asyncio.sleep(interval_s := min(1.5 * interval_s, _MAX_POLL_INTERVAL_S))
+        except TimeoutError:
+            raise RetryableError(
+                f"{description} timed out after {timeout_s:g} s: {self._waiting_reason}"
+            ) from None
 
-    async def _find_outcome(self, ledger: str, reply: ReprocessReply) -> Reprocessing | None:
+    @abc.abstractmethod
+    async def _advance_request(self, ledger: str) -> T | None:
+        """Take one step, and return the outcome if there is one."""
+
+    @abc.abstractmethod
+    async def _prepare_request(self, image: ObjectStatus, active_pipeline_id: str | None) -> None:
+        """Complete the request with what the selected site knows of `image`."""
+
+    async def _send_request(self, ledger: str, body: ReprocessRequest | WithdrawalRequest) -> ReprocessReply:
+        route = "withdrawals" if isinstance(body, WithdrawalRequest) else "supplements"
+        request = Request.with_json("POST", f"/v1/objects/{self._key}/{route}", body)
+        return await self._client.connections.request_json(ledger, request, ReprocessReply)
+
+    async def _fetch_status(self, ledger: str, image_id: str) -> ObjectStatus:
         try:
-            status = await self._client.connections.get_object_status(
-                ledger, ObjectKey(ObjectKind.IMAGE, reply.image_id), None, 0.0
-            )
+            key = ObjectKey(ObjectKind.IMAGE, image_id)
+            status = await self._client.connections.get_object_status(ledger, key, None, 0.0)
         except NotFoundError as error:
-            self._created = None
             raise RetryableError(str(error)) from error
-        self.waiting_reason = f"image {reply.image_id} has no batch: {status.waiting_reason}"
-        if reply.state is not ReprocessState.CREATED or status.summary.batch is None:
-            return None
-        self._created = None
-        # If another ledger's manifest has won the register, the request is repeated for what remains.
-        committed = next((m for m in status.manifests if m.sequence == status.committed_sequence), None)
-        if not isinstance(committed, SupplementaryManifest) or self._request.reference_id not in (
-            None,
-            committed.reference_id,
-        ):
-            return None
-        detectors = sorted(entry.detector for entry in committed.parent_entries if entry.detector)
-        if not set(reply.detectors) <= set(detectors):
-            return None
-        return Reprocessing(
-            get_supplemented_id(committed) or committed.object_id,
-            reply.image_id,
-            committed.reference_id,
-            detectors,
-            status.summary.batch,
-        )
+        self._waiting_reason = f"image {image_id} has no batch: {status.waiting_reason}"
+        return status
 
-    async def _prepare_request(self) -> str:
-        """Complete the request, and return a ledger of the best connected processing site."""
+    async def _select_ledger(self) -> str:
+        """Return a ledger of the best connected processing site."""
         client = self._client
         summit, sites = client.config.get_site(SiteRole.SOURCE), client.config.processing_sites
         results = await client.query_sites(client.get_site_status, [summit, *sites])
@@ -166,14 +198,92 @@ class _Reprocessor:
                 len(statuses[site].unreachable_sites),
             ),
         )
-        self._request = ReprocessRequest(
-            self._request.reference_id,
-            None,
-            self._request.detectors
-            or await read_late_detectors(client, images[site])
-            | await read_unpaired_detectors(client, images[site]),
-            get_detector_keyword(client.config.get_keywords(images[site].summary.exposure.instrument)),
-            statuses[summit].active_pipeline_id if summit in statuses else None,
-            self._request.withheld_action,
+        await self._prepare_request(
+            images[site], statuses[summit].active_pipeline_id if summit in statuses else None
         )
         return await client.select_ledger(site)
+
+
+class _Withdrawer(_SupplementRequester[WithdrawalResult]):
+    def __init__(self, client: AsyncOperatorClient, image_id: str, request: WithdrawalRequest) -> None:
+        super().__init__(client, image_id)
+        self._request = request
+        self._created_ids: set[str] = set()
+
+    async def _prepare_request(self, image: ObjectStatus, active_pipeline_id: str | None) -> None:
+        return
+
+    async def _advance_request(self, ledger: str) -> WithdrawalResult | None:
+        reply = await self._send_request(ledger, self._request)
+        if reply.state is ReprocessState.CREATED:
+            self._created_ids.add(reply.image_id)
+        if reply.state is not ReprocessState.COMPLETE or reply.withdrawal is None:
+            await self._fetch_status(ledger, reply.image_id)
+            return None
+        return WithdrawalResult(
+            reply.image_id,
+            self._key.object_id,
+            reply.withdrawal.image_ids,
+            reply.withdrawal.reason,
+            reply.superseding_id,
+            is_repeat=reply.image_id not in self._created_ids,
+        )
+
+
+class _Reprocessor(_SupplementRequester[Reprocessing]):
+    def __init__(
+        self, client: AsyncOperatorClient, image_id: str, request: ReprocessRequest, reason: str | None
+    ) -> None:
+        """With a `reason`, the request supersedes the image."""
+        super().__init__(client, image_id)
+        self._request, self._reason = request, reason
+        self._created: ReprocessReply | None = None
+
+    async def _prepare_request(self, image: ObjectStatus, active_pipeline_id: str | None) -> None:
+        client = self._client
+        self._request = msgspec.structs.replace(
+            self._request,
+            detectors=self._request.detectors
+            or await read_late_detectors(client, image) | await read_unpaired_detectors(client, image),
+            detector_keyword=get_detector_keyword(
+                client.config.get_keywords(image.summary.exposure.instrument)
+            ),
+            active_pipeline_id=active_pipeline_id,
+        )
+
+    async def _advance_request(self, ledger: str) -> Reprocessing | None:
+        body = self._request if self._reason is None else WithdrawalRequest(self._reason, self._request)
+        reply = self._created or await self._send_request(ledger, body)
+        if reply.state is ReprocessState.COMPLETE and self._reason is None:
+            return Reprocessing(reply.image_id)
+        self._created = reply if reply.state is ReprocessState.CREATED else None
+        try:
+            status = await self._fetch_status(ledger, reply.image_id)
+        except RetryableError as error:
+            if isinstance(error.__cause__, NotFoundError):
+                self._created = None
+            raise
+        if reply.state is ReprocessState.PENDING or status.summary.batch is None:
+            return None
+        self._created = None
+        committed = next((m for m in status.manifests if m.sequence == status.committed_sequence), None)
+        if not isinstance(committed, SupplementaryManifest):
+            return None
+        withdrawal = committed.withdrawal or None
+        outcome = Reprocessing(
+            get_supplemented_id(committed) or committed.object_id,
+            reply.image_id,
+            committed.reference_id,
+            sorted(entry.detector for entry in committed.parent_entries if entry.detector),
+            status.summary.batch,
+            withdrawal.image_ids if withdrawal else (),
+            is_repeat=reply.state is ReprocessState.COMPLETE,
+        )
+        # If another ledger's manifest has won the register, the request is repeated for what remains.
+        is_satisfied = (
+            self._request.reference_id in (None, outcome.reference_id)
+            and set(reply.detectors) <= set(outcome.detectors)
+            and set(reply.withdrawal.image_ids if reply.withdrawal else ())
+            <= set(outcome.withdrawn_image_ids)
+        )
+        return outcome if is_satisfied else None

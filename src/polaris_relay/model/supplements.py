@@ -1,4 +1,4 @@
-"""The IDs of supplementary images, and the HTTP bodies of `polaris reprocess`."""
+"""The IDs of supplementary images, and the HTTP bodies of `polaris reprocess` and `polaris withdraw`."""
 
 import enum
 import re
@@ -9,6 +9,7 @@ from blake3 import blake3
 
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.manifest import MAX_FILES_PER_OBJECT, ImageManifest, Label
+from polaris_relay.model.withdrawals import Withdrawal
 
 RETRIED_STATUSES = (DetectorStatus.FAILED, DetectorStatus.NO_REFERENCE)
 """A stored detector or extension with such a status has no alerts, and can be processed again."""
@@ -71,21 +72,31 @@ class ReprocessRequest(msgspec.Struct, frozen=True):
     withheld_action: WithheldAction | None = None
 
 
+class WithdrawalRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    reason: str
+    replacement: ReprocessRequest | None = None
+    """If set, the withdrawing image also subtracts the withdrawn detectors again."""
+
+
 class ReprocessState(enum.StrEnum):
     CREATED = "created"
     """The request has created the supplementary image."""
     PENDING = "pending"
     """The image, or an earlier supplementary image of it, has no batch yet. Repeat the request after it."""
     COMPLETE = "complete"
-    """Every stored detector has its alerts."""
+    """Every stored detector has its alerts, or the requested withdrawal is committed."""
 
 
 class ReprocessReply(msgspec.Struct, frozen=True):
     state: ReprocessState
     image_id: str
-    """The image that was created, that is pending, or that is complete."""
+    """The image that was created, that is pending, that is complete, or that has the withdrawal."""
     detectors: list[str] = []
     """The detectors that the created image processes."""
+    withdrawal: Withdrawal | None = None
+    """That of `image_id`, if it was created or satisfies a plain withdrawal."""
+    superseding_id: str | None = None
+    """With a COMPLETE plain withdrawal: the image whose alerts have replaced the withdrawn ones, if any."""
 
 
 def may_lack_detector_name(first: ImageManifest, file_name: str) -> bool:

@@ -146,6 +146,10 @@ class Publisher:
         """The committed batches that this ledger holds or that a peer has advertised."""
         return self._replicator.known_sequences
 
+    @property
+    def has_old_peer(self) -> bool:
+        return self._replicator.has_old_peer
+
     def handle_message(self, envelope: Envelope, now: float) -> None:
         message = envelope.message
         if isinstance(message, ProcessResults):

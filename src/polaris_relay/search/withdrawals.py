@@ -5,6 +5,7 @@ Index files never change, so they keep withdrawn alerts. Every query excludes th
 
 import contextlib
 import threading
+from collections.abc import KeysView
 from pathlib import Path
 
 import numpy as np
@@ -46,6 +47,10 @@ class WithdrawnImages:
                         self._withdrawing_ids.setdefault(image_id, header.image_id)
         with self._lock:
             self._examined |= new_sequences
+
+    @property
+    def image_ids(self) -> KeysView[str]:
+        return self._withdrawing_ids.keys()
 
     def __bool__(self) -> bool:
         return bool(self._withdrawing_ids)

@@ -1,6 +1,6 @@
 """What the committed batches of an image without a key, and of its supplementary images, still lack."""
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from polaris_relay.model.batch import CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.identifiers import FileKey
@@ -29,7 +29,8 @@ def find_lost_input(entry: FileEntry, result: DetectorResult) -> FileKey | None:
 class Coverage:
     """By file name: such an image has one file for each detector, whose name may change when it is paired."""
 
-    def __init__(self, batches: Iterable[CommittedBatch]) -> None:
+    def __init__(self, batches: Iterable[CommittedBatch], superseded_ids: Collection[str] = ()) -> None:
+        """The batches of `superseded_ids` count as attempts that have published nothing."""
         self.attempted: dict[str, FileEntry] = {}
         """The entries that some batch was computed from."""
         self.lost_files: dict[str, FileKey] = {}
@@ -46,7 +47,7 @@ class Coverage:
                     entry = self.attempted[file_names[result.detector]]
                     if lost_input := find_lost_input(entry, result):
                         self.lost_files[entry.file.name] = lost_input
-                if result.status in PUBLISHED_STATUSES:
+                if result.status in PUBLISHED_STATUSES and batch.manifest.object_id not in superseded_ids:
                     name, failed = file_names[result.detector], find_failed_extensions(result)
                     self._failed_extensions[name] = self._failed_extensions.get(name, failed) & failed
 

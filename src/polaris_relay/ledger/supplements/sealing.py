@@ -5,15 +5,16 @@ covers. How a file arrived makes no difference.
 
 Invariant: a manifest of supplementary image n covers only what the committed batches of the parent and of
 supplementary images 1 to n-1 lack. Its ID follows from n, and has a write-once register like any image ID.
-Whichever ledger's manifest is committed, no detector's alerts are published twice.
+Whichever ledger's manifest is committed, no detector's alerts are published twice, unless the same image
+withdraws the earlier ones (see `chain`).
 """
 
 import contextlib
 import itertools
 import logging
 from collections.abc import Collection, Sequence
-from typing import NamedTuple
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import SiteRole
@@ -31,6 +32,7 @@ from polaris_relay.ledger.references.selection import (
     ReferenceIndex,
 )
 from polaris_relay.ledger.sequences import SequenceAllocator
+from polaris_relay.ledger.supplements.chain import SupplementChain
 from polaris_relay.ledger.supplements.comparisons import FilePair, VersionComparer
 from polaris_relay.ledger.supplements.coverage import Coverage
 from polaris_relay.ledger.supplements.rivals import (
@@ -52,6 +54,7 @@ from polaris_relay.model.manifest import (
     Rulings,
     SupplementaryManifest,
     get_parent_id,
+    get_withdrawal,
 )
 from polaris_relay.model.rival_ids import format_rival_id, get_supplemented_id, is_rival_id
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
@@ -59,9 +62,11 @@ from polaris_relay.model.supplements import (
     ReprocessReply,
     ReprocessRequest,
     ReprocessState,
+    WithdrawalRequest,
     WithheldAction,
     format_supplement_id,
 )
+from polaris_relay.model.withdrawals import Withdrawal, validate_reason
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.storage.batch_store import BatchStore
 
@@ -72,21 +77,6 @@ _MANIFESTS_PER_SCAN = 8
 _SUMMARIES_PER_SCAN = 128
 _PRIMARY_DELAY_S = 2.0
 """The standby site seals first, so that two sites rarely seal the same supplementary image."""
-
-
-class SupplementChain(NamedTuple):
-    """An image with its supplementary images."""
-
-    batches: list[CommittedBatch]
-    """The committed batches, the parent's first."""
-    next_key: ObjectKey
-    """The first image without a batch."""
-    is_pending: bool
-    """Whether a manifest of `next_key` exists."""
-
-    @property
-    def parent(self) -> ImageManifest:
-        return convert_to_image(self.batches[0].manifest)
 
 
 def _pair_with_parent(
@@ -121,7 +111,13 @@ def _describe_exposure(chain: SupplementChain, plan: SupplementPlan) -> ImageMan
 
 def _describe_creation(manifest: SupplementaryManifest) -> ReprocessReply:
     detectors = sorted(entry.detector for entry in manifest.parent_entries if entry.detector)
-    return ReprocessReply(ReprocessState.CREATED, manifest.object_id, detectors)
+    return ReprocessReply(ReprocessState.CREATED, manifest.object_id, detectors, get_withdrawal(manifest))
+
+
+def _check_science(parent: ImageManifest) -> None:
+    if not parent.exposure.is_science:
+        frame_type = "a calibration frame" if parent.exposure.is_calibration else "archive-only"
+        raise ConflictError(f"image {parent.object_id} is {frame_type}, which yields no alerts")
 
 
 def _may_have_batch(rival: ObjectContents, winner: ImageManifest) -> bool:
@@ -196,9 +192,7 @@ class SupplementSealer:
 
     def reprocess_image(self, image_id: str, request: ReprocessRequest) -> ReprocessReply:
         """Seal a supplementary image for every detector of the image that has no alerts yet."""
-        if not (manifests := self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
-            raise NotFoundError(f"site {self._context.site} knows no image {image_id!r}")
-        parent_id = get_supplemented_id(manifests[0]) or image_id
+        parent_id = self._find_parent_id(image_id)
         if request.withheld_action:
             self._rule_on_withheld_files(parent_id, request)
         if request.withheld_action is WithheldAction.DISMISS:
@@ -206,13 +200,60 @@ class SupplementSealer:
         chain = self._load_chain(parent_id)
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
-        parent = chain.parent
-        if not parent.exposure.is_science:
-            frame_type = "a calibration frame" if parent.exposure.is_calibration else "archive-only"
-            raise ConflictError(f"image {parent_id} is {frame_type}, which yields no alerts")
-        if parent.exposure.key:
+        _check_science(chain.parent)
+        if chain.is_withdrawn:
+            raise ConflictError(
+                f"image {parent_id} is withdrawn by {chain.withdrawing_images[parent_id].object_id}: to "
+                "publish new alerts, use `polaris reprocess --supersede`"
+            )
+        return self._reprocess_chain(chain, request)
+
+    def withdraw_image(self, image_id: str, request: WithdrawalRequest) -> ReprocessReply:
+        """Seal a supplementary image that withdraws or supersedes the image, unless a committed one does."""
+        reason, chain = validate_reason(request.reason), self._load_chain(self._find_parent_id(image_id))
+        if request.replacement is None and (manifest := chain.withdrawing_images.get(image_id)):
+            current = chain.find_superseding_image(image_id)
+            return ReprocessReply(
+                ReprocessState.COMPLETE,
+                manifest.object_id,
+                withdrawal=get_withdrawal(manifest),
+                superseding_id=current.object_id if current else None,
+            )
+        if chain.is_pending:
+            return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
+        if all(batch.manifest.object_id != image_id for batch in chain.batches):
+            raise RetryableError(f"this ledger lacks the batch of {chain.next_key}")
+        _check_science(parent := chain.parent)
+        if request.replacement is not None:
+            return self._supersede_image(chain, image_id, reason, request.replacement)
+        manifest = self._create_manifest(chain, parent, withdrawal=chain.plan_withdrawal(image_id, reason))
+        return _describe_creation(self._add_supplement(manifest))
+
+    def _supersede_image(
+        self, chain: SupplementChain, image_id: str, reason: str, request: ReprocessRequest
+    ) -> ReprocessReply:
+        """A request with the inputs of the current superseding image only retries what that one lacks."""
+        self._check_preconditions()
+        reference, pipeline_id = self._select_requested_inputs(chain.parent, request)
+        current = chain.find_superseding_image(image_id)
+        if current and (current.reference_id, current.pipeline_id) == (reference.object_id, pipeline_id):
+            reply = self._reprocess_chain(chain, request)
+            is_complete = reply.state is ReprocessState.COMPLETE
+            return replace(reply, image_id=current.object_id) if is_complete else reply
+        reply = self._reprocess_chain(chain.plan_supersession(image_id, reason), request)
+        if reply.state is ReprocessState.COMPLETE:
+            raise ConflictError(f"image {image_id} has no stored science file to subtract again")
+        return reply
+
+    def _find_parent_id(self, image_id: str) -> str:
+        if not (manifests := self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
+            raise NotFoundError(f"site {self._context.site} knows no image {image_id!r}")
+        return get_supplemented_id(manifests[0]) or image_id
+
+    def _reprocess_chain(self, chain: SupplementChain, request: ReprocessRequest) -> ReprocessReply:
+        if (parent := chain.parent).exposure.key:
             return self._reprocess_slots(chain, request)
-        coverage = Coverage(chain.batches)
+        coverage = Coverage(chain.batches, chain.superseded_ids)
         entries = [
             *coverage.attempted.values(),
             *self._list_late_entries(parent, coverage, request.detectors),
@@ -224,7 +265,7 @@ class SupplementSealer:
             if coverage.lacks_alerts(entry) and entry.file not in dropped_files
         ]
         if not entries:
-            return ReprocessReply(ReprocessState.COMPLETE, parent_id)
+            return ReprocessReply(ReprocessState.COMPLETE, parent.object_id)
         self._check_preconditions()
         reference, pipeline_id = self._select_requested_inputs(parent, request)
         manifest = self._seal_files(chain, coverage, entries, reference, pipeline_id, request.reference_id)
@@ -260,7 +301,10 @@ class SupplementSealer:
         chain = self._load_chain(parent_id, manifest.object_id)
         if chain.next_key != manifest.object_key:
             raise RetryableError(f"this ledger lacks the batch of {chain.next_key}")
-        return _pair_with_parent(chain.parent, Coverage(chain.batches), manifest.parent_entries, reference)
+        coverage = Coverage(
+            chain.batches, chain._replace(next_withdrawal=get_withdrawal(manifest)).superseded_ids
+        )
+        return _pair_with_parent(chain.parent, coverage, manifest.parent_entries, reference)
 
     def _find_failures(self, decided: SequenceSet) -> None:
         """Read the summaries of the newest of `decided`, so that only a batch with failures is decoded."""
@@ -273,6 +317,7 @@ class SupplementSealer:
             if (
                 summary is None
                 or has_versions
+                or (summary.outcome and summary.outcome.withdrawal)
                 or any(loss.status is DetectorStatus.FAILED for loss in losses)
             ):
                 self._with_failures = self._with_failures.with_number(sequence)
@@ -308,14 +353,14 @@ class SupplementSealer:
         self._check_preconditions()
         awaited_pairs: set[FilePair] = set()
         lost_files: Collection[FileKey] = ()
-        if not chain.parent.exposure.key:
-            coverage = Coverage(chain.batches)
+        if not (chain.parent.exposure.key or chain.is_withdrawn):
+            coverage = Coverage(chain.batches, chain.superseded_ids)
             if self._seal_owed_files(chain, coverage):
                 return
             lost_files = coverage.lost_files.values()
         if self._seal_rival_images(chain, awaited_pairs):
             return
-        if chain.parent.exposure.key and chain.parent.exposure.is_science:
+        if chain.parent.exposure.key and chain.parent.exposure.is_science and not chain.is_withdrawn:
             if (slots := self._seal_owed_slots(chain)) is None:
                 return
             awaited_pairs, lost_files = awaited_pairs | slots.awaited_pairs, slots.lost_files.values()
@@ -367,6 +412,7 @@ class SupplementSealer:
             self.comparer,
             contents.dropped_files,
             lambda entry: _name_unpaired_entry(entry, request),
+            chain.superseded_ids,
         )
         if digests := digests | coverage.reused_digests:
             self._seal_rulings(stored_manifests[0], Rulings(reused=tuple(sorted(digests))))
@@ -451,8 +497,10 @@ class SupplementSealer:
 
     def _seal_rival_supplement(self, chain: SupplementChain, awaited_pairs: set[FilePair]) -> bool:
         """Seal a supplementary image of the rival image of `chain`. Return whether it is owed one."""
+        if chain.is_withdrawn:
+            return False
         if not (chain.parent.exposure.key and chain.parent.exposure.is_science):
-            return self._seal_owed_files(chain, Coverage(chain.batches))
+            return self._seal_owed_files(chain, Coverage(chain.batches, chain.superseded_ids))
         if coverage := self._seal_owed_slots(chain):
             awaited_pairs |= coverage.awaited_pairs
         return coverage is None
@@ -582,20 +630,42 @@ class SupplementSealer:
             parent.reference_id if parent.reference_selection is ReferenceSelection.NAMED else None
         )
         is_named = reference is not None and reference.object_id == named_id
-        manifest = SupplementaryManifest(
-            sequence=self._sequences.create_sequence(needs_batch=True),
-            object_key=chain.next_key,
-            exposure=parent.exposure,
+        if chain.next_withdrawal and not any(entry.reference for entry in paired):
+            raise ConflictError(
+                f"no file of image {parent.object_id} pairs with a file of reference "
+                f"{reference.object_id if reference else None}, so nothing is superseded"
+            )
+        manifest = replace(
+            self._create_manifest(chain, parent, withdrawal=chain.next_withdrawal),
             reference_id=reference.object_id if reference else None,
             pipeline_id=pipeline_id,
             reference_selection=ReferenceSelection.NAMED if is_named else ReferenceSelection.NEWEST,
-            parent_image_id=get_parent_id(chain.batches[0].manifest) or parent.object_id,
             parent_entries=paired,
             retried_extensions={detector: names for detector, names in extensions.items() if names},
+        )
+        return self._add_supplement(manifest)
+
+    def _create_manifest(
+        self, chain: SupplementChain, parent: ImageManifest, *, withdrawal: Withdrawal | None
+    ) -> SupplementaryManifest:
+        """Return the chain's next image, without files. It has a new sequence number, and must be added."""
+        return SupplementaryManifest(
+            sequence=self._sequences.create_sequence(needs_batch=True),
+            object_key=chain.next_key,
+            exposure=parent.exposure,
+            parent_image_id=get_parent_id(chain.batches[0].manifest) or parent.object_id,
+            parent_entries=(),
             partner=parent.partner,  # That of the committed manifest, which is the same at every ledger.
             incarnations=parent.incarnations,
+            withdrawal=withdrawal or UNSET,
         )
+
+    def _add_supplement(self, manifest: SupplementaryManifest) -> SupplementaryManifest:
         self._manifests.add_manifest(manifest)
-        extra = {"image_id": parent.object_id}
-        logger.warning("sealed %s: detector_count=%d", chain.next_key, len(paired), extra=extra)
+        logger.warning(
+            "sealed %s: detector_count=%d%s",
+            *(manifest.object_key, len(manifest.parent_entries)),
+            f" {manifest.withdrawal}" if manifest.withdrawal else "",
+            extra={"image_id": get_supplemented_id(manifest)},
+        )
         return manifest

@@ -115,8 +115,12 @@ class SlotCoverage:
         comparer: VersionComparer,
         dropped_files: Collection[FileKey],
         name_entry: Callable[[FileEntry], FileEntry] = lambda entry: entry,
+        superseded_ids: Collection[str] = (),
     ) -> None:
-        """`entries` are the stored files, oldest first. `reference` shows which have one detector."""
+        """`entries` are the stored files, oldest first. `reference` shows which have one detector.
+
+        The batches of `superseded_ids` only show which files are lost.
+        """
         self._rulings, self._reference, self._comparer = rulings, reference, comparer
         self._dropped_files = dropped_files
         self._has_lone_reference = (
@@ -130,24 +134,29 @@ class SlotCoverage:
         self.reused_digests: set[bytes] = set()
         """The files that differ from their slot's, and that no ruling withholds yet."""
         self.awaited_pairs: set[FilePair] = set()
-        unpublished = self._add_batches(batches)
+        unpublished = self._add_batches(batches, superseded_ids)
         stored = {
             e.file: e for e in entries if e.file not in self._results and (e.detector or e.archived_detector)
         }
         for entry in (*unpublished.values(), *stored.values()):
             self._add_file(_pair_alone(name_entry(entry), reference))
 
-    def _add_batches(self, batches: Iterable[CommittedBatch]) -> dict[FileKey, FileEntry]:
+    def _add_batches(
+        self, batches: Iterable[CommittedBatch], superseded_ids: Collection[str]
+    ) -> dict[FileKey, FileEntry]:
         """Return the attempted files that have no alerts."""
         unpublished, published_slots = dict[FileKey, FileEntry](), dict[FileKey, _Slot]()
         for batch in batches:
             manifest, results = batch.manifest, {item.detector: item for item in batch.decode_batch().results}
             selections = manifest.retried_extensions if isinstance(manifest, SupplementaryManifest) else {}
             for entry in (entry for entry in manifest.batch_entries if entry.detector):
-                result = self._results[entry.file] = results.get(entry.detector or "")
+                result = results.get(entry.detector or "")
                 self.lost_files.pop(entry.file, None)
                 if result and (lost_input := find_lost_input(entry, result)):
                     self.lost_files[entry.file] = lost_input
+                elif manifest.object_id in superseded_ids:
+                    continue
+                self._results[entry.file] = result
                 if result is None or result.status not in PUBLISHED_STATUSES:
                     unpublished[entry.file] = entry
                     continue
