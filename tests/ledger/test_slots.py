@@ -36,7 +36,7 @@ class KeyedImage:
     def __init__(self, detectors=("A", "B")):
         entries = [FileEntry(FileKey(REFERENCE_KEY, name, 1, bytes(32)), 0, name) for name in detectors]
         self.reference = ReferenceManifest(**COMMON | {"object_key": REFERENCE_KEY}, entries=tuple(entries))
-        self.entries, self.batches, self.amendments = [], [], []
+        self.entries, self.batches, self.amendments, self.superseded_ids = [], [], [], []
         self.comparer = VersionComparer(Outbox())
 
     def add_file(self, name, detector, pixels=None, comparison=SAME, **origin):
@@ -58,15 +58,27 @@ class KeyedImage:
     def release_files(self):
         self.add_rulings(released=tuple(file.digest for file in self.list_withheld_files()))
 
-    def publish_plan(self, result=OK, *, is_retry=False):
+    def publish_plan(self, result=OK, *, is_retry=False, supersedes=False):
         """Commit the next supplementary image with `result`, and return the names of its files."""
         rulings = MergedRulings(self.amendments)
-        self.coverage = SlotCoverage(self.batches, self.entries, rulings, self.reference, self.comparer, ())
+        self.superseded_ids += [batch.manifest.object_id for batch in self.batches] * supersedes
+        self.coverage = SlotCoverage(
+            self.batches,
+            self.entries,
+            rulings,
+            self.reference,
+            self.comparer,
+            (),
+            superseded_ids=self.superseded_ids,
+        )
         self.add_rulings(reused=tuple(self.coverage.reused_digests))
         self.plan = plan = self.coverage.plan_supplement((), is_retry=is_retry)
         entries = pair_named_files(plan.entries, self.reference, is_lone_image=plan.is_lone_image)
         manifest = SupplementaryManifest(
-            **COMMON, parent_image_id="E1", parent_entries=entries, retried_extensions=plan.extensions
+            **COMMON | {"object_key": ObjectKey(ObjectKind.IMAGE, f"E1+supp{len(self.batches) + 1}")},
+            parent_image_id="E1",
+            parent_entries=entries,
+            retried_extensions=plan.extensions,
         )
         results = tuple(replace(result, detector=entry.detector) for entry in entries)
         self.batches.append(
@@ -93,6 +105,29 @@ def test_renamed_copy_without_a_card_is_a_version(detectors):
     image.add_file("A.fits", "A")
     image.add_file("latest.fits", "latest", pixels="A.fits")
     assert image.publish_plan() == ["A.fits"]
+    assert image.publish_plan(is_retry=True) == []
+
+
+def test_superseding_image_has_one_whole_file_for_each_slot():
+    image = KeyedImage()
+    image.add_file("short", "A")
+    image.add_file("B.fits", "B")
+    image.publish_plan(replace(OK, extension_names=("1",), extension_counts=(0,)))
+    image.add_file("long", "A", comparison=Comparison(further_extensions=("2",)))
+    assert image.publish_plan(replace(OK, extension_names=("1", "2"), extension_counts=(0, 0))) == ["long"]
+    image.add_file("other exposure", "B", comparison=OTHER)
+    assert image.publish_plan(is_retry=True, supersedes=True) == ["long", "B.fits"]
+    assert image.plan.extensions == {}
+    assert [file.name for file in image.list_withheld_files()] == ["other exposure"]
+
+
+def test_superseding_image_takes_the_file_that_replaced_a_lost_one():
+    image = KeyedImage()
+    image.add_file("A.fits", "A")
+    image.publish_plan(LOST)
+    image.add_file("A.fz", "A", comparison=None)
+    assert image.publish_plan() == ["A.fz"]
+    assert image.publish_plan(is_retry=True, supersedes=True) == ["A.fz"]
     assert image.publish_plan(is_retry=True) == []
 
 

@@ -27,6 +27,7 @@ app = create_app()
 
 _TABLE_FORMATS = {field.name: field.table_format for field in ALERT_FIELDS} | {
     "midpointMjdTai": ".5f",
+    "withdrawnBy": "",
     "matchName": "",
     "matchSeparation": ".2f",
 }
@@ -81,6 +82,9 @@ def search_alerts(
     ] = None,
     as_json: JsonOption = False,
     allow_partial: AllowPartialOption = False,
+    include_withdrawn: Annotated[
+        bool, typer.Option("--include-withdrawn", help="Also list withdrawn alerts, with `withdrawnBy`.")
+    ] = False,
     instruments: InstrumentsOption = None,
     gateway: GatewayOptions,
     alert_options: AlertOptions,
@@ -102,7 +106,13 @@ def search_alerts(
     result_format = ResultFormat.COLUMNS if output_format is OutputFormat.TABLE else output_format.value
     with Subscriber(*access, instrument=instruments, **selections) as subscriber:
         body = subscriber.export_alerts(
-            result_format, since, until, limit, alert_id=alert_id, allow_partial=allow_partial
+            result_format,
+            since,
+            until,
+            limit,
+            alert_id=alert_id,
+            allow_partial=allow_partial,
+            include_withdrawn=include_withdrawn,
         )
     if output_format is OutputFormat.TABLE:
         _print_result(SearchResult.decode(body))

@@ -58,8 +58,9 @@ def create_batch_writer(
 
 
 def _create_avro_writer(
-    output: BinaryIO, has_matches: bool, has_extras: bool
+    output: BinaryIO, has_matches: bool, has_extras: bool, metadata: dict[str, str] | None = None
 ) -> "Callable[[AlertBatch], None]":
+    """The container has only alerts. Without `metadata` of its own batch, a withdrawal goes to stderr."""
     from fastavro.write import Writer
 
     from polaris_relay.model.alerts import define_alert_schema
@@ -68,11 +69,13 @@ def _create_avro_writer(
         raise InvalidInputError("--format avro needs a pipe, an empty file or --output DIRECTORY")
     schema = define_alert_schema(version := EXTRAS_SCHEMA_VERSION if has_extras else SCHEMA_VERSION)
     schema["fields"] += _MATCH_FIELDS * has_matches
-    writer = Writer(output, schema, codec="deflate")
+    writer = Writer(output, schema, codec="deflate", metadata=metadata)
 
     def write_batch(batch: "AlertBatch") -> None:
         if batch.footprints is not None:
             raise InvalidInputError("--format avro has only alerts: --footprints needs table or jsonl")
+        if metadata is None and (withdrawal := _format_withdrawal(batch)):
+            print(format_cell(f"Warning: {batch.image_id} {withdrawal}"), file=sys.stderr)
         if batch.alert_count and not has_matches and batch.schema_version == version:
             # Decoding and encoding the largest batches again would take minutes.
             block: Any = SimpleNamespace(num_records=batch.alert_count, bytes_=io.BytesIO(batch.records))
@@ -90,7 +93,11 @@ def _create_avro_writer(
 
 def write_single_batch(batch: "AlertBatch", batch_format: BatchFormat, output: BinaryIO) -> None:
     is_extended = alert_fields.has_extras(batch.schema_version)
-    create_batch_writer(batch_format, output, sys.maxsize, batch.matches is not None, is_extended)(batch)
+    has_matches = batch.matches is not None
+    if batch_format is BatchFormat.AVRO:
+        _create_avro_writer(output, has_matches, is_extended, batch.to_avro_metadata())(batch)
+    else:
+        create_batch_writer(batch_format, output, sys.maxsize, has_matches, is_extended)(batch)
 
 
 def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory: Path) -> Path:
@@ -101,6 +108,11 @@ def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory:
     path = output_directory / f"{batch.image_id}{batch_format.suffix}"
     write_atomically(path, content.getvalue())
     return path
+
+
+def _format_withdrawal(batch: "AlertBatch") -> str | None:
+    image_ids = batch.withdrawn_image_ids
+    return f"WITHDRAWS {', '.join(image_ids)}: {batch.withdrawal_reason}" if image_ids else None
 
 
 def _format_problem(problem: DetectorProblem) -> str:
@@ -155,13 +167,14 @@ def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
     summary = [
         batch.image_id,
         batch.parent_image_id and f"supplements {batch.parent_image_id}",
+        _format_withdrawal(batch),
         f"{batch.alert_count:,} of {batch.total_alert_count:,} alerts",
         f"readout {batch.readout_time}",
         f"lag {batch.lag_s:.1f} s{' (late)' * batch.late}",
         f"processed at {batch.processing_site}",
         *(f"{name.removesuffix('_id')} {value}" for name, value in batch.provenance.items()),
         f"{batch.pending_count:,} more pending" if batch.pending_count else None,
-        batch.empty_reason,
+        None if batch.withdrawn_image_id else batch.empty_reason,
     ]
     problems = batch.detector_problems
     lines = [_format_problem(problem) for problem in problems[:max_rows]]

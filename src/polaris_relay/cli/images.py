@@ -24,6 +24,8 @@ def _format_latency(image: ImageListing) -> str | None:
 
 
 def _format_state(image: ImageListing) -> str:
+    if image.withdrawn_by:
+        return "withdrawn"
     if is_repaired(image.outcome, image.repaired_statuses):
         return "repaired"
     if image.outcome and image.outcome.is_failure:
@@ -32,6 +34,8 @@ def _format_state(image: ImageListing) -> str:
 
 
 def _format_note(image: ImageListing) -> str | None:
+    if image.withdrawn_by:
+        return f"withdrawn by {image.withdrawn_by}"
     note = format_image_note(
         partial=image.partial,
         missing_file_count=image.missing_file_count,

@@ -128,7 +128,8 @@ def reprocess_images(
                 [
                     image
                     for image in images
-                    if image.frame_type is FrameType.SCIENCE and (supersede or image.is_valid)
+                    if image.frame_type is FrameType.SCIENCE
+                    and (supersede or not (image.withdrawn_by or image.is_plain_withdrawal))
                 ]
             )
             typer.echo(f"Reprocessing {format_count(len(image_ids), 'image')}", err=True)

@@ -21,6 +21,8 @@ if TYPE_CHECKING:
 
     from polaris_relay.model.alert_values import AlertValues
 
+ENVELOPE_METADATA_KEY = "polaris.envelope"
+
 
 class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     """The envelope and the verified alerts of one image. Alerts are decoded on first use."""
@@ -110,6 +112,11 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
 
     def get_envelope(self) -> dict[str, object]:
         return {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
+
+    def to_avro_metadata(self) -> dict[str, str]:
+        """Return the metadata of an Avro file with this batch: its envelope as JSON, without `matches`."""
+        envelope = {name: value for name, value in self.get_envelope().items() if name != "matches"}
+        return {ENVELOPE_METADATA_KEY: msgspec.json.encode(envelope).decode()}
 
     def to_dict(self) -> dict[str, object]:
         """Return the envelope fields, `cursor` and `alerts` as JSON-compatible values."""

@@ -64,7 +64,10 @@ class MessageFormat:
 
     def create_headers(self, batch: AlertBatch) -> dict[str, str]:
         late = "true" if batch.late else "false"
-        return self._headers | {"image_id": batch.image_id, "late": late} | batch.provenance
+        headers = self._headers | {"image_id": batch.image_id, "late": late} | batch.provenance
+        return headers | (
+            {"withdrawn_image_id": batch.withdrawn_image_id} if batch.withdrawn_image_id else {}
+        )
 
     def add_matches(self, headers: dict[str, str], batch: AlertBatch, alert_id: str) -> dict[str, str]:
         """Return `headers`, with the alert's matches as JSON if there is a watch list."""

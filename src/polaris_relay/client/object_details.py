@@ -17,6 +17,7 @@ from polaris_relay.model.deliveries import UNDELIVERED
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.repairs import find_withdrawal
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.model.supplements import RETRIED_STATUSES
 from polaris_relay.model.times import format_time
@@ -66,10 +67,11 @@ async def fetch_object_details(
         for site in config.sites
         if site not in unreachable_sites
     }
-    image, repaired_names = None, {}
+    image, repaired_names, withdrawal_properties = None, {}, {}
     if key.kind is ObjectKind.IMAGE:
         supplements = await _fetch_supplements(client, statuses)
         image, *_ = evaluate_images(config, [summary, *supplements], wall_time)
+        withdrawal_properties = await _describe_withdrawals(client, summary, statuses, supplements)
         repaired_names = _find_repaired_detectors(statuses, supplements)
         if summary.batch is None:
             pipeline_ids = {
@@ -82,7 +84,7 @@ async def fetch_object_details(
     problems = max((status.detector_problems for status in statuses.values()), key=len)
     return ObjectDetails(
         summary=summary,
-        properties=_collect_properties(config, summary, statuses),
+        properties=_collect_properties(config, summary, statuses) | withdrawal_properties,
         alert_state=image.state if image else None,
         batch_description=_describe_batch(config, image) if image else None,
         waiting_reasons=waiting_reasons,
@@ -97,15 +99,40 @@ async def fetch_object_details(
     )
 
 
+async def _describe_withdrawals(
+    client: AsyncOperatorClient,
+    summary: ObjectSummary,
+    statuses: dict[str, ObjectStatus],
+    supplements: list[ObjectSummary],
+) -> dict[str, object]:
+    """Return the properties of an image that is withdrawn, or that withdraws others."""
+    manifests = (manifest for status in statuses.values() for manifest in status.manifests)
+    if parent_id := next(filter(None, map(get_supplemented_id, manifests)), None):
+        parent_key = ObjectKey(ObjectKind.IMAGE, parent_id)
+        results = await client.query_sites(lambda site: client.get_object_status(site, parent_key), statuses)
+        supplements = await _fetch_supplements(client, select_replies(results))
+    outcomes = {item.object_key.object_id: item.batch.outcome for item in supplements if item.batch}
+    properties: dict[str, object] = {}
+    if summary.batch and summary.batch.outcome and (withdrawal := summary.batch.outcome.withdrawal):
+        properties |= {
+            "withdrawn_image_ids": list(withdrawal.image_ids),
+            "withdrawal_reason": withdrawal.reason,
+        }
+    if found := find_withdrawal(summary.object_key.object_id, outcomes.get):
+        properties |= {"withdrawn_by": found[0], "withdrawn_because": found[1].reason}
+    return properties
+
+
 def _find_repaired_detectors(
     statuses: dict[str, ObjectStatus], supplements: list[ObjectSummary]
 ) -> dict[str, str]:
     """Return the supplementary image with the alerts of each detector. A missing one has its file's name."""
+    outcomes = {item.object_key.object_id: item.batch.outcome for item in supplements if item.batch}
     supplement_ids = {
-        name: item.object_key.object_id
-        for item in supplements
-        if item.batch and item.batch.outcome
-        for name in item.batch.outcome.completed_files
+        name: image_id
+        for image_id, outcome in outcomes.items()
+        if outcome and not find_withdrawal(image_id, outcomes.get)
+        for name in outcome.completed_files
     }
     entries = (entry for status in statuses.values() for item in status.manifests for entry in item.entries)
     return supplement_ids | {

@@ -28,7 +28,13 @@ from polaris_relay.client.search_results import SearchResult
 from polaris_relay.client.sky_selections import resolve_selection
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.gateway_api import stream
-from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, ALLOW_PARTIAL, ResultFormat
+from polaris_relay.gateway_api.alert_search import (
+    ALERT_PATH,
+    ALERTS_PATH,
+    ALLOW_PARTIAL,
+    INCLUDE_WITHDRAWN,
+    ResultFormat,
+)
 from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, format_instruments
 from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
@@ -351,16 +357,17 @@ class AsyncSubscriber(AsyncClient):
         filter: str | None = None,
         alert_id: str | None = None,
         allow_partial: bool = False,
+        include_withdrawn: bool = False,
     ) -> "Table":
         """Return the published alerts that this subscriber's stream would pass, oldest first.
 
         `since` and `until` bound the readout time, `limit` keeps the newest alerts, and `filter` replaces the
         subscriber's. `alert_id` looks up that alert instead, and raises NotFoundError if there is none.
         A result that may lack alerts raises RetryableError, or with `allow_partial` has a false
-        `meta["is_complete"]`.
+        `meta["is_complete"]`. `include_withdrawn` adds withdrawn alerts, and the column `withdrawnBy`.
         """
         result = await self._fetch_search_result(
-            ResultFormat.COLUMNS, since, until, limit, filter, alert_id, allow_partial
+            ResultFormat.COLUMNS, since, until, limit, filter, alert_id, allow_partial, include_withdrawn
         )
         table = await asyncio.to_thread(lambda: SearchResult.decode(result.body).to_table())
         table.meta.update(is_complete=result.is_complete, warnings=result.warnings)
@@ -376,9 +383,10 @@ class AsyncSubscriber(AsyncClient):
         filter: str | None = None,
         alert_id: str | None = None,
         allow_partial: bool = False,
+        include_withdrawn: bool = False,
     ) -> bytes:
         """Like `search_alerts`, but return a file in the format "csv", "parquet", "votable" or "json"."""
-        arguments = result_format, since, until, limit, filter, alert_id, allow_partial
+        arguments = result_format, since, until, limit, filter, alert_id, allow_partial, include_withdrawn
         return (await self._fetch_search_result(*arguments)).body
 
     async def _fetch_search_result(
@@ -390,6 +398,7 @@ class AsyncSubscriber(AsyncClient):
         filter: str | None,
         alert_id: str | None,
         allow_partial: bool,
+        include_withdrawn: bool,
     ) -> QueryResult:
         query = {name: value for name, value in self._query.items() if name not in stream.BINARY_QUERY}
         query.pop(stream.FOOTPRINTS_PARAMETER, None)
@@ -407,6 +416,8 @@ class AsyncSubscriber(AsyncClient):
             path = ALERT_PATH.format(alert_id=quote(alert_id, safe=""))
         elif allow_partial:
             query[ALLOW_PARTIAL] = "true"
+        if include_withdrawn:
+            query[INCLUDE_WITHDRAWN] = "true"
         result = await self._gateways.fetch_query_result(path, query)
         if not (result.is_complete or allow_partial):  # A gateway of release 0.6.0 only marks the reply.
             raise RetryableError(f"the result would be incomplete: {'; '.join(result.warnings)}")

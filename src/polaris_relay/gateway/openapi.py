@@ -112,6 +112,9 @@ _TIME_PARAMETERS = (
 _PARTIAL_PARAMETER = _describe_parameter(
     "query", alert_search.ALLOW_PARTIAL, "Accept a result that may lack rows.", enum=("false", "true")
 )
+_WITHDRAWN_PARAMETER = _describe_parameter(
+    "query", alert_search.INCLUDE_WITHDRAWN, "Also return withdrawn alerts.", enum=("false", "true")
+)
 _RESULT_CONTENT: _Json = {
     content_type.partition(";")[0]: {} for content_type in alert_search.CONTENT_TYPES.values()
 }
@@ -198,6 +201,7 @@ _PATHS = {
         *_TIME_PARAMETERS,
         _EXTRAS_PARAMETER,
         _PARTIAL_PARAMETER,
+        _WITHDRAWN_PARAMETER,
         _describe_parameter(
             "query",
             "limit",
@@ -213,6 +217,7 @@ _PATHS = {
         _RESULT_CONTENT,
         _describe_parameter("path", "alert_id", "Alert ID."),
         _describe_format(*alert_search.ResultFormat),
+        _WITHDRAWN_PARAMETER,
         _EXTRAS_PARAMETER,
     ),
     alert_search.CONE_SEARCH_PATH: _describe_get(

@@ -12,6 +12,8 @@ COMPLETE_HEADER = "Polaris-Complete"
 WARNING_HEADER = "Polaris-Warning"
 ALLOW_PARTIAL = "allow_partial"
 """Unless this query parameter is "true", a search that may lack alerts fails."""
+INCLUDE_WITHDRAWN = "include_withdrawn"
+"""If this query parameter is "true", a search also returns withdrawn alerts, and the column `withdrawnBy`."""
 MAX_UNLIMITED_ALERTS = 100_000
 """A search without `limit` is refused if it has more results, so no result is cut off unnoticed."""
 MAX_LIMIT = 1_000_000

@@ -42,8 +42,8 @@ class ImageSelection(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def _list_problem_kinds(image: ImageListing) -> list[str]:
-    """An image without a batch has no known outcome, so it has no kind."""
-    if image.outcome is None:
+    """An image without a batch has no known outcome, so it has no kind. Nor has a withdrawn one."""
+    if image.outcome is None or image.withdrawn_by or image.is_plain_withdrawal:
         return []
     kinds = [loss.status.value for loss in list_remaining_losses(image.outcome, image.repaired_statuses)]
     warnings = ["warning"] * (len(image.outcome.problems) > len(image.outcome.losses))

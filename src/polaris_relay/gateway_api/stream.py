@@ -275,3 +275,10 @@ class ImageListing(msgspec.Struct, frozen=True):
     archive_only: bool = False
     """Such an image has no `frame_type`, unless it is a calibration frame."""
     program: str | None = None
+    withdrawn_by: str | None = None
+    """The supplementary image that has withdrawn this one. Its `outcome.withdrawal` has the reason."""
+
+    @property
+    def is_plain_withdrawal(self) -> bool:
+        """Whether this image only retracts others, and has no detector of its own."""
+        return bool(self.outcome and self.outcome.withdrawal and not self.outcome.detector_count)

@@ -27,7 +27,7 @@ def format_image_note(
     repaired_statuses: Collection[DetectorStatus],
     failover_reason: str | None,
 ) -> str:
-    parts = []
+    parts = [str(outcome.withdrawal)] if outcome and outcome.withdrawal else []
     if missing_file_count:
         parts.append(f"partial: {format_count(missing_file_count, 'file')} missing")
     elif partial:

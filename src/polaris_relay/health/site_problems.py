@@ -17,6 +17,7 @@ from polaris_relay.model.batch_outcome import format_problem_counts
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.repairs import (
     count_unrepaired_losses,
+    is_retracted,
     list_later_outcomes,
 )
 from polaris_relay.model.supplements import is_supplement_id
@@ -86,7 +87,10 @@ def find_batch_problems(status: SiteStatus) -> Iterator[HealthProblem]:
     outcomes = {
         image_id: outcome
         for image_id, outcome in all_outcomes.items()
-        if outcome and outcome.detector_count and not is_supplement_id(image_id)
+        if outcome
+        and outcome.detector_count
+        and not is_supplement_id(image_id)
+        and not is_retracted(image_id, all_outcomes.get)
     }
     affected = {
         image_id: losses

@@ -147,7 +147,9 @@ def compute_timeliness(
             count for image in reversed(images) for count in image.remaining_problems
         ),
         recovered_detector_count=sum(
-            batch.outcome.subtracted_count for batch in supplements if batch.outcome
+            batch.outcome.subtracted_count
+            for batch in supplements
+            if batch.outcome and not batch.outcome.withdrawal
         ),
     )
 

@@ -43,6 +43,13 @@ def find_withdrawal(image_id: str, get_outcome: OutcomeLookup) -> tuple[str, Wit
     return None
 
 
+def is_retracted(image_id: str, get_outcome: OutcomeLookup) -> bool:
+    """Whether the image is withdrawn and has no replacement, so that none of its detectors is owed alerts."""
+    return find_withdrawal(image_id, get_outcome) is not None and not any(
+        outcome.detector_count for outcome in list_later_outcomes(image_id, get_outcome)
+    )
+
+
 def find_repaired_statuses(
     image_id: str, outcome: BatchOutcome | None, get_outcome: OutcomeLookup
 ) -> tuple[DetectorStatus, ...]:

@@ -8,6 +8,7 @@ from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.openapi import parse_count
 from polaris_relay.gateway_api.alert_search import (
     ALLOW_PARTIAL,
+    INCLUDE_WITHDRAWN,
     MAX_LIMIT,
     MAX_UNLIMITED_ALERTS,
     ResultFormat,
@@ -31,6 +32,7 @@ class AlertQuery:
     alert_id: str | None
     allows_partial: bool
     selection: BatchSelection
+    includes_withdrawn: bool = False
 
 
 def parse_time_range(query: Mapping[str, str]) -> tuple[float, float]:
@@ -52,6 +54,7 @@ def parse_alert_query(query: Mapping[str, str], selection: BatchSelection | None
         alert_id=query.get("alert_id"),
         allows_partial=query.get(ALLOW_PARTIAL) == "true",
         selection=selection or BatchSelection(),
+        includes_withdrawn=query.get(INCLUDE_WITHDRAWN) == "true",
     )
 
 
@@ -69,7 +72,7 @@ def convert_cone_search(query: Mapping[str, str]) -> dict[str, str]:
             )
     limit = parse_count("MAXREC", query.get("maxrec", str(MAX_UNLIMITED_ALERTS)), MAX_LIMIT, 0)
     options = {"format": ResultFormat.VOTABLE.value, "limit": str(limit)}
-    options[ALLOW_PARTIAL] = query.get(ALLOW_PARTIAL, "").lower()
+    options |= {name: query.get(name, "").lower() for name in (ALLOW_PARTIAL, INCLUDE_WITHDRAWN)}
     if not numbers[-1]:  # By the standard, a radius of 0 asks for the columns alone.
         options |= dict.fromkeys(("since", "until"), format_time(0))
     return options | {"filter": "cone({!r}, {!r}, {!r})".format(*numbers)}

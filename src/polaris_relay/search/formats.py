@@ -17,7 +17,7 @@ from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.alert_flags import split_flags
 from polaris_relay.model.extra_fields import PREFIX, ExtraType, convert_to_json
 from polaris_relay.model.times import format_time
-from polaris_relay.search.results import MATCHES, ResultSet
+from polaris_relay.search.results import MATCHES, WITHDRAWN_BY, ResultSet
 from polaris_relay.search.tables import (
     ALERT_ID,
     ARROW_TYPES,
@@ -35,6 +35,9 @@ _FIELDS = [
     ResultField(IMAGE_ID, "string", None, "The image whose batch has the alert."),
     ResultField(READOUT_TIME, "string", None, "The readout of that image, in ISO 8601 and UTC."),
 ]
+_WITHDRAWN_FIELD = ResultField(
+    WITHDRAWN_BY, "string", None, "The image that has withdrawn the alert, if any."
+)
 _MATCH_FIELDS = {
     "name": ResultField("matchName", "string", None, "The nearest position of the watch list."),
     "separation_arcsec": ResultField("matchSeparation", "double", "arcsec", "The distance to that position."),
@@ -45,7 +48,8 @@ _VOTABLE_START = '<?xml version="1.0" encoding="UTF-8"?>\n<VOTABLE version="1.3"
 
 
 def encode_result(table: pa.Table, results: ResultSet, result_format: ResultFormat) -> Iterator[bytes]:
-    fields = _FIELDS + [
+    fields = _FIELDS + [_WITHDRAWN_FIELD] * (WITHDRAWN_BY in table.column_names)
+    fields += [
         ResultField(field.name, EXTRA_TYPES[field.type].value)
         for field in table.schema
         if field.name.startswith(PREFIX)
@@ -112,7 +116,7 @@ def _encode_columns(table: pa.Table, fields: list[ResultField]) -> Iterator[byte
 
 def _encode_json(table: pa.Table, fields: list[ResultField], results: ResultSet) -> Iterator[bytes]:
     """An alert has the form that it has on a stream, with its image and its matches."""
-    names = [field.name for field in _FIELDS]
+    names = [field.name for field in fields if not field.name.startswith(PREFIX)]
     extra_names = [field.name for field in fields[len(names) :]]
     match_names = [MATCHES] * (MATCHES in table.column_names)
     separator = b""

@@ -25,6 +25,7 @@ from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.times import decode_time, format_time
 from polaris_relay.protocol.batch_listing import create_listed_header, get_batch_inputs, get_exposure
 from polaris_relay.protocol.publication_messages import BatchHeader
+from polaris_relay.search.withdrawals import WithdrawnImages
 from polaris_relay.security.access import Principal, Resource, is_visible
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.storage.readers import BatchReader, read_batch
@@ -40,8 +41,9 @@ _SUMMARY_DECODER = msgspec.json.Decoder(list[ObjectSummary])
 
 
 class ImageLister:
-    def __init__(self, config: ClusterConfig, node_name: str) -> None:
+    def __init__(self, config: ClusterConfig, node_name: str, withdrawn: WithdrawnImages) -> None:
         self._config = config
+        self._withdrawn = withdrawn
         self._directory = Path(config.nodes[node_name].data_directory)
         self._context = create_client_context(config, node_name)
         ledgers = (config.nodes[name] for name in config.list_ledgers(config.nodes[node_name].site))
@@ -60,6 +62,9 @@ class ImageLister:
         principal: Principal,
     ) -> tuple[list[ImageListing], bool]:
         """Return the newest `limit` selected images, and whether a ledger supplied all pending ones."""
+        await account.run_steps(self._withdrawn.read_withdrawals(snapshot.durable))
+        for header in snapshot.unstored_headers:
+            self._withdrawn.add_header(header)
         if selection == ImageSelection():
             page, hidden_ids, has_pending = await self._list_page(
                 account, snapshot, since, until, limit, principal
@@ -127,6 +132,8 @@ class ImageLister:
 
     def _add_repairs(self, snapshot: StoreSnapshot, listing: ImageListing) -> ImageListing:
         """Supplementary images are looked up by ID, because a page can end between them and their parent."""
+        if withdrawing_id := self._withdrawn.get_withdrawing_id(listing.image_id):
+            return msgspec.structs.replace(listing, withdrawn_by=withdrawing_id)
 
         def get_outcome(image_id: str) -> BatchOutcome | None:
             unstored = (header for header in snapshot.unstored_headers if header.image_id == image_id)

@@ -16,6 +16,7 @@ from polaris_relay.search.tables import ALERT_ID, ARROW_TYPES, ID_PARTS, IMAGE_I
 
 MATCHES = "matches"
 """A column with the list of each alert's watch list matches, nearest first."""
+WITHDRAWN_BY = "withdrawnBy"
 MAX_RESULT_BYTES = 512 * 1024**2
 _MAX_TOTAL_BYTES = 1024**3
 _EXEMPT_BYTES = 1024**2
@@ -46,6 +47,10 @@ class ResultSet:
 
     def add_warnings(self, warnings: list[str]) -> None:
         self.warnings = list(dict.fromkeys(self.warnings + warnings))[:_MAX_WARNINGS]
+
+    def add_text_column(self, name: str) -> None:
+        """Give the result this column even if it has no row. Call it before `add_rows`."""
+        self._tables = [self._tables[0].schema.append(pa.field(name, pa.string())).empty_table()]
 
     def add_rows(self, table: pa.Table, report: MatchReport | None) -> None:
         types = (

@@ -5,6 +5,7 @@ a filter, a watch list or a region passes exactly the alerts that it passes on a
 """
 
 import contextlib
+import dataclasses
 import functools
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -36,7 +37,7 @@ from polaris_relay.search.alert_query import AlertQuery
 from polaris_relay.search.gap_warnings import GAP_SCHEMA, GapCollector
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.index_files import IndexFile, detect_corruption
-from polaris_relay.search.results import ResultSet
+from polaris_relay.search.results import WITHDRAWN_BY, ResultSet
 from polaris_relay.search.tables import (
     CELL,
     GAP,
@@ -48,6 +49,7 @@ from polaris_relay.search.tables import (
     READOUT_TIME,
     TableColumns,
 )
+from polaris_relay.search.withdrawals import WithdrawnImages
 from polaris_relay.storage.readers import BatchReader
 
 MAX_UNINDEXED_BATCHES = 2000
@@ -76,6 +78,7 @@ class AlertScanner:
     def __init__(self, data_directory: Path, index: AlertIndex) -> None:
         self._directory = data_directory
         self._index = index
+        self.withdrawn = WithdrawnImages(data_directory)
         self._tables = LRUCache[SequenceNumber, pa.Table](
             _TABLE_CACHE_BYTES, lambda table: min(max(table.nbytes, 16_384), _TABLE_CACHE_BYTES)
         )
@@ -95,10 +98,15 @@ class AlertScanner:
         alert_filter = compile_filter(query.filter)
         selector = AlertSelector(alert_filter, watchlist, region, query.extra_names)
         yield from selector.verify_selections()
+        yield from self.withdrawn.read_withdrawals(stored)
+        if query.includes_withdrawn:
+            results.add_text_column(WITHDRAWN_BY)
         if query.alert_id is not None:
-            yield from self._select_rows(
-                self._find_alert(query.alert_id, query.selection), query, selector, [], results
-            )
+            rows = self._find_alert(query.alert_id, query.selection)
+            if withdrawing_id := self.withdrawn.get_withdrawing_id(parse_alert_id(query.alert_id)[0]):
+                results.add_warnings([f"this alert is withdrawn by image {withdrawing_id}"])
+                query = dataclasses.replace(query, includes_withdrawn=True)
+            yield from self._select_rows(rows, query, selector, [], results)
             return
         coverages = []
         if watchlist is not None:
@@ -142,6 +150,8 @@ class AlertScanner:
             table = gaps.select_near_rows(table)
             if rows.may_be_excluded(query.selection):
                 table = table.filter(self._match_images(table[IMAGE_ID].combine_chunks(), query.selection))
+            if self.withdrawn and not query.includes_withdrawn:
+                table = table.filter(~self.withdrawn.flag_withdrawn(table[IMAGE_ID].combine_chunks()))
             gaps.add_rows(table)
 
     def _list_headers(self, sequences: SequenceSet, query: AlertQuery) -> list[BatchHeader]:
@@ -230,6 +240,9 @@ class AlertScanner:
         if rows.may_be_excluded(query.selection) and is_candidate.any():
             image_ids = rows.read_columns([IMAGE_ID])[IMAGE_ID].combine_chunks().filter(is_candidate)
             is_candidate[np.flatnonzero(is_candidate)] = self._match_images(image_ids, query.selection)
+        if self.withdrawn and not query.includes_withdrawn and is_candidate.any():
+            image_ids = rows.read_columns([IMAGE_ID])[IMAGE_ID].combine_chunks().filter(is_candidate)
+            is_candidate[np.flatnonzero(is_candidate)] = ~self.withdrawn.flag_withdrawn(image_ids)
         if not len(candidates := np.flatnonzero(is_candidate)):
             return
 
@@ -250,7 +263,11 @@ class AlertScanner:
                     or {ALL_FIELDS, name.removeprefix(PREFIX).lower()} & {*query.extra_names}
                 )
             ]
-            results.add_rows(rows.read_columns(names).take(candidates[selected.indexes]), selected.matches)
+            table = rows.read_columns(names).take(candidates[selected.indexes])
+            if query.includes_withdrawn:
+                withdrawing_ids = self.withdrawn.map_withdrawing_ids(table[IMAGE_ID].combine_chunks())
+                table = table.append_column(WITHDRAWN_BY, withdrawing_ids)
+            results.add_rows(table, selected.matches)
 
     def _match_images(self, image_ids: pa.Array, selection: BatchSelection) -> NDArray[np.bool_]:
         """The index has no exposures, so each image's comes from the header of its batch."""

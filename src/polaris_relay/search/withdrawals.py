@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
+from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.storage.readers import BatchReader
 
 _MAX_HEADER_LOOKUPS = 20_000
@@ -30,7 +31,7 @@ class WithdrawnImages:
         self._lock = threading.Lock()
         self._examined = EMPTY_SEQUENCES
         self._withdrawing_ids: dict[str, str] = {}
-        """By withdrawn image, a supplementary image that has withdrawn it."""
+        """By withdrawn image, the first supplementary image that has withdrawn it."""
 
     def read_withdrawals(self, stored: SequenceSet) -> Steps[None]:
         """Add the withdrawals among the durable batches `stored`. Call it at the start of each query."""
@@ -42,11 +43,17 @@ class WithdrawnImages:
                 yield
                 if (header := batches.get_listed_header(sequence)) is None:
                     raise RetryableError(f"this gateway has lost the header of batch {sequence}")
-                if header.summary.outcome and (withdrawal := header.summary.outcome.withdrawal):
-                    for image_id in withdrawal.image_ids:
-                        self._withdrawing_ids.setdefault(image_id, header.image_id)
+                self.add_header(header)
         with self._lock:
             self._examined |= new_sequences
+
+    def add_header(self, header: BatchHeader) -> None:
+        """Add the withdrawal of a committed batch, if it has one. `header` is in the listed form."""
+        if header.summary.outcome and (withdrawal := header.summary.outcome.withdrawal):
+            for image_id in withdrawal.image_ids:
+                # A superseding image names an earlier withdrawal's images again, and may be read first.
+                withdrawing_ids = header.image_id, self._withdrawing_ids.get(image_id, header.image_id)
+                self._withdrawing_ids[image_id] = min(withdrawing_ids, key=lambda item: (len(item), item))
 
     @property
     def image_ids(self) -> KeysView[str]:
@@ -63,6 +70,11 @@ class WithdrawnImages:
 
     def flag_withdrawn(self, image_ids: pa.Array) -> NDArray[np.bool_]:
         """Return, for each of `image_ids`, whether it is withdrawn. The array may be dictionary-encoded."""
-        encoded = pc.dictionary_encode(image_ids)
-        flags = np.array([image_id in self for image_id in encoded.dictionary.to_pylist()], np.bool_)
-        return np.asarray(flags[encoded.indices.to_numpy()])
+        return np.asarray(self.map_withdrawing_ids(image_ids).is_valid().to_numpy(zero_copy_only=False))
+
+    def map_withdrawing_ids(self, image_ids: pa.Array) -> pa.Array:
+        """Return `get_withdrawing_id` of each of `image_ids`."""
+        is_sparse = pa.types.is_dictionary(image_ids.type) and len(image_ids) < len(image_ids.dictionary)
+        encoded = pc.dictionary_encode(image_ids.cast(pa.string()) if is_sparse else image_ids)
+        values = map(self._withdrawing_ids.get, encoded.dictionary.to_pylist())
+        return pa.array(list(values), pa.string()).take(encoded.indices)

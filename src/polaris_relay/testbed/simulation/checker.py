@@ -17,7 +17,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
-from polaris_relay.model.batch import CommittedBatch, DetectorStatus
+from polaris_relay.model.batch import Batch, CommittedBatch, DetectorStatus
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
@@ -64,6 +64,7 @@ class SafetyChecker:
         self.alert_images: dict[tuple[str, str], str] = {}
         """By the exposure's image ID and the file name, the image whose batch holds the alerts."""
         self._file_images: dict[FileKey, str] = {}
+        self.withdrawn_ids: set[str] = set()
         self.header_detectors: dict[FileKey, str] = {}
         """The detector of each science or reference file whose header names one."""
         self.failing_files: set[FileKey] = set()
@@ -186,6 +187,7 @@ class SafetyChecker:
 
     def check_publication(self, node: str, batch: CommittedBatch) -> None:
         header = BatchHeader.from_batch(batch)
+        is_first = header.image_id not in self.published
         first = self.published.setdefault(header.image_id, header)
         if header != first:
             raise PromiseViolationError(f"P3: two batches for one image: first={first} {node}={header}")
@@ -193,12 +195,16 @@ class SafetyChecker:
             raise PromiseViolationError(
                 f"P3: the batch of {header.image_id} uses the replaced {batch.manifest.reference_id}"
             )
-        results = batch.decode_batch().results
+        results = (content := batch.decode_batch()).results
+        if is_first and content.withdrawal:
+            self._record_withdrawal(header.image_id, content)
         statuses = {result.detector: result.status for result in results}
         deferred_detectors = {result.detector for result in results if result.reason == LOST_REFERENCE_REASON}
         for task in batch.manifest.list_tasks():
             if statuses.get(task.detector) is DetectorStatus.OK:
                 self._check_pairing(task)
+                if header.image_id in self.withdrawn_ids:
+                    continue
                 key = get_supplemented_id(batch.manifest) or header.image_id, task.science.name
                 first_id = self._file_images.setdefault(task.science, header.image_id)
                 if (first_id := self.alert_images.setdefault(key, first_id)) != header.image_id:
@@ -212,6 +218,25 @@ class SafetyChecker:
             elif task.detector in statuses:
                 self._failed_files.add(task.science)
         self._check_batch_copies(header)
+
+    def _record_withdrawal(self, image_id: str, batch: Batch) -> None:
+        """Only a superseding image may publish the files of a withdrawn one again."""
+        assert batch.withdrawal
+        withdrawn_ids = set(batch.withdrawal.image_ids)
+        if not withdrawn_ids <= self.published.keys() or (
+            not batch.results and withdrawn_ids & self.withdrawn_ids
+        ):
+            raise PromiseViolationError(
+                f"P3: {image_id} withdraws an absent or withdrawn image: {withdrawn_ids}"
+            )
+        self.withdrawn_ids |= withdrawn_ids
+        if batch.results:
+            self.alert_images = {
+                key: item for key, item in self.alert_images.items() if item not in withdrawn_ids
+            }
+            self._file_images = {
+                key: item for key, item in self._file_images.items() if item not in withdrawn_ids
+            }
 
     def check_ledger_commit(self, ledger: str) -> None:
         disk = self.ledger_disks[ledger]
