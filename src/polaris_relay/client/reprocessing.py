@@ -2,6 +2,7 @@
 
 import abc
 import asyncio
+import time
 from typing import Generic, TypeVar
 
 import msgspec
@@ -31,6 +32,8 @@ from polaris_relay.model.withdrawals import validate_reason
 DEFAULT_TIMEOUT_S = 300.0
 DEFAULT_SUPERSEDE_REASON = "superseded by a new subtraction"
 _MIN_POLL_INTERVAL_S, _MAX_POLL_INTERVAL_S = 0.02, 0.2
+_SELECTION_INTERVAL_S = 2.0
+"""A site that is cut off from the summit still answers and seals, but cannot commit."""
 
 T = TypeVar("T")
 
@@ -138,14 +141,16 @@ class _SupplementRequester(abc.ABC, Generic[T]):
         self._client = client
         self._key = ObjectKey(ObjectKind.IMAGE, image_id)
         self._waiting_reason = "no site has answered"
+        self._site: str | None = None
 
     async def complete_request(self, description: str, timeout_s: float) -> T:
-        ledger, interval_s = None, _MIN_POLL_INTERVAL_S
+        ledger, interval_s, selection_time = None, _MIN_POLL_INTERVAL_S, 0.0
         try:
             async with asyncio.timeout(timeout_s):
                 while True:
                     try:
-                        ledger = ledger or await self._select_ledger()
+                        if ledger is None or time.monotonic() > selection_time + _SELECTION_INTERVAL_S:
+                            ledger, selection_time = await self._select_ledger(), time.monotonic()
                         if (outcome := await self._advance_request(ledger)) is not None:
                             return outcome
                     except RetryableError as error:
@@ -198,9 +203,11 @@ class _SupplementRequester(abc.ABC, Generic[T]):
                 len(statuses[site].unreachable_sites),
             ),
         )
-        await self._prepare_request(
-            images[site], statuses[summit].active_pipeline_id if summit in statuses else None
-        )
+        if site != self._site:
+            await self._prepare_request(
+                images[site], statuses[summit].active_pipeline_id if summit in statuses else None
+            )
+            self._site = site
         return await client.select_ledger(site)
 
 
