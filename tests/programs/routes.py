@@ -21,8 +21,8 @@ _HANDLERS_BY_POLICY = {
     Policy.TRUSTED: {
         "node": "_announce_field _predict_reference _abandon_files _list_objects _get_status _list_outages "
         "_activate_pipeline _get_incarnation _post_declaration _wait_for_submissions _offer_stream "
-        "_start_stream _retire_reference _reprocess_image _record_heartbeat _forget_watcher _verify_site "
-        "_get_progress handle_request _put_file offer_stream start_stream",
+        "_start_stream _retire_reference _reprocess_image _withdraw_image _record_heartbeat _forget_watcher "
+        "_verify_site _get_progress handle_request _put_file offer_stream start_stream",
         # The operator's access token guards the whole dashboard.
         "dashboard": "_get_page _STATIC_DIRECTORY _get_snapshot _get_image _get_alert _get_cutout _set_fault",
         # A private socket of one node.
