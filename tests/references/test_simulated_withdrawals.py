@@ -81,7 +81,8 @@ def test_image_and_its_supplement_are_withdrawn_by_one_batch(cuts, supersedes):
     original = get_batch(cluster, image_id)
     reference_id = add_reference(cluster) if supersedes else None
     cluster.cut_links("public-internet", *cuts)
-    assert complete_request(cluster, image_id, reference_id).image_id == (new_id := f"{image_id}+supp2")
+    new_id = f"{image_id}+supp2"
+    assert complete_request(cluster, image_id, reference_id).image_id == new_id
     batch = get_batch(cluster, new_id).decode_batch()
     assert batch.withdrawal == Withdrawal((image_id, f"{image_id}+supp1"), "bad")
     assert (batch.parent_image_id, len(batch.results)) == (image_id, 2 * supersedes)

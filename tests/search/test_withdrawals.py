@@ -68,6 +68,11 @@ async def test_every_encoding_has_the_withdrawal_whatever_the_filter(served, exp
         async with served.send_request(path, format="avro", filter=expression) as response:
             records = fastavro.reader(io.BytesIO(await response.read()))
         assert list_withdrawals(item["envelope"] for item in records if "envelope" in item) == [expected]
+        async with served.send_request(
+            path, headers={"Polaris-Schema-Version": "4"}, format="avro"
+        ) as response:
+            record = next(fastavro.reader(io.BytesIO(await response.read())))
+        assert record["envelope"]["detector_problems"][0]["reason"].endswith(f"{expected[2][-1]}: {REASON}")
 
 
 @uses_gateway

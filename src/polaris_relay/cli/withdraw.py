@@ -27,7 +27,7 @@ def _format_result(result: WithdrawalResult) -> str:
         + f" ({result.reason})"
     )
     if superseding_id := result.superseding_image_id:
-        line += f"\n  The alerts of {superseding_id} replace it and still stand. Withdraw that ID to retract them."
+        line += f"\n  The alerts of {superseding_id} replace it and still stand: withdraw that ID too."
     return line
 
 

@@ -1,4 +1,4 @@
-"""Publishes the alerts that an image's batch lacks, withdraws wrong ones, and retires a mistaken reference."""
+"""Publishes the alerts that an image's batch lacks, withdraws wrong ones, and retires a reference."""
 
 import abc
 import asyncio

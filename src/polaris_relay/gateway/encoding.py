@@ -188,7 +188,11 @@ class EncodedBatch:
 
     def get_template(self, schema: StreamSchema, is_late: bool, has_footprints: bool) -> BatchTemplate:
         if (key := (schema, is_late, has_footprints)) not in self._templates:
-            self._templates[key] = BatchTemplate(self._create_envelope(is_late, has_footprints), schema)
+            envelope = self._create_envelope(is_late, has_footprints)
+            if self.batch.withdrawal and not schema.has_withdrawals:
+                warning = DetectorProblem(_ALL_DETECTORS, DetectorStatus.OK, str(self.batch.withdrawal))
+                envelope = msgspec.structs.replace(envelope, detector_problems=[warning, *self._problems])
+            self._templates[key] = BatchTemplate(envelope, schema)
         return self._templates[key]
 
     def _create_envelope(self, is_late: bool, has_footprints: bool) -> BatchEnvelope:

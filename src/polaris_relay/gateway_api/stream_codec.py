@@ -112,6 +112,10 @@ class StreamSchema(NamedTuple):
         return (SCHEMA_VERSION if self.version >= 5 else MIN_SCHEMA_VERSION) + self.has_extras
 
     @property
+    def has_withdrawals(self) -> bool:
+        return self.version >= 5
+
+    @property
     def has_columns(self) -> bool:
         """Whether a batch may be columnar, and a Checkpoint may have a suffix."""
         return self.version >= 6
