@@ -12,8 +12,11 @@ from polaris_relay.client import download
 from polaris_relay.client.connections import UnreachableError
 from polaris_relay.client.listing import Listing
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
+from polaris_relay.testbed.simulation.cluster import SUMMIT
+from tests.watcher.simulated_summit import WatchedCluster
 
 KEY = ObjectKey(ObjectKind.IMAGE, "image")
 FIRST, VERSION, SECOND, THIRD = (
@@ -29,6 +32,14 @@ def create_status(*files, abandoned_files=()):
 
 def expect_failure(is_complete, message):
     return contextlib.nullcontext() if is_complete else pytest.raises(RetryableError, match=message)
+
+
+@pytest.fixture(autouse=True)
+def summit_status(config, monkeypatch):
+    """By default, the summit has read every site's manifests an hour ago."""
+    status = Mock(manifest_merge_ages_s=dict.fromkeys(config.sites, 3600.0))
+    monkeypatch.setattr(AsyncOperatorClient, "get_site_status", AsyncMock(return_value=status))
+    return status
 
 
 @pytest.fixture
@@ -105,9 +116,35 @@ def test_reference_list_needs_the_summit_and_a_processing_site(
     reference.list_references(None, allow_partial=True)
 
 
-@pytest.mark.xfail(strict=True, reason="K552: an emptied summit's answer counts if a processing site answers")
-async def test_fetch_fails_if_the_summit_is_empty_and_base_is_unreachable(config, results, tmp_path):
-    results |= {"summit": NotFoundError("no image"), "base": UnreachableError("no answer")}
-    async with AsyncOperatorClient(config) as client:
-        with pytest.raises(RetryableError):
-            await download.download_object(client, KEY, tmp_path)
+@pytest.mark.parametrize("site", ["base", "main", "archive"])
+@pytest.mark.parametrize(("merge_age_s", "is_complete"), [(None, False), (0.0, False), (3600.0, True)])
+def test_summit_counts_only_if_it_had_read_the_unreachable_site_before_the_query(
+    config, results, summit_status, monkeypatch, tmp_path, site, merge_age_s, is_complete
+):
+    summit_status.manifest_merge_ages_s.pop(site)
+    summit_status.manifest_merge_ages_s |= {} if merge_age_s is None else {site: merge_age_s}
+    results |= {"summit": NotFoundError("no image"), site: UnreachableError("no answer")}
+    with expect_failure(is_complete, f"the summit has not read the manifests of {site}"):
+        fetch._fetch_files(None, KEY, tmp_path, None, as_json=True, allow_partial=False)
+    monkeypatch.setattr(reference, "load_config", lambda path: config)
+    monkeypatch.setattr(reference, "list_cluster_objects", AsyncMock(return_value=Listing([], {site: ""})))
+    with expect_failure(is_complete, f"the summit has not read the manifests of {site}"):
+        reference.list_references(None)
+
+
+async def test_emptied_summit_reports_only_the_sites_whose_manifests_it_has_read(tmp_path):
+    observatory = WatchedCluster(tmp_path)
+
+    async def list_merged_sites():
+        await observatory.advance_clock(20)
+        status = get_site_status(observatory.cluster.ledgers[SUMMIT].machine, observatory.now)
+        assert all(0 < age_s <= observatory.now for age_s in status.manifest_merge_ages_s.values())
+        return set(status.manifest_merge_ages_s)
+
+    assert await list_merged_sites() == {"base", "main", "archive"}
+    observatory.set_link_state(False)
+    assert await list_merged_sites() == {"base", "main", "archive"}
+    observatory.erase_summit()
+    assert await list_merged_sites() == set()
+    observatory.set_link_state(True)
+    assert await list_merged_sites() == {"base", "main", "archive"}

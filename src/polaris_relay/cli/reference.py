@@ -1,5 +1,6 @@
 """`polaris reference`."""
 
+import time
 from pathlib import Path
 from typing import Annotated
 
@@ -27,7 +28,7 @@ from polaris_relay.cli.options import (
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
 from polaris_relay.client.ingest import IngestClient
 from polaris_relay.client.listing import Listing, list_cluster_objects
-from polaris_relay.client.operator import may_lack_saved_files
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.config.file import load_config
@@ -109,15 +110,22 @@ def list_references(
 ) -> None:
     """List the references, oldest first, with the state of each site's copy."""
     config = load_config(config_path)
-    listing = run_operator_query(config, lambda client: list_cluster_objects(client, ObjectKind.REFERENCE))
+    listing, incompleteness = run_operator_query(config, _query_references)
     warn_of_unreachable_sites(listing.unreachable_sites)
     _print_references(config, listing, as_json)
     if allow_partial:
         return
     if config.get_site(SiteRole.SOURCE) in listing.unreachable_sites:
         raise RetryableError("references may be missing, because the summit is unreachable")
-    if may_lack_saved_files(config, listing.unreachable_sites):
-        raise RetryableError("references may be missing, because both processing sites are unreachable")
+    if incompleteness:
+        raise RetryableError(f"references may be missing, because {incompleteness}")
+
+
+async def _query_references(client: AsyncOperatorClient) -> tuple[Listing, str | None]:
+    """Return the listing, and why it may lack a saved reference."""
+    start_monotonic = time.monotonic()
+    listing = await list_cluster_objects(client, ObjectKind.REFERENCE)
+    return listing, await client.explain_incomplete_replies(listing.unreachable_sites, start_monotonic)
 
 
 def _print_references(config: ClusterConfig, listing: Listing, as_json: bool) -> None:

@@ -6,6 +6,7 @@ import http.client
 import logging
 import os
 import secrets
+import time
 from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -17,7 +18,6 @@ from polaris_relay.client.connections import Request
 from polaris_relay.client.operator import (
     AsyncOperatorClient,
     list_unreachable_sites,
-    may_lack_saved_files,
     select_replies,
 )
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
@@ -67,6 +67,7 @@ async def download_object(
     not abandoned, or a saved file may be missing, the others are written and RetryableError is raised,
     unless `allow_partial` is true.
     """
+    start_monotonic = time.monotonic()
     # Every site is asked, because `site` may not have heard of the object, or of its latest files.
     results = await client.query_sites(
         lambda name: client.get_object_status(name, object_key), site and [site, *client.config.sites]
@@ -75,6 +76,7 @@ async def download_object(
     if site and isinstance(error := results[site], PolarisError):
         is_unknown = isinstance(error, NotFoundError)
         raise RetryableError(f"{object_key} has not reached site {site} yet") if is_unknown else error
+    incompleteness = await client.explain_incomplete_replies(list_unreachable_sites(results), start_monotonic)
     chosen = max(statuses.values(), key=_rank_status)
     paths = _choose_paths(chosen, output_directory)
     files = sorted(file for file in paths if file_names is None or file.name in file_names)
@@ -110,9 +112,8 @@ async def download_object(
     if missing_names := [name for name in chosen.missing_files if file_names is None or name in file_names]:
         problems.append(f"{len(missing_names)} declared files have not arrived, such as {missing_names[0]!r}")
     has_selected_files = file_names is not None and {file.name for file in files}.issuperset(file_names)
-    unreachable_sites = list_unreachable_sites(results)
-    if may_lack_saved_files(config, unreachable_sites) and not has_selected_files:
-        problems.append(f"no ledger answers at {', '.join(unreachable_sites)}, which may have more files")
+    if incompleteness and not has_selected_files:
+        problems.append(f"it may have more: {incompleteness}")
     if problems:
         message = f"{object_key} is partial: wrote {len(files)} files, but {'; '.join(problems)}"
         if not allow_partial:

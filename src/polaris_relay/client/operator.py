@@ -1,6 +1,7 @@
 """The operator's view of the cluster, through the HTTP API of every site's ledger and relays."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable, Collection, Iterable
 from functools import partial
 from typing import TypeVar
@@ -69,17 +70,6 @@ def list_unreachable_sites(results: dict[str, T | PolarisError]) -> dict[str, st
     }
 
 
-def may_lack_saved_files(config: ClusterConfig, unreachable_sites: Collection[str]) -> bool:
-    """Whether a saved file may be known to `unreachable_sites` only.
-
-    Two sites hold a saved file. The summit knows every file unless its disks were emptied or restored, so
-    its answer counts only together with that of a processing site.
-    """
-    if config.get_site(SiteRole.SOURCE) in unreachable_sites:
-        return len(unreachable_sites) > 1
-    return all(config.get_site(role) in unreachable_sites for role in (SiteRole.PRIMARY, SiteRole.STANDBY))
-
-
 class AsyncOperatorClient(AsyncClient):
     """Uses the admin or else the reader certificate. A site that does not answer raises RetryableError."""
 
@@ -109,6 +99,29 @@ class AsyncOperatorClient(AsyncClient):
 
     async def get_site_status(self, site: str) -> SiteStatus:
         return await self.call_ledger(site, self.get_ledger_status)
+
+    async def explain_incomplete_replies(
+        self, unreachable_sites: Collection[str], start_monotonic: float
+    ) -> str | None:
+        """Return why only `unreachable_sites` may know a saved file, for a query sent at `start_monotonic`.
+
+        Two sites hold a saved file, and the summit has sealed it. A summit that was emptied or restored knows
+        it only after it has read the manifests of the other holder.
+        """
+        config, summit = self.config, self.config.get_site(SiteRole.SOURCE)
+        if set(unreachable_sites) <= {summit}:
+            return None
+        reason = f"no ledger answers at {', '.join(unreachable_sites)}"
+        if summit in unreachable_sites or set(config.processing_sites) <= set(unreachable_sites):
+            return reason
+        try:
+            ages_s = (await self.get_site_status(summit)).manifest_merge_ages_s
+        except PolarisError as error:
+            return f"{reason}, and the summit's status is unknown: {error}"
+        elapsed_s = time.monotonic() - start_monotonic
+        if sites := ", ".join(site for site in unreachable_sites if ages_s.get(site, 0.0) <= elapsed_s):
+            return f"{reason}, and the summit has not read the manifests of {sites} since its start"
+        return None
 
     async def get_ledger_status(self, ledger: str) -> SiteStatus:
         request = Request("GET", "/v1/status", timeout_s=self.config.settings.link_timeout_s)

@@ -245,6 +245,9 @@ def get_site_status(core: LedgerCore, now: float) -> SiteStatus:
         ),
         is_full=inventory.is_full,
         lost_files=_list_lost_files(core),
+        manifest_merge_ages_s={site: now - time for site, time in core.ingest.merge_times.items()}
+        if core.ingest
+        else {},
         withheld_count=len(core.withheld),
         withheld_reasons=core.withheld.count_newest_reasons(),
         second_copy_count=_count_second_copies(core, inventory.duplicated),

@@ -412,6 +412,8 @@ class SiteStatus(msgspec.Struct):
     """Images with withheld files."""
     withheld_reasons: dict[str, dict[WithheldReason, int]] = {}
     """For the newest of those by ID, the number of files by reason."""
+    manifest_merge_ages_s: dict[str, float] = {}
+    """At the summit, by site: the time since this ledger process first had every manifest of that site."""
 
 
 class VerifyRequest(msgspec.Struct):

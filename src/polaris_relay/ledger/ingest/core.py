@@ -91,6 +91,7 @@ class IngestCore:
 
         self.awaits_history = earlier_files.awaits_history
         self.is_ready = readiness.is_ready
+        self.merge_times = readiness.merge_times
         self.find_submission = objects.find_leading_submission
         self.list_unsealed_keys = objects.list_unsealed_keys
         self.may_seal_files = objects.may_seal_files

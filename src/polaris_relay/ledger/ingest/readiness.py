@@ -32,6 +32,8 @@ class Readiness:
         self.has_read_declarations = False
         self.has_merged_history = False
         """Whether this process has had every manifest of a processing site. An emptied summit has not."""
+        self.merge_times: dict[str, float] = {}
+        """By site, when this process first had every manifest of that site."""
 
     def is_ready(self, now: float) -> bool:
         """Whether this ledger has its relays' declarations, and its peers' state or a timeout for that."""
@@ -50,6 +52,9 @@ class Readiness:
         if not self.has_merged_history:
             sites = set(self._inventories.list_other_voting_sites()) & set(self._inventories.reachable_sites)
             self.has_merged_history = bool(sites) and not self._offers.find_unknown_manifests()
+        for site in (site for site in self._inventories.reachable_sites if site not in self.merge_times):
+            if not self._offers.find_unknown_manifests() & self._inventories.get_inventory(site).manifests:
+                self.merge_times[site] = now
         if not self._has_synchronized and self._inventories.has_reached_all_voters():
             self._has_synchronized = not self._offers.find_unknown_manifests()
 
