@@ -349,13 +349,13 @@ def test_partial_image_that_the_summit_has_evicted_takes_and_saves_further_files
     cluster.wait_until(lambda: not any(map(cluster.checker.is_awaiting_alerts, late_files)), "the alerts")
 
 
-def test_emptied_and_isolated_summit_takes_a_file_that_is_older_than_its_journal():
+def test_emptied_and_isolated_summit_seals_a_file_that_is_older_than_its_journal():
     cluster = RecordingCluster(Scope.SYSTEM, seal_timeout_s=10.0)
     empty_isolated_summit(cluster)
     image = KeyedImage(cluster)
     file = image.deliver_file(NAMES[0], file_count=1, predates_journal=True)
     cluster.scheduler.advance_clock(20.0)
-    assert get_status(cluster, image).unsealed_files == [file]
+    assert image.get_entry(file).file == file and not get_status(cluster, image).unsealed_files
     assert image.get_state(file) is WaitState.PENDING
     cluster.cut_links()
     image.wait_until_saved(file)

@@ -112,7 +112,7 @@ def test_catalog_of_version_1_keeps_its_rows_and_gains_instruments(tmp_path):
     catalog.commit()
     catalog.close()
     with contextlib.closing(sqlite3.connect(tmp_path / "catalog.sqlite")) as connection:
-        connection.execute("DROP INDEX references_by_labels")
+        connection.executescript("DROP INDEX references_by_labels; DROP TABLE pixel_images")
         for column in (
             "instrument",
             "exposure_key",

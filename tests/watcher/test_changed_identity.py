@@ -10,9 +10,10 @@ from astropy.io import fits
 from blake3 import blake3
 
 from polaris_relay.fits.pixel_samples import read_pixel_sample
-from polaris_relay.ledger.status import get_object_status
+from polaris_relay.ledger.ingest import declarations
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.testbed.simulation.cluster import SUMMIT
+from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
+from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
 from tests.watcher.test_watcher import format_image_id, list_published_ids, wait_for_notices
@@ -155,12 +156,7 @@ async def test_file_of_release_0_6_is_withheld_without_its_journal(observatory, 
     elif trigger == "copied":
         write_file(observatory.directory / path.name, version)
     elif trigger == "emptied_summit":
-        await observatory.advance_clock(45)
-        core = observatory.cluster.ledgers[SUMMIT].machine
-        (submission,) = core.ingest.list_stalled_submissions()
-        status = get_object_status(core, submission.object_key, observatory.cluster.scheduler.now)
-        assert "has not read the images" in status.waiting_reason and not status.manifests
-        assert [file.digest for file in status.unsealed_files] == [blake3(version).digest()]
+        await wait_for_manifests(observatory, "1")
         observatory.set_link_state(True)
     await wait_for_notices(observatory, observatory.directory / path.name)
     assert list_published_ids(observatory) == ["old"]
@@ -222,25 +218,113 @@ async def test_detector_that_arrives_later_with_an_equal_key_and_no_time(observa
     assert is_joined == (history == "late")
 
 
-@pytest.mark.parametrize("history", list_histories("slow_clock", "copied", "K557: equal to a new exposure"))
+def isolate_emptied_summit(observatory):
+    observatory.cluster.wait_for_convergence()
+    observatory.set_link_state(False)
+    observatory.erase_summit()
+
+
+async def wait_for_manifests(observatory, image_id, manifest_count=1):
+    manifests, key = (
+        observatory.cluster.ledgers[SUMMIT].machine.manifests,
+        ObjectKey(ObjectKind.IMAGE, image_id),
+    )
+    await observatory.advance_until(lambda: len(manifests.list_manifests(key)) >= manifest_count)
+
+
+@pytest.mark.parametrize("history", ["slow_clock", "copied"])
 async def test_file_with_an_old_header_time_at_an_emptied_and_isolated_summit(observatory, history):
-    """A new exposure is sealed during the outage, and a copy of an image of release 0.6 is withheld."""
+    """Both are sealed during the outage. Only the processing site can see the image of release 0.6."""
     content = encode_fits(draw_pixels(1), {"OBSID": "1"} | list_old_cards())
     await add_reference(observatory)
     if history == "copied":
         await submit_unkeyed_image(observatory, content)
-    observatory.cluster.wait_for_convergence()
-    observatory.set_link_state(False)
-    observatory.erase_summit()
+    isolate_emptied_summit(observatory)
     await observatory.start_watcher()
     await observatory.advance_clock(3)
     path = write_file(observatory.directory / "a.fits", content)
-    if history == "slow_clock":
-        manifests = observatory.cluster.ledgers[SUMMIT].machine.manifests
-        await observatory.advance_until(lambda: manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, "1")))
-    else:
-        await observatory.advance_clock(45)
+    await wait_for_manifests(observatory, "1")
     observatory.set_link_state(True)
     await wait_for_notices(observatory, path)
-    expected = {blake3(content).digest(): "predates_keys"} if history == "copied" else {}
-    assert observatory.list_withheld_files() == expected
+    is_copied, digest = history == "copied", blake3(content).digest()
+    assert observatory.list_withheld_files() == ({digest: "predates_keys"} if is_copied else {})
+    assert list_published_ids(observatory) == ["old" if is_copied else "1"]
+    assert [len(ledger.machine.withheld) for ledger in observatory.cluster.ledgers.values()] == [
+        is_copied
+    ] * 4
+
+
+@pytest.mark.parametrize("trigger", ["lost_journal", "emptied_summit", "late_file"])
+async def test_corrected_key_after_a_lost_journal_is_withheld_until_its_release(observatory, trigger):
+    """With "late_file", the corrected file joins an image that the emptied summit has sealed."""
+    await add_reference(observatory, *(["a.fits", "b.fits"] if trigger == "late_file" else []))
+    await observatory.start_watcher()
+    await submit_files(observatory, {"a.fits": encode_fits(draw_pixels(1), {"OBSID": "1"})})
+    await observatory.kill_watcher()
+    shutil.rmtree(observatory.journal_path.parent)
+    if trigger != "lost_journal":
+        isolate_emptied_summit(observatory)
+    await observatory.start_watcher()
+    await observatory.advance_clock(3)
+    observatory.notices.clear()
+    expected_ids, paths = ["1"], []
+    if trigger == "late_file":
+        expected_ids.append("2")
+        paths.append(
+            write_file(observatory.directory / "b.fits", encode_fits(draw_pixels(2), {"OBSID": "2"}))
+        )
+        await wait_for_manifests(observatory, "2")
+    corrected = encode_fits(draw_pixels(1), {"OBSID": "2"})
+    paths.append(write_file(observatory.directory / "a.fits", corrected))
+    await wait_for_manifests(observatory, "2", len(paths))
+    observatory.set_link_state(True)
+    await wait_for_notices(observatory, *paths)
+    assert list_published_ids(observatory) == expected_ids
+    assert observatory.list_withheld_files() == {blake3(corrected).digest(): "repeated_pixels"}
+    ledger, request = (
+        observatory.cluster.ledgers[MAIN],
+        ReprocessRequest(withheld_action=WithheldAction.RELEASE),
+    )
+    ledger.run_event(lambda: ledger.machine.supplements.reprocess_image("2", request))
+    await observatory.advance_until(lambda: "2+supp1" in observatory.list_batches())
+    assert observatory.list_batches()["2+supp1"] == [blake3(corrected).digest()]
+    assert not observatory.list_withheld_files()
+
+
+async def test_isolated_summit_takes_more_old_files_than_it_can_keep_open(observatory, monkeypatch):
+    monkeypatch.setattr(declarations, "MAX_OPEN_OBJECTS", 2)
+    await add_reference(observatory)
+    isolate_emptied_summit(observatory)
+    paths = [
+        write_file(
+            observatory.directory / f"{index}.fits", encode_fits(draw_pixels(index), {"OBSID": str(index)})
+        )
+        for index in range(4)
+    ]
+    await observatory.start_watcher(file_count=1)
+    for path in paths:
+        await wait_for_manifests(observatory, path.stem)
+    observatory.set_link_state(True)
+    await wait_for_notices(observatory, *paths)
+    assert list_published_ids(observatory) == [path.stem for path in paths]
+
+
+async def test_late_detector_is_published_although_an_emptied_summit_took_it_for_another_exposure(
+    observatory,
+):
+    def encode_exposure(index, detector_index):
+        return encode_fits(draw_pixels(index, detector_index), {"OBSID": "1"} | list_time_cards(index))
+
+    await add_reference(observatory, "a.fits", "b.fits")
+    await observatory.start_watcher()
+    await submit_files(observatory, {"a.fits": encode_exposure(1, 0)})
+    isolate_emptied_summit(observatory)
+    observatory.notices.clear()
+    paths, contents = [], {"a.fits": encode_exposure(2, 0), "b.fits": encode_exposure(1, 1)}
+    for name, content in contents.items():
+        paths.append(write_file(observatory.directory / name, content))
+        await wait_for_manifests(observatory, "1", len(paths))
+    observatory.set_link_state(True)
+    await wait_for_notices(observatory, *paths)
+    assert observatory.list_withheld_files() == {blake3(contents["a.fits"]).digest(): "key_reused"}
+    assert observatory.list_batches()["1+supp1"] == [blake3(contents["b.fits"]).digest()]

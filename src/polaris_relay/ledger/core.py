@@ -499,6 +499,7 @@ class LedgerCore:
             if self.ingest is not None or self.manifests.list_sequences(key):
                 self.manifests.add_manifest(batch.manifest)  # Without it, a rival would count as the image.
             self.manifests.record_committed_manifest(batch.manifest)
+            self.withheld.admit_manifest(batch.manifest)
 
     def _record_commit_latency(self, key: ObjectKey, now: float) -> None:
         """Record a batch that was committed while this process waited for it, and so no repair or refill."""

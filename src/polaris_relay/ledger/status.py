@@ -9,7 +9,6 @@ from polaris_relay.ledger import health_facts
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
-from polaris_relay.ledger.ingest.unkeyed_images import HISTORY_REASON
 from polaris_relay.ledger.summaries import (
     CustodySnapshot,
     get_copy_states,
@@ -81,9 +80,7 @@ def get_object_status(
     unsealed_files = sorted(set(submission.files.values()) - contents.files) if submission else []
     provenances = contents.list_provenances() or ([submission.get_provenance()] if submission else [])
     reason: str | None = None
-    if core.ingest and submission and core.ingest.awaits_history(submission, contents):
-        reason = f"the manifest is not sealed yet: {HISTORY_REASON}"
-    elif missing_names:
+    if missing_names:
         reason = (
             f"partial: {len(missing_names)} declared files have not arrived, such as {missing_names[0]!r}"
         )

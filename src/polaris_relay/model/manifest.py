@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING, Annotated, ClassVar, Literal
 import msgspec
 
 from polaris_relay.model.camera_clock import UnixTime
-from polaris_relay.model.file_origin import FileOrigin
+from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.programs import ProgramName, ProgramTerms
@@ -154,6 +154,10 @@ class Rulings(msgspec.Struct, frozen=True, omit_defaults=True):
     """Withheld, because their pixels differ from those of the file that holds their slot."""
     released: tuple[bytes, ...] = ()
     dismissed: tuple[bytes, ...] = ()
+    published: tuple[tuple[bytes, WithheldReason], ...] = ()
+    """Withheld, because they may have alerts under another image ID."""
+    cleared: tuple[bytes, ...] = ()
+    """Sealed as `key_reused` by a summit that lacked the image's first file, with which they agree."""
 
 
 Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER_OBJECT)]

@@ -44,7 +44,8 @@ _MIGRATIONS = (
     ALTER TABLE manifests ADD COLUMN has_detectors INTEGER NOT NULL DEFAULT 1;
     ALTER TABLE manifests ADD COLUMN program TEXT;
     ALTER TABLE manifests ADD COLUMN program_terms BLOB;
-    CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference'
+    CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference';
+    CREATE TABLE pixel_images (data_digest BLOB PRIMARY KEY, image_id TEXT NOT NULL) WITHOUT ROWID
     """,
 )
 _REFERENCES = (
@@ -77,6 +78,12 @@ def _convert_row(row: tuple[Any, ...]) -> CatalogRow:
     )
 
 
+def list_data_digests(manifest: Manifest) -> list[bytes]:
+    """Return those of the science files that `manifest` stores and does not withhold."""
+    origins = (entry.origin for entry in manifest.entries if manifest.exposure.is_science)
+    return [origin.data_digest for origin in origins if origin and origin.data_digest and not origin.withheld]
+
+
 class Catalog(Protocol):
     """Writes are visible to reads at once, and durable after `commit`."""
 
@@ -106,6 +113,9 @@ class Catalog(Protocol):
 
     def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
         """Return the sorted names of the instruments that have a reference with this `field` and `band`."""
+
+    def find_pixel_image(self, data_digest: bytes) -> str | None:
+        """Return the ID of the first manifest that was put with `data_digest` in `list_data_digests`."""
 
     def sum_bytes(self, sequences: SequenceSet) -> int: ...
 
@@ -141,6 +151,14 @@ class SqliteCatalog:
                 *(exposure.program, exposure.program_terms and encode_record(exposure.program_terms)),
             ),
         )
+        for digest in list_data_digests(manifest):
+            self._database.write(
+                "INSERT OR IGNORE INTO pixel_images VALUES (?, ?)", (digest, manifest.object_id)
+            )
+
+    def find_pixel_image(self, data_digest: bytes) -> str | None:
+        rows = self._database.query("SELECT image_id FROM pixel_images WHERE data_digest = ?", (data_digest,))
+        return rows[0][0] if rows else None
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         rows = self._database.query(

@@ -59,10 +59,7 @@ def _select_files(files: list[PendingFile]) -> dict[str, PendingFile]:
 
 
 def _declare_file(item: PendingFile, journal_start_time: float) -> DeclaredFile:
-    declared, is_older = (
-        item.assignment.declared,
-        item.file.predates(journal_start_time) and not item.is_known_new,
-    )
+    declared, is_older = item.assignment.declared, item.file.predates(journal_start_time)
     return replace(declared, origin=declared.origin and replace(declared.origin, predates_journal=is_older))
 
 
@@ -232,7 +229,7 @@ class DeliveryQueue:
         if handle is not None:
             await self._wait_for_files(handle, files, Milestone.HELD)
             if files:
-                await self._report_image(handle.object_key, files.values())
+                await self._report_image(handle.object_key)
                 if handle.declaration and handle.declaration.exposure.key:  # The next wait may repeat it.
                     declared = [_declare_file(item, self._journal_start_time) for item in files.values()]
                     handle = replace(handle, declaration=replace(handle.declaration, files=declared))
@@ -300,14 +297,10 @@ class DeliveryQueue:
                 self.add_files(lacking)
         return handle.object_key.object_id
 
-    async def _report_image(self, key: ObjectKey, files: Collection[PendingFile]) -> None:
+    async def _report_image(self, key: ObjectKey) -> None:
         """Call `on_held` once for each manifest, however many declarations it has the files of."""
         with contextlib.suppress(PolarisError):
             status = await self._client.get_object_status(key)
-            entries = (entry for manifest in status.manifests for entry in manifest.entries)
-            new_digests = {entry.file.digest for entry in entries if entry.detector}
-            for item in files:
-                item.is_known_new |= item.digest in new_digests
             if len(status.manifests) > self._reported_counts.get(key.object_id, 0):
                 self._reported_counts[key.object_id] = len(status.manifests)
                 self._on_held(status)

@@ -57,8 +57,6 @@ class PendingFile(msgspec.Struct, eq=False):
     """Keeps the bytes of a waiting sidecar, whose path the camera may write again."""
     vanish_monotonic: float | None = None
     """Since when the scans have not found `file`."""
-    is_known_new: bool = False
-    """The summit has sealed it without withholding it, so no earlier release has published it."""
 
     @property
     def digest(self) -> bytes:

@@ -17,7 +17,6 @@ from polaris_relay.ledger.ingest.pipelines import PipelineSelector
 from polaris_relay.ledger.ingest.readiness import Readiness
 from polaris_relay.ledger.ingest.sealing import STALL_TIMEOUT_S, Sealer
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
-from polaris_relay.ledger.ingest.unkeyed_images import EarlierFileChecker
 from polaris_relay.ledger.ingest.upload_plans import UploadPlanner
 from polaris_relay.ledger.ingest.waits import WaitRegistry
 from polaris_relay.ledger.inventories import InventoryExchange
@@ -70,7 +69,6 @@ class IngestCore:
         self.announcer = FieldAnnouncer(context, references)
         self.activations = ActivationExchange(context, pipelines)
         self._readiness = readiness = Readiness(context, inventories, offers, objects, self.activations)
-        earlier_files = EarlierFileChecker(context, contents, readiness)
         self._resolver = DeclarationResolver(
             context,
             inventories,
@@ -79,17 +77,15 @@ class IngestCore:
             pinner,
             objects,
             readiness,
-            earlier_files,
             is_token_issuer,
         )
         self._planner = UploadPlanner(context, holdings, acquirer, objects)
-        self._sealer = Sealer(context, manifests, holdings, images, offers, objects, sequences, earlier_files)
+        self._sealer = Sealer(context, manifests, holdings, images, offers, objects, sequences)
         abandoner = FileAbandoner(
             context, manifests, holdings, inventories, contents, acquirer, losses, objects, self._sealer
         )
         self.waits = WaitRegistry(contents, milestones, objects, self._planner, readiness)
 
-        self.awaits_history = earlier_files.awaits_history
         self.is_ready = readiness.is_ready
         self.merge_times = readiness.merge_times
         self.find_submission = objects.find_leading_submission

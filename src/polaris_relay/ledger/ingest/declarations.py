@@ -17,10 +17,10 @@ from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjec
 from polaris_relay.ledger.ingest.pairing import assign_files, is_ignored
 from polaris_relay.ledger.ingest.pinning import Pinner
 from polaris_relay.ledger.ingest.programs import assign_program, check_program, copy_program
+from polaris_relay.ledger.ingest.published_files import withhold_declared_files
 from polaris_relay.ledger.ingest.readiness import Readiness
 from polaris_relay.ledger.ingest.spreading import FileSpreader
 from polaris_relay.ledger.ingest.submission import Submission, convert_contents
-from polaris_relay.ledger.ingest.unkeyed_images import HISTORY_REASON, EarlierFileChecker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.references.selection import ReferenceIndex
 from polaris_relay.model.api import Declaration
@@ -126,7 +126,6 @@ class DeclarationResolver:
         pinner: Pinner,
         open_objects: OpenObjects,
         readiness: Readiness,
-        earlier_files: EarlierFileChecker,
         is_token_issuer: Callable[[bytes], bool],
     ) -> None:
         self._context = context
@@ -136,7 +135,6 @@ class DeclarationResolver:
         self._pinner = pinner
         self._open_objects = open_objects
         self._readiness = readiness
-        self._earlier_files = earlier_files
         self._is_token_issuer = is_token_issuer
         self._spreader = FileSpreader(context.placement)
 
@@ -329,19 +327,12 @@ class DeclarationResolver:
             return
         if (
             key not in objects
-            and len(objects) >= MAX_OPEN_OBJECTS // 2  # The other half stays free for new exposures.
-            and not self._readiness.has_merged_history
-            and any(file.origin and file.origin.predates_journal for file in declaration.files)
-        ):
-            raise RetryableError(f"{key} is not taken yet: {HISTORY_REASON}; open_count={len(objects)}")
-        if (
-            key not in objects
             and len(objects) >= MAX_OPEN_OBJECTS
             and not self._open_objects.close_idle_object()
         ):
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         if has_new_files:
-            declaration = self._earlier_files.withhold_declared_files(declaration)
+            declaration = withhold_declared_files(self._context.catalog, declaration)
             is_new = not submission.assignments
             self.assign_new_files(submission, declaration)
             if is_new and submission.file_count <= 1:

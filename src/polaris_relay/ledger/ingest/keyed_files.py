@@ -45,6 +45,15 @@ def _contradicts(origin: FileOrigin | None, first: FileOrigin | None) -> bool:
     return is_other_exposure(origin, first) or labels.has_other_labels(first_labels)
 
 
+def _is_marked_by_comparison(origin: FileOrigin, first: FileEntry) -> bool:
+    """Whether only a comparison with a first file can have marked `origin`. An emptied summit has another.
+
+    A watcher marks every file of its image, and the mark of a file without an origin has no `data_digest`.
+    """
+    is_marked = origin.withheld is WithheldReason.KEY_REUSED
+    return is_marked and bool(origin.data_digest) and not _get_withheld_reason(first.origin)
+
+
 def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
     """Yield `entries`, which are in the order of declaration. Versions and withheld files lose `detector`."""
     first: FileEntry | None = None
@@ -58,6 +67,8 @@ def classify_entries(entries: Iterable[FileEntry]) -> Iterator[FileEntry]:
             origin = _mark_key_reused(origin)
         elif first is None and _get_withheld_reason(origin) is not WithheldReason.KEY_REUSED:
             first = entry
+        elif first and origin and _is_marked_by_comparison(origin, first):
+            origin = replace(origin, withheld=None)
         if entry.detector is None or detector in processed or _get_withheld_reason(origin):
             yield replace(entry, detector=None, reference=None, origin=origin, archived_detector=detector)
         else:

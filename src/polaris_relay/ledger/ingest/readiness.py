@@ -30,8 +30,6 @@ class Readiness:
         self._unready_time = context.start_time
         self._has_synchronized = False
         self.has_read_declarations = False
-        self.has_merged_history = False
-        """Whether this process has had every manifest of a processing site. An emptied summit has not."""
         self.merge_times: dict[str, float] = {}
         """By site, when this process first had every manifest of that site."""
 
@@ -49,9 +47,6 @@ class Readiness:
             self._unready_time = now
         if self._open_objects.has_recovered(now) or self._has_waited_for_peers(now):
             self.has_read_declarations = True
-        if not self.has_merged_history:
-            sites = set(self._inventories.list_other_voting_sites()) & set(self._inventories.reachable_sites)
-            self.has_merged_history = bool(sites) and not self._offers.find_unknown_manifests()
         for site in (site for site in self._inventories.reachable_sites if site not in self.merge_times):
             if not self._offers.find_unknown_manifests() & self._inventories.get_inventory(site).manifests:
                 self.merge_times[site] = now

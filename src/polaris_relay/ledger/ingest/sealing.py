@@ -24,7 +24,6 @@ from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
-from polaris_relay.ledger.ingest.unkeyed_images import EarlierFileChecker
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.references.order import list_replaced_ids, list_versions
@@ -50,7 +49,6 @@ _RANK_OFFSET_S = TAKEOVER_DELAY_S / 4
 _CATCH_UP_TURN_COUNT = 4
 """Further delays for a replica that is still fetching manifests, one of which may be of the same object."""
 _CHECK_INTERVAL_S = 0.25
-_HISTORY_CHECK_INTERVAL_S = 1.0
 _IDLE_CHECK_INTERVAL_S = 4.0
 """For an object with nothing to seal, which can only time out. A new file makes the check due at once."""
 
@@ -65,7 +63,6 @@ class Sealer:
         offers: ManifestOffers,
         open_objects: OpenObjects,
         sequences: SequenceAllocator,
-        earlier_files: EarlierFileChecker,
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -74,7 +71,6 @@ class Sealer:
         self._offers = offers
         self._open_objects = open_objects
         self._sequences = sequences
-        self._earlier_files = earlier_files
         self._ledgers = context.config.list_ledgers(context.site)
         self._step_time, self._was_idle = context.start_time, True
         self._resume_time = context.start_time
@@ -125,10 +121,6 @@ class Sealer:
     def _choose_submission(self, open_object: OpenObject, now: float) -> Submission | None:
         """Return the submission to seal now. Close the object if it has timed out with nothing to seal."""
         submission = open_object.find_leading_submission()
-        if submission and self._earlier_files.awaits_history(submission, open_object.contents):
-            self._open_objects.checks.schedule_item(open_object, now + _HISTORY_CHECK_INTERVAL_S)
-            open_object.due_time = None
-            return None
         if submission and self._is_upload_blocked(submission):
             open_object.progress_time = now
         idle_s, timeout_s = now - open_object.progress_time, self._context.config.settings.seal_timeout_s
@@ -149,7 +141,6 @@ class Sealer:
             return None
         if self._open_objects.refresh_contents(open_object.key):
             return None  # Another replica's manifest has arrived in this step.
-        self._earlier_files.withhold_unsealed_files(submission, open_object.contents)
         return submission
 
     def _awaits_first_manifest(self, open_object: OpenObject) -> bool:

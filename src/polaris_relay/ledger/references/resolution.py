@@ -16,6 +16,11 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.pairing import has_lone_image, is_ignored, pair_entries
 from polaris_relay.ledger.ingest.pipelines import PipelineSelector
+from polaris_relay.ledger.ingest.published_files import (
+    find_published_files,
+    find_readout_interval,
+    withhold_entries,
+)
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.references.knowledge import ReferenceKnowledge
@@ -113,7 +118,7 @@ class PinResolver:
         if image.waiting_reason is not None:
             return None
         try:
-            resolved = self._select_inputs(image.manifest)
+            resolved = self._select_inputs(self._withhold_published_files(image.manifest))
         except RetryableError as error:
             image.waiting_reason = str(error)
             return None
@@ -164,6 +169,22 @@ class PinResolver:
             manifest = self._manifests.get_manifest(next(iter(absent)))
             return f"this site does not hold {manifest.object_key} yet" if manifest else None
         return image.waiting_reason
+
+    def _withhold_published_files(self, manifest: BatchManifest) -> BatchManifest:
+        """Raises RetryableError while this ledger is fetching manifests that may be of the same exposure."""
+        if not isinstance(manifest, ImageManifest) or manifest.exposure.key is None:
+            return manifest
+        if find_readout_interval((entry.origin for entry in manifest.entries), manifest.exposure):
+            for peer in self._inventories.list_peer_inventories():
+                if (
+                    next(iter(peer.manifests - self._manifests.sequences), manifest.sequence)
+                    < manifest.sequence
+                ):
+                    raise RetryableError(
+                        "this ledger is fetching older manifests, which may be of this exposure"
+                    )
+        reasons = find_published_files(self._context.catalog, manifest.exposure, manifest.entries)
+        return withhold_entries(manifest, reasons)
 
     def _needs_retry(self, image: OpenImage) -> bool:
         if image.waiting_reason or image.manifest.parent_image_id:

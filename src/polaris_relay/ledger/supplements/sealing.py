@@ -40,7 +40,11 @@ from polaris_relay.ledger.supplements.rivals import (
     create_rival_manifest,
 )
 from polaris_relay.ledger.supplements.slots import SlotCoverage, SupplementPlan, pair_named_files
-from polaris_relay.ledger.supplements.withholding import MergedRulings, find_reason, list_withheld_files
+from polaris_relay.ledger.supplements.withholding import (
+    MergedRulings,
+    correct_sealed_entries,
+    list_withheld_files,
+)
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, validate_identifier
@@ -398,12 +402,13 @@ class SupplementSealer:
         parent = chain.parent
         contents = self._contents.merge_manifests(parent.object_key, parent.sequence)
         stored_manifests = self._list_storing_manifests(parent.object_id)
-        rulings = MergedRulings(stored_manifests)
+        corrections = correct_sealed_entries(
+            self._context.catalog, contents, chain.batches, MergedRulings(stored_manifests)
+        )
+        if corrections != Rulings():
+            self._seal_rulings(stored_manifests[0], corrections)
+        rulings = MergedRulings(self._list_storing_manifests(parent.object_id))
         entries = contents.entries.values()
-        # A summit that had lost its disks could not see that a file contradicts the image's first one.
-        sealed = (entry for manifest in contents.manifests for entry in manifest.entries)
-        unmarked_files = {entry.file for entry in sealed if not find_reason(entry, rulings)}
-        digests = {e.file.digest for e in entries if e.file in unmarked_files and find_reason(e, rulings)}
         coverage = SlotCoverage(
             chain.batches,
             entries,
@@ -414,7 +419,7 @@ class SupplementSealer:
             lambda entry: _name_unpaired_entry(entry, request),
             chain.superseded_ids,
         )
-        if digests := digests | coverage.reused_digests:
+        if digests := coverage.reused_digests:
             self._seal_rulings(stored_manifests[0], Rulings(reused=tuple(sorted(digests))))
         return coverage
 

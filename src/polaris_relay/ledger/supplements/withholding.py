@@ -9,10 +9,14 @@ from collections import Counter
 from collections.abc import Iterable
 
 from polaris_relay.ledger.durable_sets import DurableSets
+from polaris_relay.ledger.ingest.contents import ObjectContents
+from polaris_relay.ledger.ingest.published_files import find_published_files
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.identifiers import FileKey, ObjectKey
-from polaris_relay.model.manifest import FileEntry, LateFilesManifest, Manifest
+from polaris_relay.model.manifest import FileEntry, LateFilesManifest, Manifest, Rulings
+from polaris_relay.storage.catalog import Catalog
 
 _MAX_NAMED_IMAGES = 5
 
@@ -21,6 +25,8 @@ class MergedRulings:
     def __init__(self, manifests: Iterable[Manifest]) -> None:
         rulings = [item.rulings for item in manifests if isinstance(item, LateFilesManifest) and item.rulings]
         self.reused = {digest for item in rulings for digest in item.reused}
+        self.published = dict(pair for item in rulings for pair in item.published)
+        self.cleared = {digest for item in rulings for digest in item.cleared}
         self.released = {digest for item in rulings for digest in item.released}
         self.dismissed = {digest for item in rulings for digest in item.dismissed}
 
@@ -29,7 +35,28 @@ def find_reason(entry: FileEntry, rulings: MergedRulings) -> WithheldReason | No
     """Return why `entry` is withheld, or was before its release."""
     if entry.file.digest in rulings.reused:
         return WithheldReason.KEY_REUSED
-    return entry.origin.withheld if entry.origin else None
+    is_marked = entry.file.digest not in rulings.cleared
+    reason = entry.origin.withheld if entry.origin and is_marked else None
+    return reason or rulings.published.get(entry.file.digest)
+
+
+def correct_sealed_entries(
+    catalog: Catalog, contents: ObjectContents, batches: Iterable[CommittedBatch], rulings: MergedRulings
+) -> Rulings:
+    """Return the rulings that the image lacks, because an emptied summit classified files without history."""
+    sealed = [entry for manifest in contents.manifests for entry in manifest.entries]
+    reasons = {entry.file: find_reason(entry, rulings) for entry in contents.entries.values()}
+    changes = {(e.file.digest, find_reason(e, rulings), reasons.get(e.file)) for e in sealed}
+    processed = {e.file for batch in batches for e in batch.manifest.batch_entries if e.detector}
+    unprocessed = (entry for entry in (*sealed, *contents.entries.values()) if entry.file not in processed)
+    unmarked = [entry for entry in unprocessed if not find_reason(entry, rulings)]
+    published = find_published_files(catalog, contents.manifests[0].exposure, unmarked) if unmarked else {}
+    reused = WithheldReason.KEY_REUSED
+    return Rulings(
+        reused=tuple(sorted(digest for digest, *change in changes if change == [None, reused])),
+        published=tuple(sorted(published.items())),
+        cleared=tuple(sorted(digest for digest, *change in changes if change == [reused, None])),
+    )
 
 
 def list_withheld_files(

@@ -17,7 +17,9 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.ledger.ingest.published_files import withhold_entries
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorStatus
+from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
@@ -38,9 +40,20 @@ class PromiseViolationError(Exception):
 
 
 def _remove_pin(manifest: Manifest, other: Manifest) -> Manifest:
-    """A science file that only one of the two manifests pairs may have another detector name in it."""
+    """A science file that only one of the two manifests pairs may have another detector name in it.
+
+    The proposer may also withhold a file that has alerts under another ID.
+    """
     if not isinstance(manifest, BatchManifest):
         return manifest
+    if isinstance(manifest, ImageManifest):
+        reasons = {
+            entry.file.digest: entry.origin.withheld
+            for entry in other.entries
+            if entry.origin
+            and entry.origin.withheld in (WithheldReason.REPEATED_PIXELS, WithheldReason.PREDATES_KEYS)
+        }
+        manifest = withhold_entries(manifest, reasons)
     renamed = {e.file for e in manifest.batch_entries if e.reference} ^ {
         e.file for e in other.batch_entries if e.reference
     }
