@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from polaris_relay.ledger.summaries import list_object_rows
 from polaris_relay.model.errors import ConfigError
+from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -104,6 +105,19 @@ def test_references_are_found_by_instrument(tmp_path):
     assert list_counters(catalog.find_references("f1", "r", "south")) == [3, 0]
     assert list_counters(catalog.find_references("f1", "r", None)) == [1]
     assert catalog.list_reference_instruments("f1", "r") == ["north", "south"]
+
+
+def test_pixels_belong_to_the_first_image_that_does_not_withhold_them(tmp_path):
+    catalog, origin = SqliteCatalog(tmp_path), FileOrigin(data_digest=b"data", sample_digest=b"sample")
+    for index, reason in enumerate([WithheldReason.REPEATED_PIXELS, None, None]):
+        key = ObjectKey(ObjectKind.IMAGE, str(index))
+        entries = (replace(MANIFEST.entries[0], origin=replace(origin, withheld=reason)),)
+        catalog.put_manifest(
+            replace(MANIFEST, sequence=SequenceNumber(1, index), object_key=key, entries=entries)
+        )
+    catalog.commit()
+    catalog.close()
+    assert list(map(SqliteCatalog(tmp_path).find_pixel_image, [b"data", b"sample", b""])) == ["1", "1", None]
 
 
 def test_catalog_of_version_1_keeps_its_rows_and_gains_instruments(tmp_path):

@@ -113,8 +113,12 @@ def test_constant_pixels_have_no_sample(tmp_path):
     assert read_pixel_sample(write_file(tmp_path / "a.fits", encode_fits(np.zeros((48, 64)), {}))) is None
 
 
-@pytest.mark.parametrize("change", ["quantized", "quantized_again", "unpacked", "lossless", "twin"])
-async def test_file_whose_key_and_encoding_change_is_withheld(observatory, change):
+@pytest.mark.parametrize(
+    ("change", "has_journal"),
+    [(change, True) for change in ("quantized", "quantized_again", "unpacked", "lossless", "twin")]
+    + [("unpacked", False), ("lossless", False)],
+)
+async def test_file_whose_key_and_encoding_change_is_withheld(observatory, change, has_journal):
     """The bytes of "twin" can also be a new exposure, which only an operator can know."""
     pixels, cards, corrected_cards = draw_pixels(1), list_time_cards(1), list_time_cards(2)
     pixels = pixels.astype(np.uint16) if change == "lossless" else pixels
@@ -129,6 +133,9 @@ async def test_file_whose_key_and_encoding_change_is_withheld(observatory, chang
     await add_reference(observatory)
     await observatory.start_watcher()
     await submit_files(observatory, {"a.fits": original})
+    await observatory.kill_watcher()
+    if not has_journal:
+        shutil.rmtree(observatory.journal_path.parent)
     await observatory.start_watcher()
     await submit_files(
         observatory, {"b.fits": version, "c.fits": encode_tiles(draw_pixels(3), list_time_cards(3))}
@@ -161,6 +168,17 @@ async def test_file_of_release_0_6_is_withheld_without_its_journal(observatory, 
     await wait_for_notices(observatory, observatory.directory / path.name)
     assert list_published_ids(observatory) == ["old"]
     assert observatory.list_withheld_files() == {blake3(version).digest(): "predates_keys"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K561: no index has the file digests of 0.6")
+async def test_undated_file_of_release_0_6_that_is_copied_back_is_withheld(observatory):
+    content = encode_fits(draw_pixels(1), {"OBSID": "1"})
+    await add_reference(observatory)
+    await submit_unkeyed_image(observatory, content)
+    await observatory.start_watcher()
+    await observatory.advance_clock(3)
+    await submit_files(observatory, {"a.fits": content})
+    assert list_published_ids(observatory) == ["old"]
 
 
 async def test_exposure_after_the_last_image_of_release_0_6_is_published_without_a_journal(observatory):

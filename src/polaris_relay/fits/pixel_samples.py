@@ -13,6 +13,7 @@ from io import BufferedIOBase
 from pathlib import Path
 
 import msgspec
+from blake3 import blake3
 
 from polaris_relay.fits.files import iterate_images
 from polaris_relay.fits.header import Header
@@ -56,6 +57,11 @@ class PixelSample(msgspec.Struct, frozen=True, array_like=True):
                 else [-_MAX_VALUE, _MAX_VALUE]
             )
         return bounds
+
+    def compute_digest(self) -> bytes:
+        """Return `FileOrigin.sample_digest`. The values are rounded, as decompression to 32 bits does."""
+        values = [value if abs(value) < _MAX_VALUE else 0.0 for value in self.values]
+        return bytes([self.is_tiled]) + blake3(struct.pack(f">{len(values)}f", *values)).digest(15)
 
     def is_other_encoding(self, other: "PixelSample") -> bool:
         """Return whether one compression, decompression or quantization explains both samples.

@@ -41,6 +41,13 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     """Relative to the watched directory."""
     predates_journal: bool = False
     """The file was modified before its watcher's journal was created, so another journal may have had it."""
+    sample_digest: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
+    """A byte that is 1 for tile compression, and a digest of the pixel sample. Empty without a sample."""
+
+    def list_equivalent_digests(self) -> list[bytes]:
+        """Return the digests of a file with the same pixels: unchanged, or compressed or decompressed."""
+        sample = self.sample_digest
+        return [self.data_digest, bytes([not sample[0]]) + sample[1:]] if sample else [self.data_digest]
 
 
 def is_other_exposure(origin: FileOrigin | None, first: FileOrigin | None) -> bool:

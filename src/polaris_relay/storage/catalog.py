@@ -45,7 +45,7 @@ _MIGRATIONS = (
     ALTER TABLE manifests ADD COLUMN program TEXT;
     ALTER TABLE manifests ADD COLUMN program_terms BLOB;
     CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference';
-    CREATE TABLE pixel_images (data_digest BLOB PRIMARY KEY, image_id TEXT NOT NULL) WITHOUT ROWID
+    CREATE TABLE pixel_images (digest BLOB PRIMARY KEY, image_id TEXT NOT NULL) WITHOUT ROWID
     """,
 )
 _REFERENCES = (
@@ -78,10 +78,11 @@ def _convert_row(row: tuple[Any, ...]) -> CatalogRow:
     )
 
 
-def list_data_digests(manifest: Manifest) -> list[bytes]:
-    """Return those of the science files that `manifest` stores and does not withhold."""
+def list_pixel_digests(manifest: Manifest) -> list[bytes]:
+    """Return the data and sample digests of the files that `manifest` stores and does not withhold."""
     origins = (entry.origin for entry in manifest.entries if manifest.exposure.is_science)
-    return [origin.data_digest for origin in origins if origin and origin.data_digest and not origin.withheld]
+    unmarked = (origin for origin in origins if origin and not origin.withheld)
+    return [digest for origin in unmarked for digest in (origin.data_digest, origin.sample_digest) if digest]
 
 
 class Catalog(Protocol):
@@ -114,8 +115,8 @@ class Catalog(Protocol):
     def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
         """Return the sorted names of the instruments that have a reference with this `field` and `band`."""
 
-    def find_pixel_image(self, data_digest: bytes) -> str | None:
-        """Return the ID of the first manifest that was put with `data_digest` in `list_data_digests`."""
+    def find_pixel_image(self, digest: bytes) -> str | None:
+        """Return the ID of the first manifest that was put with `digest` in `list_pixel_digests`."""
 
     def sum_bytes(self, sequences: SequenceSet) -> int: ...
 
@@ -151,13 +152,13 @@ class SqliteCatalog:
                 *(exposure.program, exposure.program_terms and encode_record(exposure.program_terms)),
             ),
         )
-        for digest in list_data_digests(manifest):
+        for digest in list_pixel_digests(manifest):
             self._database.write(
                 "INSERT OR IGNORE INTO pixel_images VALUES (?, ?)", (digest, manifest.object_id)
             )
 
-    def find_pixel_image(self, data_digest: bytes) -> str | None:
-        rows = self._database.query("SELECT image_id FROM pixel_images WHERE data_digest = ?", (data_digest,))
+    def find_pixel_image(self, digest: bytes) -> str | None:
+        rows = self._database.query("SELECT image_id FROM pixel_images WHERE digest = ?", (digest,))
         return rows[0][0] if rows else None
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:

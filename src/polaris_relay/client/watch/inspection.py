@@ -135,14 +135,16 @@ def inspect_file(file: WatchedFile, options: WatchOptions, config: ClusterConfig
         duration_s = read_duration_s(header, keywords)
     # The pipeline names the defect of a truncated file, and a complete version can then supply its slot.
     data_digest = digest if file.is_truncated else hash_image_data(path)
+    sample = read_pixel_sample(path)
     origin = replace(
         origin,
         header_time_s=read_header_time_s(header, keywords),
         duration_s=duration_s,
         data_digest=data_digest or b"",
+        sample_digest=sample.compute_digest() if sample else b"",
         field=exposure.field,
         band=exposure.band,
     )
     declared = replace(declared, is_image=bool(data_digest), digest=digest)
     key = find_file_key(file.relative_path, header, options, config)
-    return Inspection(declared, origin, exposure, key, header, read_pixel_sample(path))
+    return Inspection(declared, origin, exposure, key, header, sample)

@@ -1,6 +1,6 @@
 """Finds a watcher's files that may have alerts under another image ID, also if its journal is lost.
 
-The evidence is in the ledger's catalog: an equal data digest, or the readout time of an image of a release
+The evidence is in the ledger's catalog: equal pixels, or the readout time of an image of a release
 without keys, whose manifests have neither digests of pixels nor header times. The summit applies the rule to
 each declaration. It may have lost its catalog, so a processing site applies it again before each batch.
 """
@@ -74,7 +74,7 @@ def _find_reasons(
     return {
         origin: WithheldReason.REPEATED_PIXELS
         for origin in unmarked
-        if catalog.find_pixel_image(origin.data_digest) not in (None, image_id)
+        if set(map(catalog.find_pixel_image, origin.list_equivalent_digests())) - {None, image_id}
     }
 
 

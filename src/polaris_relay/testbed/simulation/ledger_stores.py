@@ -14,7 +14,7 @@ from polaris_relay.protocol.batch_listing import create_listed_header, replace_d
 from polaris_relay.protocol.publication_messages import BatchHeader, Register
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
-from polaris_relay.storage.catalog import CatalogRow, list_data_digests
+from polaris_relay.storage.catalog import CatalogRow, list_pixel_digests
 
 
 @dataclasses.dataclass
@@ -95,8 +95,8 @@ class MemoryCatalog:
         rows = (row for row in self._list_references(field, band) if row.exposure.instrument == instrument)
         return sorted(rows, key=lambda row: row.sequence, reverse=True)
 
-    def find_pixel_image(self, data_digest: bytes) -> str | None:
-        manifests = (item for item in self._manifests.values() if data_digest in list_data_digests(item))
+    def find_pixel_image(self, digest: bytes) -> str | None:
+        manifests = (item for item in self._manifests.values() if digest in list_pixel_digests(item))
         return next((manifest.object_id for manifest in manifests), None)
 
     def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
