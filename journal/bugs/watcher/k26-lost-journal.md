@@ -1,4 +1,4 @@
-# K26: A watcher without its journal published changed files again (fixed; the rest is outside the fault model)
+# K26: A watcher without its journal published changed files again (fixed, except K561 and a new quantization)
 
 Found by a review of the manual. If all files of an exposure had been renamed or edited, it got a second batch under
 another ID.
@@ -56,7 +56,7 @@ the manifest was sealed also took the slot of its withheld original, which `clas
 **Two failures.** The summit first refused such a file until then, so an emptied summit did not take back the backlog that it had held
 (`test_watcher_uploads_every_unsaved_image_to_an_emptied_summit`). The watcher now drops the statement once a manifest has the file with alerts.
 That was a race, which the test lost when the watcher began to split an image over several declarations. The summit now takes the pixels and checks again
-at the seal. Withholding them at once would have turned a delay into an operator's task. It still refuses such an image while 512 objects are open, so that new exposures can be declared. That is K550, which is open and has no test: the summit should always take pixels.
+at the seal. Withholding them at once would have turned a delay into an operator's task. It still refuses such an image while 512 objects are open, so that new exposures can be declared. That was K550, whose fix [removed this wait](k557-k558-restored-summit.md).
 
 **Rejected.** The same rule for files newer than the journal: a camera with a wrong date, or none, would be withheld for good.
 
@@ -70,5 +70,21 @@ and no reachable site need have that file. `--image-id-pattern` with the old IDs
 ## The argument covers less than we claimed
 
 An independent tester corrected `OBSID` in a published file, with every site up and the watcher's journal lost. Its alerts came twice, although the summit's manifest has the equal
-`data_digest` under the first key. A rule could therefore remove that case: only the watcher's journal compares data digests today. It is an open bug, and the edge of the fault
-model now has only the case with another quantization.
+`data_digest` under the first key. Only the watcher's journal compared data digests.
+
+**Fix.** Each ledger's catalog maps the digests of files that are not withheld to their first image. The summit looks each declared file up, and the processing site
+[repeats that](k557-k558-restored-summit.md). Lossless `fpack` and `funpack` change the data digest, so a file also states a digest of its 64 sampled pixels. As in the journal,
+that counts only between a tiled and a plain file, since the data digest is exact for two plain ones.
+
+**Cost.** Two catalog rows, 16 bytes of digest in the manifest and four lookups for each watched file. Equal pixels are now also withheld between two watchers.
+
+**What the argument covers now.** A new quantization together with a lost journal. `encode_twins` builds a new exposure and a version with equal bytes, and
+`test_quantized_file_with_an_unknown_key_after_a_lost_journal` gives both histories to the cluster, so no rule is right for both. It does not show that the error must be a repeat.
+The journal errs the other way, and withholds both. Ledgers could too, with each sample in the manifest and an R*Tree in the catalog. We did not build or measure that:
+a lookup compares up to 1,024 samples for each file, which would run in the ledger's event loop.
+
+**Open (K561).** An undated file of release 0.6 that is copied back unchanged, after its journal was lost, repeats its alerts. The old manifest has its file digest, so a rule exists. It needs an index over
+every file of the earlier releases, which each ledger would have to build from all its manifests before it publishes. `test_undated_file_of_release_0_6_that_is_copied_back_is_withheld` is the expected failure.
+
+**Open (K562).** A file whose key changes together with its lossless tile coding, such as Rice to gzip, repeats its alerts, with or without the journal. Both files are tiled, so their samples are not compared.
+This is from reading `is_other_encoding`, and has no test. The sample would need to name its coding.

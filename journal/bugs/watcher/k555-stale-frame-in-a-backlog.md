@@ -1,4 +1,4 @@
-# K555, K556: A backlog published a stale frame and withheld its original (K555 fixed, K556 open)
+# K555, K556, K559: A backlog published a stale frame or a preview, and withheld its original
 
 Found by an independent tester. The watcher started on 24 files, of which a late one repeated the pixels of the oldest. The repetition got
 the alerts, with the later exposure's time, and the original was withheld as `repeated_pixels`.
@@ -10,12 +10,32 @@ scan's limit from 512 files to 16, so that uploads overlap the inspection of the
 
 **Rejected.** Scanning the oldest files first would delay a new exposure behind the backlog (K33).
 
-**Open (K556).** The same happens if the limits of a scan, 512 files or 512 MiB, separate the two files. A fix needs a pixel
-sample of every older file before the newest is assigned.
+## K556, K559: the same across scans, and for previews
 
-**Test.** `tests/watcher/test_changed_identity.py::test_stale_frame_in_a_backlog_is_withheld_and_its_original_published`. `two_scans` is the expected failure.
+The limits of a scan, 512 files or 512 MiB, could still separate the two files (K556). A later, binned or cropped preview also took its detector's slot (K559).
+That was reported as a race, and had three causes, each of which failed a test by itself: the preview was in an earlier scan, it was first in the
+declaration, or its upload finished first.
 
-## K559: A later preview takes the slot (open)
+**Rule.** Of two complete files with one detector or with equal pixels, the older one gets the alerts.
 
-An independent tester saw a backlog in which a later, binned or cropped preview of a detector got the alerts, and its original was withheld by name. It depends on a race, and probably has the
-cause of K556: a backlog is read newest first. It has no test.
+- A backlog that exceeds one scan is indexed before any file is assigned (`client/watch/backlog.py`): the key and the pixel sample of each file. The order stays
+  newest first, but a file's older relatives inherit its rank.
+- The watcher declares an image's oldest file first. The summit classifies files in the order of declaration instead of arrival, and waits for a
+  detector's first declared file as for a missing one.
+
+| Option | Result |
+| --- | --- |
+| Oldest first | A new exposure waits until the whole backlog is hashed (K33). |
+| Fresh files skip the index | A fresh stale frame or preview of a file in the backlog is still published. |
+| Every older file with an equal sample goes first | A dead detector links all exposures, which is oldest first again. |
+| Only the oldest file with an equal sample goes first | Wrong if files differ outside the sample: the original need not be the oldest. The "padded" test has that. |
+| The same, but equal samples are told apart by the data digest | Chosen. A dead detector's files are hashed twice. |
+| The watcher uploads files with equal detector cards one after another | Serializes every camera whose detectors have no cards. Only the summit knows the pairing. |
+
+**Cost.** Indexing 20,000 cached files with 100 cards each took 7.5 s of CPU time on a shared machine, including the first scan's inspection. By that rate, the first upload
+waits for about a minute behind K33's backlog of 151,200 files. A file of which gzip or bzip2 hides the sample is decompressed to its middle once more. Samples of touched or moved files
+are now also all read before the next upload.
+
+**Left.** If the original's upload stops for five sixths of the deadline after the preview has arrived, the image is sealed with the preview, as it would be without the original.
+
+**Tests.** `tests/watcher/test_backlog.py`.

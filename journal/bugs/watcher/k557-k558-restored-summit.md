@@ -1,17 +1,28 @@
-# K557, K558: A restored and isolated summit classifies a file without the history (open)
+# K550, K557, K558: A restored and isolated summit classified files without the history
 
-Found by an independent tester. In both, the summit is emptied or restored from a snapshot, and has not reached a processing site since.
+Found by an independent tester. In each, the summit is emptied or restored from a snapshot, and has not reached a processing site since.
 
-**K557.** Release 0.6 published an exposure, the watcher's journal is lost, and the file is copied back with a new modification time.
-Its alerts are published again under the new ID. Only a file with `predates_journal` awaits the history before its seal (K26).
+| ID | Trigger | Effect |
+| --- | --- | --- |
+| K557 | Release 0.6 published an exposure, the watcher's journal is lost, and the file is copied back with a new modification time. | Its alerts came again under the new ID. |
+| K550 | Files that predate their journal waited unsealed for the history, and 512 such images were open. | Further files stayed at the camera. |
+| K558 | A file of another exposure reuses a key, and then a late detector of the first exposure arrives. | It stayed withheld as `key_reused`. |
 
-The file could also wait if its header time is over two minutes before its appearance. That was rejected, because it is true of every new exposure of a camera
-whose clock is slow or in a western time zone. Those would stay unsealed during the outage, and fill the limit of open objects. The summit has no
-evidence that separates the two, so a fix must check at the processing site, before the commit.
+**Cause.** The summit's classification was final, although only a processing site has the evidence.
 
-Test: `tests/watcher/test_changed_identity.py::test_file_with_an_old_header_time_at_an_emptied_and_isolated_summit`. `copied` is the expected failure,
-and `slow_clock` requires the seal during the outage.
+**Rule.** The summit's classification is a prediction, like its choice of the reference, and the processing site repeats it before each batch.
+The proposer withholds entries in the manifest that it commits. For late files, and for a second replica's duplicate manifest, the sealer of supplementary
+images records `Rulings`. Both call the function that the summit calls (`ledger/ingest/published_files.py`). A proposer that is fetching older manifests waits for them, if a file shows that
+it is older than its appearance. A `key_reused` mark that the committed first file does not explain is cleared by a ruling.
 
-**K558.** The summit has lost an image's first manifest. A file of another exposure reuses the key, and then a late detector of the first exposure arrives.
-It stays withheld as `key_reused` until an operator releases it. By the tester's reading, `classify_entries` compares it with the restored summit's first file, and keeps
-that reason when the committed manifest shows that it has the image's own time. It has no test.
+That deleted the summit's wait for the history, its second check at the seal, its limit of 512 such images, and the watcher's `is_known_new`.
+The last would now be wrong: a seal no longer proves that a file is new.
+
+| Option | Result |
+| --- | --- |
+| The summit also waits if the header time is old | True of every exposure of a camera with a slow clock. They would stay unsealed in an outage, and fill the open objects. |
+| The summit withholds such files provisionally, and the processing site releases them | Those cameras' alerts would move to supplementary images. It cannot cover K26, where every file is a suspect. |
+| The proposer withholds the entries of a supplementary image | The next plan has the same file again, without end. Hence the rulings. |
+| Clear K558's mark with `released` | The file keeps the slot of another exposure, so a compressed version would be published again. |
+
+**Tests.** In `tests/watcher/test_changed_identity.py`, those with "emptied" or "isolated" in their name or parameters. The proposer's wait for older manifests has no test of its own.
