@@ -115,17 +115,19 @@ def test_constant_pixels_have_no_sample(tmp_path):
 
 @pytest.mark.parametrize(
     ("change", "has_journal"),
-    [(change, True) for change in ("quantized", "quantized_again", "unpacked", "lossless", "twin")]
-    + [("unpacked", False), ("lossless", False)],
+    [(change, True) for change in ("quantized", "quantized_again", "unpacked", "lossless", "recoded", "twin")]
+    + [(change, False) for change in ("unpacked", "lossless", "recoded")],
 )
 async def test_file_whose_key_and_encoding_change_is_withheld(observatory, change, has_journal):
     """The bytes of "twin" can also be a new exposure, which only an operator can know."""
     pixels, cards, corrected_cards = draw_pixels(1), list_time_cards(1), list_time_cards(2)
-    pixels = pixels.astype(np.uint16) if change == "lossless" else pixels
-    is_tiled = change in ("quantized_again", "unpacked")
+    pixels = pixels.astype(np.uint16) if change in ("lossless", "recoded") else pixels
+    is_tiled = change in ("quantized_again", "unpacked", "recoded")
     original = encode_tiles(pixels, cards) if is_tiled else encode_fits(pixels, cards)
     if change == "twin":
         version = encode_twins(corrected_cards)[1]["new"]
+    elif change == "recoded":
+        version = encode_tiles(pixels, corrected_cards, compression_type="GZIP_1")
     elif change == "unpacked":
         version = encode_fits(decode_tiles(original), corrected_cards)
     else:

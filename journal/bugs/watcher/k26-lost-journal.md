@@ -74,9 +74,9 @@ An independent tester corrected `OBSID` in a published file, with every site up 
 
 **Fix.** Each ledger's catalog maps the digests of files that are not withheld to their first image. The summit looks each declared file up, and the processing site
 [repeats that](k557-k558-restored-summit.md). Lossless `fpack` and `funpack` change the data digest, so a file also states a digest of its 64 sampled pixels. As in the journal,
-that counts only between a tiled and a plain file, since the data digest is exact for two plain ones.
+that counts only if one of the files is tiled, since the data digest is exact for two plain ones.
 
-**Cost.** Two catalog rows, 16 bytes of digest in the manifest and four lookups for each watched file. Equal pixels are now also withheld between two watchers.
+**Cost.** Two catalog rows, 16 bytes of digest in the manifest and four to six lookups for each watched file. Equal pixels are now also withheld between two watchers.
 
 **What the argument covers now.** A new quantization together with a lost journal. `encode_twins` builds a new exposure and a version with equal bytes, and
 `test_quantized_file_with_an_unknown_key_after_a_lost_journal` gives both histories to the cluster, so no rule is right for both. It does not show that the error must be a repeat.
@@ -86,5 +86,5 @@ a lookup compares up to 1,024 samples for each file, which would run in the ledg
 **Open (K561).** An undated file of release 0.6 that is copied back unchanged, after its journal was lost, repeats its alerts. The old manifest has its file digest, so a rule exists. It needs an index over
 every file of the earlier releases, which each ledger would have to build from all its manifests before it publishes. `test_undated_file_of_release_0_6_that_is_copied_back_is_withheld` is the expected failure.
 
-**Open (K562).** A file whose key changes together with its lossless tile coding, such as Rice to gzip, repeats its alerts, with or without the journal. Both files are tiled, so their samples are not compared.
-This is from reading `is_other_encoding`, and has no test. The sample would need to name its coding.
+**K562.** A key that changed together with the lossless tile coding, such as Rice to gzip, repeated the alerts even with the journal, because samples were compared only between a tiled and a
+plain file. They now count if either is tiled. The "recoded" cases of `test_file_whose_key_and_encoding_change_is_withheld` failed first.

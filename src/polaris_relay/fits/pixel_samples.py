@@ -66,10 +66,10 @@ class PixelSample(msgspec.Struct, frozen=True, array_like=True):
     def is_other_encoding(self, other: "PixelSample") -> bool:
         """Return whether one compression, decompression or quantization explains both samples.
 
-        Two lossless files that are both tiled, or both not, are told apart by the digests of their data.
+        Two files without tiles are told apart by the digests of their data.
         """
         step = max(self.quantization_step, other.quantization_step)
-        if len(self.values) != len(other.values) or not (step or self.is_tiled != other.is_tiled):
+        if len(self.values) != len(other.values) or not (step or self.is_tiled or other.is_tiled):
             return False
         pairs = [pair for pair in zip(self.values, other.values, strict=True) if math.isfinite(sum(pair))]
         return 2 * len(pairs) > len(self.values) and all(

@@ -45,9 +45,10 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     """A byte that is 1 for tile compression, and a digest of the pixel sample. Empty without a sample."""
 
     def list_equivalent_digests(self) -> list[bytes]:
-        """Return the digests of a file with the same pixels: unchanged, or compressed or decompressed."""
+        """Return the digests of files with these pixels. A sample counts only if either file is tiled."""
         sample = self.sample_digest
-        return [self.data_digest, bytes([not sample[0]]) + sample[1:]] if sample else [self.data_digest]
+        flags = {True, not sample[0]} if sample else ()
+        return [self.data_digest, *(bytes([flag]) + sample[1:] for flag in flags)]
 
 
 def is_other_exposure(origin: FileOrigin | None, first: FileOrigin | None) -> bool:
