@@ -35,7 +35,7 @@ from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.runtime.local_files import compute_file_key
 from polaris_relay.search.index import DIRECTORY_NAME
 from polaris_relay.search.index_files import write_index_file
-from polaris_relay.search.tables import create_table
+from polaris_relay.search.tables import DecodedBatch, create_table
 from polaris_relay.storage.batch_files import get_batch_path
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.catalog import SqliteCatalog
@@ -188,7 +188,7 @@ def _write_batches(config: ClusterConfig, name: str, directory: Path, dataset: D
 def _write_search_index(config: ClusterConfig, name: str, directory: Path, dataset: Dataset) -> None:
     """The batches have no alerts. Without this file, a gateway would read each one."""
     (directory / DIRECTORY_NAME).mkdir()
-    schema = create_table(_create_batch(_create_first_manifest(dataset))).schema
+    schema = create_table([DecodedBatch(_create_batch(_create_first_manifest(dataset)))]).schema
     known = dataset.get_known(config.nodes[name].site)
     write_index_file(directory / DIRECTORY_NAME, schema, known, [])
 

@@ -22,7 +22,8 @@ _HANDLERS_BY_POLICY = {
         "node": "_announce_field _predict_reference _abandon_files _list_objects _get_status _list_outages "
         "_activate_pipeline _get_incarnation _post_declaration _wait_for_submissions _offer_stream "
         "_start_stream _retire_reference _reprocess_image _withdraw_image _record_heartbeat _forget_watcher "
-        "_verify_site _get_progress handle_request _put_file offer_stream start_stream",
+        "_verify_site _get_progress handle_request _put_file offer_stream start_stream "
+        "_list_pending_images",
         # The operator's access token guards the whole dashboard.
         "dashboard": "_get_page _STATIC_DIRECTORY _get_snapshot _get_image _get_alert _get_cutout _set_fault",
         # A private socket of one node.
@@ -30,7 +31,7 @@ _HANDLERS_BY_POLICY = {
     },
     Policy.FILTERED: {
         "gateway": "_handle_batch_stream _handle_packet_stream _handle_standby _handle_batch _handle_images "
-        "_handle_search _handle_cone_search _handle_cutout",
+        "_handle_search _handle_cone_search _handle_cutout _handle_light_curve _handle_coverage",
         "node": "_get_object _get_file handle_metrics",
     },
 }
@@ -54,7 +55,13 @@ GATEWAY_PROBES = {
     ],
     "_handle_search": ["/v1/alerts?format=json", "/v1/alerts?format=csv&limit=1", "/v1/alerts/{alert_id}"],
     "_handle_cone_search": ["/v1/scs?RA={ra}&DEC={dec}&SR=0.001"],
+    "_handle_light_curve": ["/v1/lightcurve?ra={ra}&dec={dec}"],
 }
 """Requests whose reply names the private image to a member of its program, and to nobody else."""
-SEPARATELY_TESTED_HANDLERS = {"_handle_packet_stream", "_handle_standby", "_handle_cutout"}
-"""The filtered routes of a gateway whose replies are no text."""
+SEPARATELY_TESTED_HANDLERS = {
+    "_handle_packet_stream",
+    "_handle_standby",
+    "_handle_cutout",
+    "_handle_coverage",
+}
+"""The filtered routes of a gateway whose replies are no text, or which need an upload (tests/search)."""

@@ -16,6 +16,7 @@ from polaris_relay.search.alert_query import parse_alert_query
 from polaris_relay.search.index import MIN_BATCHES_PER_FILE, AlertIndex
 from polaris_relay.search.results import ResultSet
 from polaris_relay.search.scan import AlertScanner
+from polaris_relay.search.sources import SourceReader
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_committed_batch
 from tests.gateway.conftest import gateway as gateway
@@ -90,7 +91,7 @@ def search(request, tmp_path_factory):
             query = {"filter": expression, "format": "json", "until": f"1970-01-01T00:00:{until:02}"}
             results = ResultSet(None, False, set())
             list(
-                AlertScanner(directory, index).find_alerts(
+                AlertScanner(SourceReader(directory, index)).find_alerts(
                     parse_alert_query(query), None, None, store.durable, results
                 )
             )

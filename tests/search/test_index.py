@@ -48,7 +48,9 @@ def create_unmerged_index(directory, store):
 
 def assert_each_alert_once(directory, store):
     gc.collect()  # A traceback can refer to replaced files.
-    query = "SELECT count(*), count(DISTINCT (imageId, detector, index)) FROM read_parquet(?)"
+    query = (
+        "SELECT count(*), count(DISTINCT (imageId, detector, index)) FROM read_parquet(?) WHERE cell >= -1"
+    )
     counts = duckdb.execute(query, [str(directory / DIRECTORY_NAME / "*.parquet")]).fetchone()
     assert counts == (ALERT_COUNT * len(store.sequences),) * 2
 

@@ -13,6 +13,7 @@ from polaris_relay.search.alert_query import parse_alert_query
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.results import ResultSet
 from polaris_relay.search.scan import AlertScanner
+from polaris_relay.search.sources import SourceReader
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_committed_batch
 from tests.pipeline.frames import TANGENT_WCS, create_stars, observe_sources, process_files, write_pair
@@ -33,7 +34,7 @@ def list_search_warnings(directory, results, wcs, positions):
         batch = Batch(image_id="image", results=results)
         store.put_batch(create_committed_batch(batch, SequenceNumber(1, 0), 0))
         store.commit()
-        scanner, warnings = AlertScanner(directory, AlertIndex(directory)), []
+        scanner, warnings = AlertScanner(SourceReader(directory, AlertIndex(directory))), []
         for ra, dec in wcs.all_pix2world(positions, 0):
             query = parse_alert_query({"filter": f"cone({ra}, {dec}, 0.0002)", "format": "json"})
             found = ResultSet(None, False, set())

@@ -44,6 +44,14 @@ class ImageOptions:
     def has_condition(self) -> bool:
         return self.selection != ImageSelection() or any((self.night, self.since, self.until))
 
+    def resolve_time_range(self) -> tuple[str, str]:
+        since, until = self.since, self.until
+        if (self.min_mjd, self.max_mjd) != (None, None) and self.night is None:
+            # The time in an image's headers is independent of the readout time that its ingest reported.
+            since, until = since or format_time(0), until or LATEST_TIME
+        start_time, end_time = parse_time_range(self.night, since, until)
+        return format_time(start_time), format_time(end_time)
+
     @contextlib.contextmanager
     def list_images(
         self, access: "GatewayAccess", limit: int | None = None, *, allow_partial: bool = False
@@ -55,11 +63,7 @@ class ImageOptions:
         """
         from polaris_relay.client.subscriber import IncompleteListingError, Subscriber
 
-        since, until = self.since, self.until
-        if (self.min_mjd, self.max_mjd) != (None, None) and self.night is None:
-            # The time in an image's headers is independent of the readout time that its ingest reported.
-            since, until = since or format_time(0), until or LATEST_TIME
-        start_time, end_time = map(format_time, parse_time_range(self.night, since, until))
+        start_time, end_time = self.resolve_time_range()
         try:
             with Subscriber(*access) as subscriber:
                 images = subscriber.list_images(

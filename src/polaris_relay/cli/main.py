@@ -26,6 +26,7 @@ COMMAND_SUMMARIES = {
     "fetch": "Download an image, an alert batch or an alert's cutouts.",
     "images": "List a night's images with the state of each batch.",
     "alerts": "Search the published alerts.",
+    "lightcurve": "List or plot every exposure of one position.",
     "export": "Copy the alert stream to Kafka.",
     "status": "Show the cluster, or the chain of custody of one image.",
     "attest": "Release the images and searches that wait after a restart.",

@@ -13,6 +13,10 @@ from polaris_relay.model.errors import InvalidInputError
 InstrumentsOption = Annotated[
     list[str] | None, typer.Option("--instrument", metavar="NAME", help="Only this one. Repeatable.")
 ]
+CredibleLevelOption = Annotated[
+    float | None,
+    typer.Option(metavar="FRACTION", help="Probability inside a sky map's region. Default: 0.9."),
+]
 FootprintsOption = Annotated[
     bool, typer.Option("--footprints", help="Add each detector's corners, zero point and 5-sigma limit.")
 ]
@@ -45,10 +49,7 @@ class AlertOptions:
     region: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Only alerts inside this MOC or sky map.")
     ] = None
-    credible_level: Annotated[
-        float | None,
-        typer.Option(metavar="FRACTION", help="Probability inside a sky map's region. Default: 0.9."),
-    ] = None
+    credible_level: CredibleLevelOption = None
     extras: Annotated[
         str | None,
         typer.Option(metavar="NAME,...", help="The pipeline's extra fields to add, or '*' for all."),

@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from polaris_relay.client.alert_batch import AlertBatch as AlertBatch
     from polaris_relay.client.ingest import AsyncIngestClient as AsyncIngestClient
     from polaris_relay.client.ingest import IngestClient as IngestClient
+    from polaris_relay.client.light_curves import plot_light_curve as plot_light_curve
     from polaris_relay.client.operator import AsyncOperatorClient as AsyncOperatorClient
     from polaris_relay.client.sky_selections import read_region as read_region
     from polaris_relay.client.sky_selections import read_watchlist as read_watchlist
@@ -40,6 +41,7 @@ if TYPE_CHECKING:
 _NAMES_BY_MODULE = {
     "client.alert_batch": ("AlertBatch",),
     "client.ingest": ("AsyncIngestClient", "IngestClient"),
+    "client.light_curves": ("plot_light_curve",),
     "client.operator": ("AsyncOperatorClient",),
     "client.sky_selections": ("read_region", "read_watchlist"),
     "client.submission_handle": ("SubmissionHandle", "SubmissionStatus"),

@@ -3,7 +3,7 @@
 import io
 import logging
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -26,19 +26,51 @@ _TOTAL_PROBABILITY_TOLERANCE = 0.01
 _Integers = NDArray[np.int64]
 
 
+class WeightedRanges(NamedTuple):
+    """Disjoint ranges of cells at MAX_ORDER, each with a positive weight that is uniform within it."""
+
+    starts: _Integers
+    sizes: _Integers
+    weights: NDArray[np.float64]
+
+
+class _SkyMap(NamedTuple):
+    """The cells of a HEALPix map that have a positive density."""
+
+    orders: _Integers
+    cells: _Integers
+    densities: NDArray[Any]
+    is_footprint: bool = False
+
+
+def read_weighted_ranges(source: Path | bytes | MOC, credible_level: float | None) -> WeightedRanges:
+    """Return a sky map's probabilities, or the areas of a MOC. `encode_region` has accepted the arguments."""
+    region = _read_file(source) if isinstance(source, Path | bytes) else source
+    if isinstance(region, fits.BinTableHDU):
+        orders, cells, densities, _ = _read_sky_map(region, credible_level)
+        shifts = 2 * (MAX_ORDER - orders)
+        return WeightedRanges(cells << shifts, 1 << shifts, densities * 0.25**orders)
+    starts, stops = np.asarray(_project_to_space(region).to_depth29_ranges, np.int64).T
+    return WeightedRanges(starts, stops - starts, (stops - starts).astype(np.float64))
+
+
+def _project_to_space(region: MOC | STMOC) -> Any:
+    all_time = TimeMOC.from_string("0/0-1")
+    return region.query_by_time(all_time) if isinstance(region, STMOC) else region
+
+
 def encode_region(source: Path | bytes | MOC, credible_level: float | None) -> bytes:
     """Return the document of `source`. The arguments are those of `sky_selections.read_region`."""
     if credible_level is not None and not 0 < credible_level <= 1:
         raise InvalidInputError(f"invalid credible level {credible_level:g}: expected above 0 and up to 1")
     region = _read_file(source) if isinstance(source, Path | bytes) else source
     if isinstance(region, fits.BinTableHDU):
-        region = _compute_credible_region(region, credible_level)
+        region = _compute_credible_region(_read_sky_map(region, credible_level), credible_level)
     elif not isinstance(region, MOC | STMOC):
         raise InvalidInputError(f"expected a path, bytes or a mocpy.MOC, found {type(region).__name__}")
     elif credible_level is not None:
         raise InvalidInputError("a MOC has no probabilities, so it takes no credible level")
-    if isinstance(region, STMOC):
-        region = region.query_by_time(TimeMOC.from_string("0/0-1"))  # The two cells cover all time.
+    region = _project_to_space(region)
     order = int(region.max_order)
     ranges = np.asarray(region.to_depth29_ranges, np.int64) >> 2 * (MAX_ORDER - order)
     if not 0 < len(ranges) <= MAX_ROW_COUNT:
@@ -98,17 +130,13 @@ def _split_uniq(uniq: _Integers) -> tuple[_Integers, _Integers]:
     return orders, uniq - 4 ** (orders + 1)
 
 
-def _create_moc(orders: _Integers, cells: _Integers) -> Any:
-    return MOC.from_healpix_cells(cells.astype(np.uint64), orders.astype(np.uint8), int(orders.max()))
-
-
-def _compute_credible_region(hdu: Any, credible_level: float | None) -> Any:
-    """Return the densest cells that together hold at least `credible_level` of the probability."""
+def _read_sky_map(hdu: Any, credible_level: float | None) -> _SkyMap:
+    """NaN and negative values, which mark unseen pixels, count as 0."""
     names = {str(name).upper() for name in hdu.columns.names}
     if {"UNIQ", "PROBDENSITY"} <= names:
         orders, cells = _split_uniq(np.asarray(hdu.data["UNIQ"], np.int64))
-        rows = _select_densest(hdu.data["PROBDENSITY"], 0.25**orders, credible_level)
-        return _create_moc(orders[rows], cells[rows])
+        rows = np.flatnonzero(hdu.data["PROBDENSITY"] > 0)
+        return _SkyMap(orders[rows], cells[rows], hdu.data["PROBDENSITY"][rows])
     value_names = names.intersection(_PROBABILITY_COLUMNS) or names - {"PIXEL"}
     if len(value_names) != 1:
         raise InvalidInputError(
@@ -128,7 +156,7 @@ def _compute_credible_region(hdu: Any, credible_level: float | None) -> Any:
     if "COORDSYS" not in hdu.header:
         logger.warning("the HEALPix map has no COORDSYS card, and is read as equatorial")
     values = probabilities[rows := np.flatnonzero(probabilities > 0)]
-    is_footprint = len(rows) and values.min() == values.max()
+    is_footprint = bool(len(rows) and values.min() == values.max())
     if not is_footprint:
         total = values.sum(dtype=np.float64)
         is_probability = column in _PROBABILITY_COLUMNS or abs(total - 1) <= _TOTAL_PROBABILITY_TOLERANCE
@@ -137,18 +165,21 @@ def _compute_credible_region(hdu: Any, credible_level: float | None) -> Any:
                 f"column {column!r} is neither a mask nor a probability, because its total is {total:g}: "
                 "pass --credible-level 1 for every positive pixel, or a lower level for a share of the total"
             )
-        rows = _select_densest(probabilities, np.ones(1), credible_level)
     cells = np.asarray(hdu.data["PIXEL"], np.int64).ravel()[rows] if is_explicit else rows
     _check_cells(order, cells)
-    return _create_moc(np.full(len(cells), order), from_ring(cells, order) if ordering == "RING" else cells)
+    if ordering == "RING" and len(cells):
+        cells = from_ring(cells, order).astype(np.int64)
+    return _SkyMap(np.full(len(cells), order), cells, values.astype(np.float64), is_footprint)
 
 
-def _select_densest(densities: NDArray[Any], areas: NDArray[Any], credible_level: float | None) -> _Integers:
-    """NaN and negative `densities`, which mark unseen pixels, count as 0."""
-    credible_level = credible_level or DEFAULT_CREDIBLE_LEVEL
-    rows = np.flatnonzero(densities > 0)
-    rows = rows[np.argsort(-densities[rows], kind="stable")]
-    totals = np.cumsum(densities[rows] * np.broadcast_to(areas, len(densities))[rows])
+def _compute_credible_region(sky_map: _SkyMap, credible_level: float | None) -> Any:
+    """Return the densest cells that together hold at least `credible_level` of the probability."""
+    orders, cells, densities, is_footprint = sky_map
+    credible_level = 1 if is_footprint else credible_level or DEFAULT_CREDIBLE_LEVEL
+    rows = np.argsort(-densities, kind="stable")
+    totals = np.cumsum(densities[rows] * 0.25 ** orders[rows])
     if not (len(rows) and np.isfinite(totals[-1])):
         raise InvalidInputError("expected a sky map whose total probability is positive and finite")
-    return rows if credible_level == 1 else rows[: np.searchsorted(totals, credible_level * totals[-1]) + 1]
+    rows = rows if credible_level == 1 else rows[: np.searchsorted(totals, credible_level * totals[-1]) + 1]
+    orders = orders[rows]
+    return MOC.from_healpix_cells(cells[rows].astype(np.uint64), orders.astype(np.uint8), int(orders.max()))

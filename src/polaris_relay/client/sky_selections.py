@@ -6,6 +6,7 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from polaris_relay.gateway_api.light_curves import ExposureCoverage
 from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.model.errors import InvalidInputError, PolarisError
 
@@ -43,6 +44,17 @@ def read_region(source: "str | Path | bytes | MOC", *, credible_level: float | N
         from polaris_relay.client.region_files import encode_region
 
         return SkySelection(SelectionKind.REGION, encode_region(resolved_source, credible_level))
+
+
+def compute_coverage(
+    source: "str | Path | bytes | MOC", credible_level: float | None, exposures: list[ExposureCoverage]
+) -> list[tuple[float, float]]:
+    """Return `coverage.compute_probabilities` for arguments that `read_region` has accepted."""
+    with _convert_errors("region", source) as resolved_source:
+        from polaris_relay.client.coverage import compute_probabilities
+        from polaris_relay.client.region_files import read_weighted_ranges
+
+        return compute_probabilities(read_weighted_ranges(resolved_source, credible_level), exposures)
 
 
 def resolve_selection(kind: SelectionKind, source: Any) -> SkySelection:

@@ -24,8 +24,9 @@ from polaris_relay.client.cursor_file import CursorFile
 from polaris_relay.client.event_stream import EventStream
 from polaris_relay.client.gateway_clock import GatewayClock
 from polaris_relay.client.gateways import FileToken, GatewayPool, QueryResult, parse_header_value
+from polaris_relay.client.light_curves import create_light_curve_table
 from polaris_relay.client.search_results import SearchResult
-from polaris_relay.client.sky_selections import resolve_selection
+from polaris_relay.client.sky_selections import compute_coverage, read_region, resolve_selection
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.alert_search import (
@@ -37,6 +38,14 @@ from polaris_relay.gateway_api.alert_search import (
 )
 from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, format_instruments
+from polaris_relay.gateway_api.light_curves import (
+    COVERAGE_PATH,
+    LIGHT_CURVE_PATH,
+    MATCH_RADIUS_ARCSEC,
+    CoveringImage,
+    ExposureCoverage,
+    LightCurvePoint,
+)
 from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.gateway_api.stream import BatchDelivery, ImageListing
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
@@ -152,6 +161,8 @@ class AsyncSubscriber(AsyncClient):
             if (source := options.get(kind)) is not None
         ]
         urls = [urls] if isinstance(urls, str) else urls
+        self._selections = selections
+        """The pool uploads each of them on demand, also those that are added later."""
         self._gateways = GatewayPool(urls, token, ca_certificate, selections)
         self._query = stream.BINARY_QUERY | {str(part.kind): part.digest for part in selections}
         if expression := options.get("filter"):
@@ -423,6 +434,96 @@ class AsyncSubscriber(AsyncClient):
             raise RetryableError(f"the result would be incomplete: {'; '.join(result.warnings)}")
         return result
 
+    async def fetch_light_curve(
+        self,
+        ra: float,
+        dec: float,
+        since: QueryTime | None = None,
+        until: QueryTime | None = None,
+        *,
+        radius_arcsec: float = MATCH_RADIUS_ARCSEC,
+        allow_partial: bool = False,
+    ) -> "Table":
+        """Return a row for each exposure of the ICRS position, which is in degrees, oldest first.
+
+        The columns are the fields of LightCurvePoint. Of this subscriber's options only `instrument` applies.
+        The other arguments and `meta` are those of `search_alerts`.
+        """
+        points, result = await self._fetch_light_curve(ra, dec, since, until, radius_arcsec, allow_partial)
+        table = await asyncio.to_thread(create_light_curve_table, points)
+        table.meta.update(is_complete=result.is_complete, warnings=result.warnings)
+        return table
+
+    async def list_light_curve_points(
+        self,
+        ra: float,
+        dec: float,
+        since: QueryTime | None = None,
+        until: QueryTime | None = None,
+        *,
+        radius_arcsec: float = MATCH_RADIUS_ARCSEC,
+        allow_partial: bool = False,
+    ) -> list[LightCurvePoint]:
+        """Like `fetch_light_curve`, but without astropy."""
+        return (await self._fetch_light_curve(ra, dec, since, until, radius_arcsec, allow_partial))[0]
+
+    async def _fetch_light_curve(
+        self,
+        ra: float,
+        dec: float,
+        since: QueryTime | None,
+        until: QueryTime | None,
+        radius_arcsec: float,
+        allow_partial: bool,
+    ) -> tuple[list[LightCurvePoint], QueryResult]:
+        query = {"ra": str(ra), "dec": str(dec), "radius_arcsec": str(radius_arcsec)}
+        query |= _format_time_range(since, until)
+        return await self._fetch_list(LIGHT_CURVE_PATH, query, list[LightCurvePoint], allow_partial)
+
+    async def list_covering_images(
+        self,
+        region: "MOC | str | Path | bytes",
+        since: QueryTime | None = None,
+        until: QueryTime | None = None,
+        selection: ImageSelection | None = None,
+        *,
+        credible_level: float | None = None,
+        allow_partial: bool = False,
+    ) -> list[CoveringImage]:
+        """Return the published exposures that overlap `region`, oldest first, with what they have searched.
+
+        `region` and `credible_level` are the arguments of `read_region`.
+        """
+        uploaded = await asyncio.to_thread(read_region, region, credible_level=credible_level)
+        if uploaded not in self._selections:
+            self._selections.append(uploaded)
+        query = _format_time_range(since, until) | {str(uploaded.kind): uploaded.digest}
+        exposures, _ = await self._fetch_list(COVERAGE_PATH, query, list[ExposureCoverage], allow_partial)
+        if not exposures:
+            return []
+        first_time, last_time = (decode_time(exposures[index].readout_time) for index in (0, -1))
+        time_range = format_time(max(first_time - 0.001, 0)), format_time(last_time + 0.001)
+        listed = await self.list_images(*time_range, None, selection, allow_partial=allow_partial)
+        images = {image.image_id: msgspec.structs.asdict(image) for image in listed}
+        exposures = [exposure for exposure in exposures if exposure.image_id in images]
+        shares = await asyncio.to_thread(compute_coverage, region, credible_level, exposures)
+        return [
+            CoveringImage(**images[exposure.image_id], probability=own, cumulative_probability=cumulative)
+            for exposure, (own, cumulative) in zip(exposures, shares, strict=True)
+        ]
+
+    async def _fetch_list(
+        self, path: str, query: dict[str, str], list_type: type[T], allow_partial: bool
+    ) -> tuple[T, QueryResult]:
+        query = query | {ALLOW_PARTIAL: str(allow_partial).lower()}
+        if INSTRUMENT_PARAMETER in self._query:
+            query[INSTRUMENT_PARAMETER] = self._query[INSTRUMENT_PARAMETER]
+        result = await self._gateways.fetch_query_result(path, query)
+        try:
+            return msgspec.json.decode(result.body, type=list_type), result
+        except msgspec.DecodeError as error:
+            raise ProtocolError(f"invalid reply to {path}: {error}") from error
+
     async def _read_stream(self, path: str) -> AsyncGenerator[BatchDelivery | Packet, None]:
         if self._cursor_file is not None:
             self._cursor_file.acquire_lock()
@@ -464,6 +565,9 @@ class Subscriber(BlockingClient[AsyncSubscriber]):
     fetch_cutout = create_blocking_method(AsyncSubscriber.fetch_cutout)
     list_images = create_blocking_method(AsyncSubscriber.list_images)
     search_alerts = create_blocking_method(AsyncSubscriber.search_alerts)
+    fetch_light_curve = create_blocking_method(AsyncSubscriber.fetch_light_curve)
+    list_light_curve_points = create_blocking_method(AsyncSubscriber.list_light_curve_points)
+    list_covering_images = create_blocking_method(AsyncSubscriber.list_covering_images)
     export_alerts = create_blocking_method(AsyncSubscriber.export_alerts)
 
     @property

@@ -122,6 +122,9 @@ class GatewayBackend:
         async with self._limiter.acquire_query_slot(claims):
             return await self.replica.find_sequences_before(readout_time)
 
+    async def get_query_address(self) -> QueryAddress:
+        return self.queries.get_address()
+
     async def prepare_query(self, known: SequenceSet, is_current: bool) -> tuple[QueryAddress, StoreSnapshot]:
         """The snapshot follows the commit of every batch that a worker has been given."""
         take_snapshot = partial(_take_snapshot, known, is_current)

@@ -26,8 +26,13 @@ class Member(Protocol):
     urgent_account: Account
     bulk_account: Account
 
-    def write_chunks(self, current_round: Round, payloads: list[bytes], chunks: list[Chunk]) -> int:
-        """Return the number of batches that are complete. A member that cannot go on leaves its group."""
+    def write_chunks(
+        self, current_round: Round, payloads: list[bytes], chunks: list[Chunk], selector: AlertSelector
+    ) -> int:
+        """Return the number of batches that are complete. A member that cannot go on leaves its group.
+
+        `selector` has produced `payloads`.
+        """
 
     def report_delay(self, delay_s: float) -> None: ...
 

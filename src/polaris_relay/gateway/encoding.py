@@ -153,7 +153,7 @@ class EncodedBatch:
         yield from selector.verify_selections()
         columns = self.columns
         yield
-        selected = yield from selector.select_alerts(columns)
+        selected = yield from selector.select_alerts(columns, selector.histories.get(self.served.sequence))
         extras = selected.extras or []
         if extras and (omitted := extras[count_deliverable_columns(extras, len(selected.indexes)) :]):
             selected.warnings.append(

@@ -4,6 +4,7 @@ import enum
 import re
 from typing import NamedTuple, NoReturn
 
+from polaris_relay.gateway.history_values import HISTORY_NAMES
 from polaris_relay.gateway_api.stream import FILTER_LENGTH_MESSAGE, MAX_FILTER_LENGTH
 from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.alert_flags import FLAG_NAMES, FLAG_PREFIX
@@ -16,6 +17,7 @@ _MAX_RECURSION_DEPTH = 200
 """Bounds a run of prefix operators, which needs no parentheses."""
 FIELDS = {field.name.lower(): field for field in ALERT_FIELDS}
 """By lower-case name: SQL identifiers are case-insensitive."""
+HISTORY_FIELDS = {name.lower(): name for name in HISTORY_NAMES}
 
 _FUNCTIONS = ("abs", "cone", "log10", "sqrt")
 _CONSTANTS = ("NULL", "TRUE", "FALSE")
@@ -35,7 +37,7 @@ _TOKEN_PATTERN = re.compile(
     r"""(?P<space> \s+ | --[^\n]* | /\*.*?\*/ )
     | (?P<number> (?> (?:[0-9]+\.?[0-9]* | \.[0-9]+) (?:[eE][-+]?[0-9]+)? ) (?![\w.]) )
     | (?P<text> '(?:[^']|'')*+' )
-    | (?P<name> (?i:extras\.|flags\.)? [^\W\d]\w* | "[^"]*" )
+    | (?P<name> (?i:extras\.|flags\.|history\.)? [^\W\d]\w* | "[^"]*" )
     | (?P<unterminated> ['"] | /\* )
     | (?P<operator> [<>=!]= | <> | [-+*/<>=(),] )
     | (?P<unexpected> [\w.]+ | . )""",
@@ -168,12 +170,16 @@ class _Parser:
                     token.offset,
                     f"unknown flag {token.value[:80]!r}: expected one of {', '.join(FLAG_NAMES)}",
                 )
-            if name not in FIELDS and not name.startswith((FLAG_PREFIX, PREFIX)):
+            if (
+                name not in FIELDS
+                and name not in HISTORY_FIELDS
+                and not name.startswith((FLAG_PREFIX, PREFIX))
+            ):
                 reject_filter(
                     token.offset,
                     f"unknown field {token.value[:80]!r}: expected one of "
-                    f"{', '.join(field.name for field in ALERT_FIELDS)}, {FLAG_PREFIX}NAME, {PREFIX}NAME, "
-                    "or 'text' in single quotes",
+                    f"{', '.join(field.name for field in ALERT_FIELDS)}, {', '.join(HISTORY_NAMES)}, "
+                    f"{FLAG_PREFIX}NAME, {PREFIX}NAME, or 'text' in single quotes",
                 )
             self._output.append(token._replace(value=name))
             return

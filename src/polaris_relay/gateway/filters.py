@@ -21,7 +21,15 @@ from numpy.typing import NDArray
 from polaris_relay.gateway import filter_operations as operations
 from polaris_relay.gateway.columns import FALSE, TRUE, UNKNOWN, AlertColumns, compute_unit_vectors
 from polaris_relay.gateway.extra_operands import ExtraOperand, Usage
-from polaris_relay.gateway.filter_syntax import FIELDS, Token, TokenKind, parse_filter, reject_filter
+from polaris_relay.gateway.filter_syntax import (
+    FIELDS,
+    HISTORY_FIELDS,
+    Token,
+    TokenKind,
+    parse_filter,
+    reject_filter,
+)
+from polaris_relay.gateway.history_values import COMPLETE_NAME, History, get_history_operand
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import FieldType
 from polaris_relay.model.alert_flags import FLAG_PREFIX
@@ -133,6 +141,7 @@ class AlertFilter:
         self.extra_operands: list[ExtraOperand] = [
             step.arguments[0] for step in self.instructions if step.function is ExtraOperand.get_values
         ]
+        self.needs_history = any(step.function is get_history_operand for step in self.instructions)
         self._subexpressions: list[_Subexpression] = []
         """For each instruction, the subexpression whose value it returns."""
         self._ends: list[list[int]] = [[] for _ in self.instructions]
@@ -144,10 +153,16 @@ class AlertFilter:
             stack.append((operands[0][0] if operands else index, self._subexpressions[-1]))
             self._ends[stack[-1][0]].insert(0, index)
 
-    def evaluate_in_steps(self, columns: AlertColumns) -> Steps[NDArray[np.intp]]:
-        """Return the indexes of the alerts that pass."""
+    def evaluate_in_steps(
+        self, columns: AlertColumns, history: History | None = None
+    ) -> Steps[NDArray[np.intp]]:
+        """Return the indexes of the alerts that pass. `history` is required if `needs_history`."""
+        if self.needs_history and not columns.alert_count:
+            return np.empty(0, np.intp)
         stack: list[Any] = []
-        shared_values, subexpressions, index = columns.shared_values, self._subexpressions, 0
+        # A history differs between tokens and over time, so nothing that may depend on it is shared.
+        shared_values = {} if self.needs_history else columns.shared_values
+        subexpressions, index = self._subexpressions, 0
         while index < len(subexpressions):
             for end in self._ends[index]:
                 if (result := shared_values.get(subexpressions[end])) is not None:
@@ -157,6 +172,8 @@ class AlertFilter:
                 operands = [columns] if reads_columns else _pop_items(stack, operand_count)
                 if function in (operations.return_constant, operations.get_field):
                     result = function(*arguments, *operands)
+                elif function is get_history_operand:
+                    result = function(*arguments, history)
                 else:
                     with np.errstate(all="ignore"):
                         result = function(*arguments, *operands)
@@ -218,6 +235,9 @@ class _Compiler:
                 flag = name.removeprefix(FLAG_PREFIX)
                 self._instructions.append(_Instruction(operations.match_flag, 0, (flag,), True))
                 return _Operand(_CONDITION, 0)
+            case TokenKind.NAME, name if name in HISTORY_FIELDS:
+                self._instructions.append(_Instruction(get_history_operand, 0, (HISTORY_FIELDS[name],)))
+                return _Operand(_CONDITION if name == COMPLETE_NAME else _NUMBER, 0)
             case TokenKind.NAME, _:
                 field = FIELDS[token.value]
                 self._instructions.append(_Instruction(operations.get_field, 0, (field.name,), True))

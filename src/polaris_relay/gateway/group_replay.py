@@ -21,6 +21,7 @@ from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.payloads import BatchList
 from polaris_relay.gateway.rounds import Round, cut_at_large_batch, is_round_full
 from polaris_relay.gateway.scheduler import Account, Computation
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES
 from polaris_relay.model.sequence import SequenceNumber
 
@@ -63,6 +64,10 @@ class GroupReplay:
     @contextlib.asynccontextmanager
     async def _acquire_any_slot(self, group: StreamGroup) -> AsyncIterator[Account]:
         """Hold the first bulk slot that a member's account grants, and yield that account."""
+        if group.selector.needs_history:
+            async with self._worker.histories.bulk_slots:
+                yield next(iter(group.members)).bulk_account
+            return
         granted: asyncio.Future[Account] = asyncio.get_running_loop().create_future()
         tasks: dict[Account, asyncio.Task[None]] = {}
         sequence = next(iter(self._list_sequences(group)), None)
@@ -100,14 +105,22 @@ class GroupReplay:
             batch_list = BatchList(selected, list(map(worker.is_late, selected)))
             if len(selected) > 1:
                 batch_list = self._batch_lists.setdefault(batch_list.digest, batch_list)
-            inputs = batch_list, group.stream_format, group.selector
+            selector = await worker.histories.bind_selector(group.selector, selected)
+            inputs = batch_list, group.stream_format, selector
             computation = encoder.share_computation(Computation(encoder.encode_payloads(*inputs)), *inputs)
             payloads = await account.run_computation(computation)
-        while await account.run_call(partial(self._write_members, group, batches, batch_list, payloads)):
+        while await account.run_call(
+            partial(self._write_members, group, batches, batch_list, payloads, selector)
+        ):
             pass
 
     def _write_members(
-        self, group: StreamGroup, batches: list[EncodedBatch], batch_list: BatchList, payloads: list[bytes]
+        self,
+        group: StreamGroup,
+        batches: list[EncodedBatch],
+        batch_list: BatchList,
+        payloads: list[bytes],
+        selector: AlertSelector,
     ) -> bool:
         """Return whether members remain that can be written to."""
         worker, cohort, now = self._worker, group.cohort, time.monotonic()
@@ -124,7 +137,7 @@ class GroupReplay:
         for member in list(group.members):
             group.move_member(member, advanced)
             if chunks:
-                batch_count = member.write_chunks(current_round, payloads, chunks)
+                batch_count = member.write_chunks(current_round, payloads, chunks, selector)
                 current_round.count_deliveries(payloads[:batch_count], 1)
             else:
                 member.cursor = current_round.end_cursor

@@ -6,7 +6,7 @@ from typing import Any, get_args
 
 import msgspec
 
-from polaris_relay.gateway_api import alert_search, stream
+from polaris_relay.gateway_api import alert_search, light_curves, stream
 from polaris_relay.gateway_api.image_selection import ProblemKind
 from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, MAX_PARAMETER_LENGTH
 from polaris_relay.gateway_api.sky_selections import SelectionKind, UploadReply
@@ -31,6 +31,8 @@ _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 _BODY_TYPES = (
     Alert,
     Announcement,
+    light_curves.ExposureCoverage,
+    light_curves.LightCurvePoint,
     stream.BatchEnvelope,
     stream.Heartbeat,
     stream.ImageListing,
@@ -229,6 +231,35 @@ _PATHS = {
             for name in ("RA", "DEC", "SR")
         ),
         _describe_parameter("query", "MAXREC", "Only the newest alerts.", type="integer"),
+        _PARTIAL_PARAMETER,
+    ),
+    light_curves.LIGHT_CURVE_PATH: _describe_get(
+        "getLightCurve",
+        "Each exposure of a position as a detection, a limit or not searched, oldest first.",
+        _describe_json({"type": "array", "items": _refer_to_type(light_curves.LightCurvePoint)}),
+        *(
+            _describe_parameter("query", name, "ICRS degrees.", type="number") | {"required": True}
+            for name in ("ra", "dec")
+        ),
+        _describe_parameter(
+            "query",
+            "radius_arcsec",
+            "The largest distance of a detection.",
+            type="number",
+            maximum=light_curves.MAX_RADIUS_ARCSEC,
+            default=light_curves.MATCH_RADIUS_ARCSEC,
+        ),
+        _INSTRUMENTS_PARAMETER,
+        *_TIME_PARAMETERS,
+        _PARTIAL_PARAMETER,
+    ),
+    light_curves.COVERAGE_PATH: _describe_get(
+        "listCoverage",
+        "The footprints of each exposure that overlaps a region, oldest first.",
+        _describe_json({"type": "array", "items": _refer_to_type(light_curves.ExposureCoverage)}),
+        _describe_parameter("query", SelectionKind.REGION, "The digest of its upload.") | {"required": True},
+        _INSTRUMENTS_PARAMETER,
+        *_TIME_PARAMETERS,
         _PARTIAL_PARAMETER,
     ),
     stream.CUTOUT_PATH: _describe_get(

@@ -14,6 +14,7 @@ from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.cutouts import CutoutSpans
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.scheduler import Account
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.model.alert_values import get_detections
 from polaris_relay.model.alerts import parse_alert_id
@@ -88,6 +89,8 @@ class PacketProgress:
 
     def __init__(self) -> None:
         self.sent_count = 0
+        self.selector: AlertSelector | None = None
+        """With the history by which the packets were selected."""
         self.failure_time: float | None = None
         """Since when the next cutouts have been unavailable, on the monotonic clock."""
         self.attempt_time = 0.0

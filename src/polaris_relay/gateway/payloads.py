@@ -49,7 +49,7 @@ class BatchList:
         return JoinedColumns([batch.columns for batch in self.batches])
 
     def select_alerts(self, selector: AlertSelector) -> Steps[list[SelectedAlerts]]:
-        if len(self.batches) > 1 and not selector.reads_extras:
+        if len(self.batches) > 1 and not (selector.reads_extras or selector.needs_history):
             yield from selector.verify_selections()
             selected = yield from selector.select_alerts(self._columns)
             return selected.split_batches(self._columns)

@@ -32,6 +32,7 @@ from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
 from polaris_relay.gateway_api.instruments import parse_instruments
+from polaris_relay.gateway_api.light_curves import COVERAGE_PATH, LIGHT_CURVE_PATH
 from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER
 from polaris_relay.gateway_api.stream_codec import StreamSchema
@@ -275,10 +276,11 @@ async def _handle_batch(request: web.Request) -> web.Response:
             "format=record is the whole committed batch and takes no filter, selection or extras"
         )
     sequence = await worker.find_sequence(request.match_info["image_id"], claims.principal)
-    async with account.acquire_bulk_slot():
+    async with worker.histories.bulk_slots if selector.needs_history else account.acquire_bulk_slot():
         batch = await worker.get_batch(sequence)
         if query["format"] == "record":
             return web.Response(body=batch.served.data)
+        selector = await worker.histories.bind_selector(selector, [batch])
         selected = await account.run_steps(batch.select_alerts(selector))
         if query["format"] == "json":
             steps = batch.encode_json(selected, worker.is_late(batch))
@@ -313,6 +315,16 @@ async def _handle_search(request: web.Request) -> web.StreamResponse:
     admission = await _admit_request(request, ALERT_PATH if request.match_info else ALERTS_PATH)
     admission.query.update(request.match_info)
     return await _forward_query(request, admission, "search_alerts")
+
+
+@_routes.get(LIGHT_CURVE_PATH, allow_head=False)
+async def _handle_light_curve(request: web.Request) -> web.StreamResponse:
+    return await _forward_query(request, await _admit_request(request, LIGHT_CURVE_PATH), "find_light_curve")
+
+
+@_routes.get(COVERAGE_PATH, allow_head=False)
+async def _handle_coverage(request: web.Request) -> web.StreamResponse:
+    return await _forward_query(request, await _admit_request(request, COVERAGE_PATH), "list_coverage")
 
 
 @_routes.get(CONE_SEARCH_PATH, allow_head=False)

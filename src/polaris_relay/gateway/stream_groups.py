@@ -13,6 +13,7 @@ Invariants:
 - Only a round writes, and only held batches enter a round. A preview merely fills the caches, in time that
   no round needs.
 - An encoded round always delivers a batch, even if deadlines pass meanwhile (Round.get_successor).
+- A group whose filter needs a history waits for it in a task of its own, and has no previews.
 - A blocked write or an error releases the member, whose own task deals with it and then joins again.
 """
 
@@ -54,6 +55,8 @@ class _Delivery(NamedTuple):
     due_time: float
     """When the round could have begun at an idle gateway."""
     next_due_time: float
+    selector: AlertSelector
+    """The group's, with the histories of the round's batches once they have arrived."""
 
 
 class _Transmission(NamedTuple):
@@ -136,7 +139,7 @@ class StreamGroups:
         for group in _rotate_groups([group for cohort in cohorts for group in cohort.groups.values()]):
             if encoder.shared_cache.written_bytes > max_written_bytes:
                 return
-            if (payer := group.find_payer(now := time.monotonic())) is not None:
+            if not group.selector.needs_history and (payer := group.find_payer(now := time.monotonic())):
                 steps = encoder.encode_payloads(batches, group.stream_format, group.selector)
                 Computation(steps).run_until(now + _PREPARATION_S)
                 payer.budget.charge_time(time.monotonic() - now, now)
@@ -268,14 +271,17 @@ class StreamGroups:
         # Small rounds keep the order, so that the gaps between a stream's writes stay even.
         for group in _rotate_groups(groups) if selected[0].is_large else groups:
             group.cohort = None
-            self._deliveries.append(_Delivery(group, current_round, due_time, next_due_time))
+            self._deliveries.append(_Delivery(group, current_round, due_time, next_due_time, group.selector))
 
     def _encode_delivery(self, delivery: _Delivery, now: float) -> None:
         group, encoder = delivery.group, self._worker.payloads
         if now > delivery.round.expiry_time:
             self.add_group(group, delivery.round.start_cursor)
             return
-        inputs = delivery.round.batches, group.stream_format, group.selector
+        if delivery.selector.lacks_histories:
+            group.task = asyncio.create_task(self._bind_histories(delivery)) if group.members else None
+            return
+        inputs = delivery.round.batches, group.stream_format, delivery.selector
         computation = Computation(encoder.encode_payloads(*inputs))
         if (payer := group.find_payer(now)) is not None:
             computation.run_until(now + _INLINE_ENCODING_S)
@@ -285,6 +291,17 @@ class StreamGroups:
         elif group.members:
             computation = encoder.share_computation(computation, *inputs)
             group.task = asyncio.create_task(self._finish_encoding(delivery, computation))
+
+    async def _bind_histories(self, delivery: _Delivery) -> None:
+        group, batches = delivery.group, delivery.round.batches.batches
+        try:
+            selector = await self._worker.histories.bind_selector(delivery.selector, batches)
+        except PolarisError:
+            group.release_members()
+            return
+        group.task = None
+        self._deliveries.append(delivery._replace(selector=selector))
+        self._schedule_iteration()
 
     async def _finish_encoding(self, delivery: _Delivery, computation: Computation[list[bytes]]) -> None:
         accounts = {member.urgent_account for member in delivery.group.members}
@@ -329,7 +346,9 @@ class StreamGroups:
 
     def _write_members(self, now: float, deadline: float) -> None:
         worker = self._worker
-        (group, current_round, due_time, next_due_time), payloads, chunks, members = self._transmissions[0]
+        (group, current_round, due_time, next_due_time, selector), payloads, chunks, members = (
+            self._transmissions[0]
+        )
         if now > current_round.expiry_time:
             self._replace_expired_round(self._transmissions.popleft(), now)
             return
@@ -340,7 +359,9 @@ class StreamGroups:
         while members and now < deadline:
             if (member := members.pop()).group is not group:
                 continue
-            if (batch_count := member.write_chunks(current_round, payloads, chunks)) == len(payloads):
+            if (batch_count := member.write_chunks(current_round, payloads, chunks, selector)) == len(
+                payloads
+            ):
                 complete_count += 1
             else:
                 current_round.count_deliveries(payloads[:batch_count], 1)

@@ -104,7 +104,8 @@ class Subscription:
         """Its client judges `late` on receipt, so the time in the kernel's queue cannot falsify that flag."""
         self._claims = claims
         self.cursor = cursor
-        self._selector = selector
+        self._selector = self._bound_selector = selector
+        """The second has the histories of the batch in delivery, with which its payload can be restored."""
         self._format = stream_format
         self._packet_format = packet_format
         self._packet_progress: dict[SequenceNumber, PacketProgress] = {}
@@ -184,7 +185,9 @@ class Subscription:
         self._worker.groups.remove_member(self)
         self._has_change.set()
 
-    def write_chunks(self, current_round: Round, payloads: list[bytes], chunks: list[Chunk]) -> int:
+    def write_chunks(
+        self, current_round: Round, payloads: list[bytes], chunks: list[Chunk], selector: AlertSelector
+    ) -> int:
         transport = self._transport
         if transport.get_write_buffer_size() or time.time() >= self._claims.expiry_time:
             self.leave_group()
@@ -206,7 +209,7 @@ class Subscription:
         if offset:
             batches, checkpoints = current_round.batches, current_round.get_checkpoints(self._format)[0]
             sequence, is_late = batches.batches[batch_count].served.sequence, batches.late_flags[batch_count]
-            key = PayloadKey(sequence, self._format, self._selector.key, is_late)
+            key, self._bound_selector = PayloadKey(sequence, self._format, selector.key, is_late), selector
             cursor = current_round.entries[batch_count].cursor
             account = self.bulk_account if current_round.is_replay else self.urgent_account
             self._interrupted_write = _Write(key, account, checkpoints[batch_count], cursor, offset)
@@ -374,7 +377,8 @@ class Subscription:
         return delay_s
 
     async def _prepare_replay(self, sequence: SequenceNumber) -> _Delivery | None:
-        async with self.bulk_account.acquire_bulk_slot(sequence):
+        slots, account = self._worker.histories.bulk_slots, self.bulk_account
+        async with slots if self._selector.needs_history else account.acquire_bulk_slot(sequence):
             return await self._prepare_delivery(sequence, self.bulk_account)
 
     async def _prepare_delivery(self, sequence: SequenceNumber, account: Account) -> _Delivery | None:
@@ -384,6 +388,12 @@ class Subscription:
         if not batch.is_selected(self.cursor.value, self._selector.batch_selection):
             self.cursor = worker.cursors.advance_cursor(self.cursor, sequence)
             return None
+        progress = self._packet_progress.get(sequence)
+        # The rest of a batch's packets must be of the same alerts as the first ones.
+        selector = (progress and progress.selector) or await worker.histories.bind_selector(
+            self._selector, [batch]
+        )
+        self._bound_selector = selector
         return await self._load_payload(batch, account)
 
     async def _load_payload(
@@ -391,12 +401,12 @@ class Subscription:
     ) -> _Delivery:
         worker = self._worker
         key = PayloadKey(
-            batch.served.sequence, self._format, self._selector.key, worker.is_late(batch), warnings
+            batch.served.sequence, self._format, self._bound_selector.key, worker.is_late(batch), warnings
         )
-        self._payload = await worker.get_payload(key, self._selector, account)
+        self._payload = await worker.get_payload(key, self._bound_selector, account)
         if worker.is_late(batch) and not key.is_late:  # The deadline has passed during the encoding.
             key = key._replace(is_late=True)
-            self._payload = await worker.get_payload(key, self._selector, account)
+            self._payload = await worker.get_payload(key, self._bound_selector, account)
         return _Delivery(key, worker.get_deadline(batch), account, batch.served.load_monotonic)
 
     async def _write_packets(
@@ -404,9 +414,10 @@ class Subscription:
     ) -> _Delivery | None:
         """Return the batch's delivery with the late flag as of the last packet, or None to retry later."""
         progress, self._payload = self._packet_progress.setdefault(sequence, PacketProgress()), b""
+        progress.selector = self._bound_selector
         try:
             batch = await self._worker.get_batch(sequence)
-            selected = await account.run_steps(batch.select_alerts(self._selector))
+            selected = await account.run_steps(batch.select_alerts(self._bound_selector))
             records = await account.run_steps(batch.list_records(selected, avro_format.schema.alert_version))
             packets = generate_packets(
                 self._worker, batch, selected.indexes, records, progress, self._claims.principal
@@ -473,13 +484,13 @@ class Subscription:
         if self._find_fresh_batch() is None:
             await self._run_bulk_work(self._restore_replay_payload(key))
         self._payload = self._payload or await self._worker.get_payload(
-            key, self._selector, self.urgent_account
+            key, self._bound_selector, self.urgent_account
         )
 
     async def _restore_replay_payload(self, key: PayloadKey) -> None:
         """This overtakes other replays, because the stream can send no heartbeat while it waits."""
         async with self.bulk_account.acquire_bulk_slot(key.sequence, is_first=True):
-            self._payload = await self._worker.get_payload(key, self._selector, self.bulk_account)
+            self._payload = await self._worker.get_payload(key, self._bound_selector, self.bulk_account)
 
     async def _drain_before_stall(self) -> bool:
         try:

@@ -18,6 +18,7 @@ from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.handshakes import HandshakeQueue
+from polaris_relay.gateway.histories import HistoryClient
 from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.payloads import PayloadEncoder, PayloadKey
 from polaris_relay.gateway.scheduler import Account, WorkScheduler
@@ -79,6 +80,7 @@ class WorkerState:
         self.listeners = TimingWheel[StateListener]()
         self.ungrouped_listeners: set[StateListener] = set()
         self.groups = StreamGroups(self)
+        self.histories = HistoryClient(self)
         self.payloads = PayloadEncoder(shared_cache)
         self.peer_states: dict[str, bool] = {}
         """Whether each advertised gateway is current. A change replaces the object."""

@@ -30,6 +30,13 @@ def format_supplement_id(parent_image_id: str, number: int) -> str:
     return f"{shorten_image_id(parent_image_id, _MAX_PREFIX_LENGTH)}+supp{number}"
 
 
+def get_supplement_prefix(image_id: str) -> str:
+    """Return the text that precedes the suffix in the IDs of the supplementary images of one exposure."""
+    if is_supplement_id(image_id):
+        return image_id.rpartition("+")[0]
+    return shorten_image_id(image_id, _MAX_PREFIX_LENGTH)
+
+
 def shorten_image_id(image_id: str, max_length: int) -> str:
     if len(image_id) < max_length:
         return image_id

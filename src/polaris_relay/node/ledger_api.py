@@ -20,6 +20,7 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH
 from polaris_relay.node.http_server import (
@@ -34,6 +35,7 @@ from polaris_relay.node.ingest_api import require_ingest
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.node.ledger_listing import LedgerLister
 from polaris_relay.node.object_access import restrict_status
+from polaris_relay.protocol.gateway_messages import PENDING_IMAGES_PATH
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.access import UNRESTRICTED
 from polaris_relay.security.credentials import CredentialRole, get_peer_identity
@@ -42,6 +44,7 @@ _REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
 MAX_LIST_LIMIT = 10_000
+_MAX_PENDING_IMAGES = 256
 
 
 def _check_listing_complete(core: LedgerCore, offered: SequenceSet) -> None:
@@ -51,6 +54,14 @@ def _check_listing_complete(core: LedgerCore, offered: SequenceSet) -> None:
         raise RetryableError(f"the listing may be incomplete: site {summit_site} is unreachable")
     if unknown := offered - core.manifests.sequences:
         raise RetryableError(f"the listing is incomplete: unknown_manifest_count={len(unknown)}")
+
+
+def _list_pending_exposures(core: LedgerCore, stored: SequenceSet) -> list[Exposure]:
+    pending = core.manifests.images - core.images.superseded - stored
+    if len(pending) > _MAX_PENDING_IMAGES:
+        raise RetryableError(f"too many images to examine: pending_count={len(pending)}")
+    manifests = filter(None, map(core.manifests.get_manifest, pending))
+    return [manifest.exposure for manifest in manifests if manifest.exposure.is_science]
 
 
 class LedgerApi:
@@ -72,6 +83,7 @@ class LedgerApi:
                 require_role(self._get_object, ingest, CredentialRole.READER, CredentialRole.RELAY),
             ),
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
+            web.post(PENDING_IMAGES_PATH, require_role(self._list_pending_images, CredentialRole.GATEWAY)),
             web.get("/v1/status", require_role(self._get_status)),
             web.get("/v1/outages", require_role(self._list_outages)),
             web.put("/v1/pipeline", require_role(self._activate_pipeline)),
@@ -163,12 +175,22 @@ class LedgerApi:
         ):
             raise InvalidInputError("a gateway of release 0.6.0 would list private images: upgrade it")
         if "requires_complete" in request.query:
-            offered = await self._driver.call_core(lambda core, now: core.offers.find_unknown_manifests())
-            await self._driver.wait_until(
-                lambda core: not offered - core.manifests.sequences, _MANIFEST_SYNC_TIMEOUT_S
-            )
-            await self._driver.call_core(lambda core, now: _check_listing_complete(core, offered))
+            await self._require_all_manifests()
         return await self._lister.list_objects(request, kind, since, until, limit)
+
+    async def _require_all_manifests(self) -> None:
+        offered = await self._driver.call_core(lambda core, now: core.offers.find_unknown_manifests())
+        await self._driver.wait_until(
+            lambda core: not offered - core.manifests.sequences, _MANIFEST_SYNC_TIMEOUT_S
+        )
+        await self._driver.call_core(lambda core, now: _check_listing_complete(core, offered))
+
+    async def _list_pending_images(self, request: web.Request) -> web.Response:
+        stored = await read_json_body(request, SequenceSet)
+        await self._require_all_manifests()
+        return create_json_response(
+            await self._driver.call_core(lambda core, now: _list_pending_exposures(core, stored))
+        )
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return create_json_response(await self._collect_status())

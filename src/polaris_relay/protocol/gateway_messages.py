@@ -7,6 +7,8 @@ import msgspec
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.protocol.network import Message
 
+PENDING_IMAGES_PATH: Final = "/v1/pending-images"
+"""POST to a ledger. Takes a gateway's SequenceSet, and returns the Exposure of each other science image."""
 CUTOUT_KINDS: Final = ("science", "reference", "difference")
 CutoutFiles = tuple[bytes, bytes, bytes]
 """The FITS files of one alert, in the order of CUTOUT_KINDS."""

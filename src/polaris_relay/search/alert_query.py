@@ -58,18 +58,22 @@ def parse_alert_query(query: Mapping[str, str], selection: BatchSelection | None
     )
 
 
+def parse_number(name: str, text: str, minimum: float, maximum: float, unit: str) -> float:
+    try:
+        number = float(text)
+    except ValueError:
+        number = math.nan
+    if not minimum <= number <= maximum:
+        raise InvalidInputError(f"invalid {name} {text[:80]!r}: expected {minimum:g} to {maximum:g} {unit}")
+    return number
+
+
 def convert_cone_search(query: Mapping[str, str]) -> dict[str, str]:
     """Return the query of `GET /v1/alerts` for that of a Simple Cone Search, whose names are in lowercase."""
-    numbers = []
-    for name, (minimum, maximum) in _CONE_RANGES.items():
-        try:
-            numbers.append(float(text := query.get(name, "")))
-        except ValueError:
-            numbers.append(math.nan)
-        if not minimum <= numbers[-1] <= maximum:
-            raise InvalidInputError(
-                f"invalid {name.upper()} {text[:80]!r}: expected {minimum} to {maximum} degrees"
-            )
+    numbers = [
+        parse_number(name.upper(), query.get(name, ""), *bounds, "degrees")
+        for name, bounds in _CONE_RANGES.items()
+    ]
     limit = parse_count("MAXREC", query.get("maxrec", str(MAX_UNLIMITED_ALERTS)), MAX_LIMIT, 0)
     options = {"format": ResultFormat.VOTABLE.value, "limit": str(limit)}
     options |= {name: query.get(name, "").lower() for name in (ALLOW_PARTIAL, INCLUDE_WITHDRAWN)}

@@ -4,12 +4,16 @@ Invariant: a coverage contains every alert that its source can pass. It only sav
 selector decides each alert.
 """
 
+import math
 from collections import defaultdict
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from astropy import units
+from astropy.coordinates import Latitude, Longitude
 from cdshealpix.nested import neighbours
+from mocpy import MOC
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.filter_operations import match_cone
@@ -18,7 +22,10 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment
 from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, Integers, compute_cells
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER
+from polaris_relay.model.batch import Corners
+from polaris_relay.search.gaps import WHOLE_SKY_DEGREES, enclose_points
 
+_CELLS_PER_RADIUS = 32
 _MAX_DETAILED_POSITIONS = 50_000
 _COARSE_ORDER = 7
 """The finest order for a longer watch list, which bounds its coverage at 196,608 cells."""
@@ -61,8 +68,11 @@ def find_cone_order(radius: Any) -> Any:
 
 def _cover_cone(center: NDArray[np.float64], squared_chord: float) -> Integers | None:
     ra, dec, radius = convert_cone(center, squared_chord)
-    if radius > MAX_RADII[-1]:
-        return None
+    return None if radius > MAX_RADII[-1] else cover_circle(ra, dec, radius)
+
+
+def cover_circle(ra: float, dec: float, radius: float) -> Integers:
+    """Return the starts and the stops of ascending, disjoint ranges. `radius` is at most MAX_RADII[-1]."""
     order, cells = int(find_cone_order(radius)), compute_cells(np.array([ra]), np.array([dec]))
     return _cover_neighbors(cells >> 2 * (MAX_ORDER - order), order)
 
@@ -105,3 +115,37 @@ def cover_watchlist(segments: Sequence[WatchlistSegment]) -> Steps[Coverage]:
 
 def cover_region(segments: Sequence[RegionSegment]) -> Coverage:
     return _join_ranges([segment.ranges for segment in segments])
+
+
+def _choose_order(radius: float) -> int:
+    return int(np.clip(math.ceil(math.log2(_CELLS_PER_RADIUS / math.radians(max(radius, 1e-5)))), 0, 24))
+
+
+def create_circle(ra: float, dec: float, radius: float) -> Any:
+    if radius >= WHOLE_SKY_DEGREES:
+        return MOC.new_empty(0).complement()
+    center = Longitude(ra, "deg"), Latitude(dec, "deg")
+    return MOC.from_cone(*center, radius=max(radius, 1e-5) * units.deg, max_depth=_choose_order(radius))
+
+
+def create_polygon(corners: Corners) -> Any:
+    ra, dec = np.array(corners).T
+    order = _choose_order(enclose_points(corners)[2])
+    return MOC.from_polygon(Longitude(ra, "deg"), Latitude(dec, "deg"), max_depth=order)
+
+
+def get_ranges(area: Any) -> Integers:
+    return np.asarray(area.to_depth29_ranges, np.int64).reshape(-1, 2).T
+
+
+def flag_near_circles(coverages: Sequence[Coverage], ra: Any, dec: Any, radii: Any) -> NDArray[np.bool_]:
+    """Return whether each circle may overlap all of `coverages`."""
+    is_near = np.ones(len(radii), np.bool_)
+    orders = np.where(radii <= MAX_RADII[-1], find_cone_order(radii), -1)
+    cells = compute_cells(ra, dec)
+    for order in np.unique(orders[orders >= ORDERS[-1]]).tolist():
+        shift, rows = 2 * (MAX_ORDER - order), orders == order
+        firsts = neighbours(cells[rows] >> shift, order, num_threads=1).astype(np.int64) << shift
+        for coverage in coverages:
+            is_near[rows] &= coverage.intersects(firsts, firsts + (1 << shift) - 1).any(axis=1)
+    return is_near

@@ -4,65 +4,44 @@ The test is conservative: a gap within a few percent of its size, or of the sear
 See journal/decisions/footprints.md.
 """
 
-import math
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Any
 
 import msgspec
 import numpy as np
 import pyarrow as pa
-from astropy import units
-from astropy.coordinates import Latitude, Longitude
-from cdshealpix.nested import neighbours
-from mocpy import MOC
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.scheduler import Steps
-from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, Integers, compute_cells
-from polaris_relay.gateway_api.sky_selections import MAX_ORDER
-from polaris_relay.model.batch import Corners, DetectorStatus
+from polaris_relay.gateway.sky_selections.sky_index import Integers
+from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import get_status_label
 from polaris_relay.model.repairs import OutcomeLookup, find_repaired_statuses, list_later_outcomes
-from polaris_relay.search.coverage import Coverage, convert_cone, cover_filter, find_cone_order
+from polaris_relay.search.coverage import (
+    Coverage,
+    convert_cone,
+    cover_filter,
+    create_circle,
+    create_polygon,
+    flag_near_circles,
+    get_ranges,
+)
 from polaris_relay.search.gaps import WHOLE_SKY_DEGREES, Gap, Loss, enclose_points
-from polaris_relay.search.tables import GAP, GAP_RADIUS, IMAGE_ID, READOUT_TIME
+from polaris_relay.search.tables import IMAGE_ID, RADIUS, READOUT_TIME, RECORD
 
 GAP_SCHEMA = pa.schema(
-    {IMAGE_ID: pa.string(), GAP: pa.binary()}
-    | dict.fromkeys((READOUT_TIME, "ra", "dec", GAP_RADIUS), pa.float64())
+    {IMAGE_ID: pa.string(), RECORD: pa.binary()}
+    | dict.fromkeys((READOUT_TIME, "ra", "dec", RADIUS), pa.float64())
 )
 MAX_EXAMINED_GAPS = 2000
 """Bounds the time of a search. Each further gap near its position is reported as possible."""
 _MAX_NAMED_IMAGES = 3
-_CELLS_PER_RADIUS = 32
-
-
-def _choose_order(radius: float) -> int:
-    return int(np.clip(math.ceil(math.log2(_CELLS_PER_RADIUS / math.radians(max(radius, 1e-5)))), 0, 24))
-
-
-def _create_circle(ra: float, dec: float, radius: float, order: int) -> Any:
-    if radius >= WHOLE_SKY_DEGREES:
-        return MOC.new_empty(0).complement()
-    center = Longitude(ra, "deg"), Latitude(dec, "deg")
-    return MOC.from_cone(*center, radius=max(radius, 1e-5) * units.deg, max_depth=order)
-
-
-def _create_polygon(corners: Corners) -> Any:
-    ra, dec = np.array(corners).T
-    order = _choose_order(enclose_points(corners)[2])
-    return MOC.from_polygon(Longitude(ra, "deg"), Latitude(dec, "deg"), max_depth=order)
-
-
-def _get_ranges(area: Any) -> Integers:
-    return np.asarray(area.to_depth29_ranges, np.int64).reshape(-1, 2).T
 
 
 def _cover_cone_closely(center: NDArray[np.float64], squared_chord: float) -> Integers:
     ra, dec, radius = convert_cone(center, squared_chord)
-    return _get_ranges(_create_circle(ra, dec, radius, _choose_order(radius)))
+    return get_ranges(create_circle(ra, dec, radius))
 
 
 def _describe_images(losses_by_image: dict[str, list[Loss]]) -> str:
@@ -86,21 +65,10 @@ class GapCollector:
         """Empty unless the search is confined to a part of the sky."""
         return [*filter(None, [cover_filter(self._filter, _cover_cone_closely)]), *self._selection_coverages]
 
-    def _flag_near_circles(self, ra: Any, dec: Any, radii: Any) -> NDArray[np.bool_]:
-        is_near = np.ones(len(radii), np.bool_)
-        orders = np.where(radii <= MAX_RADII[-1], find_cone_order(radii), -1)
-        cells = compute_cells(ra, dec)
-        for order in np.unique(orders[orders >= ORDERS[-1]]).tolist():
-            shift, rows = 2 * (MAX_ORDER - order), orders == order
-            firsts = neighbours(cells[rows] >> shift, order, num_threads=1).astype(np.int64) << shift
-            for coverage in self.coverages:
-                is_near[rows] &= coverage.intersects(firsts, firsts + (1 << shift) - 1).any(axis=1)
-        return is_near
-
     def select_near_rows(self, table: pa.Table) -> pa.Table:
         """Return the rows of `table`, which has GAP_SCHEMA, that may overlap the search."""
         return table.filter(
-            self._flag_near_circles(*(table[name].to_numpy() for name in ("ra", "dec", GAP_RADIUS)))
+            flag_near_circles(self.coverages, *(table[name].to_numpy() for name in ("ra", "dec", RADIUS)))
         )
 
     def add_rows(self, table: pa.Table) -> None:
@@ -108,16 +76,13 @@ class GapCollector:
 
     def _overlaps_search(self, gap: Gap) -> Steps[bool]:
         ra, dec, radius = gap.compute_circle()
-        if gap.corners:
-            area = _create_polygon(gap.corners)
-        else:
-            area = _create_circle(ra, dec, radius, _choose_order(radius))
+        area = create_polygon(gap.corners) if gap.corners else create_circle(ra, dec, radius)
         if gap.other_corners:
             circles = np.array(list(map(enclose_points, gap.other_corners)))
-            for index in np.flatnonzero(self._flag_near_circles(*circles.T)).tolist():
+            for index in np.flatnonzero(flag_near_circles(self.coverages, *circles.T)).tolist():
                 yield
-                area = area.intersection(_create_polygon(gap.other_corners[index]).complement())
-        starts, stops = _get_ranges(area)
+                area = area.intersection(create_polygon(gap.other_corners[index]).complement())
+        starts, stops = get_ranges(area)
         return all(coverage.intersects(starts, stops - 1).any() for coverage in self.coverages)
 
     def list_warnings(self, earliest_time: float, get_outcome: OutcomeLookup) -> Steps[list[str]]:
@@ -126,14 +91,14 @@ class GapCollector:
             return []
         table = pa.concat_tables(self._tables)
         table = table.filter(table[READOUT_TIME].to_numpy() >= earliest_time)
-        times, radii = table[READOUT_TIME].to_numpy(), table[GAP_RADIUS].to_numpy()
+        times, radii = table[READOUT_TIME].to_numpy(), table[RADIUS].to_numpy()
         table = table.take(np.lexsort((-times, radii == WHOLE_SKY_DEGREES)))
         located: dict[str, list[Loss]] = {}
         unlocated: dict[str, list[Loss]] = {}
         unsearched: dict[str, list[Loss]] = {}
-        for row in table.slice(0, MAX_EXAMINED_GAPS).select([IMAGE_ID, GAP]).to_pylist():
+        for row in table.slice(0, MAX_EXAMINED_GAPS).select([IMAGE_ID, RECORD]).to_pylist():
             yield
-            gap = msgspec.msgpack.decode(row[GAP], type=Gap)
+            gap = msgspec.msgpack.decode(row[RECORD], type=Gap)
             losses = _remove_repaired(row[IMAGE_ID], gap.losses, get_outcome)
             if losses and (yield from self._overlaps_search(gap)):
                 is_partial = losses[0].status is DetectorStatus.OK

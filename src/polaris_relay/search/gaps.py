@@ -4,13 +4,12 @@ or because the pipeline did not search an area of it.
 The index stores each gap as a row beside the alerts, so that a search reads only those of its time range.
 """
 
-import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
+from typing import Any
 
 import msgspec
-import numpy as np
 
-from polaris_relay.gateway.columns import compute_unit_vectors
+from polaris_relay.gateway_api.geometry import enclose_polygons
 from polaris_relay.gateway_api.stream import list_footprints
 from polaris_relay.model.batch import Batch, Corners, DetectorResult, DetectorStatus
 from polaris_relay.model.manifest import BatchManifest
@@ -46,13 +45,10 @@ class Gap(msgspec.Struct, frozen=True, array_like=True):
         return ra, dec, min(radius + spacing * len(self.losses), WHOLE_SKY_DEGREES)
 
 
-def enclose_points(points: Sequence[tuple[float, float]]) -> tuple[float, float, float]:
+def enclose_points(points: Any) -> tuple[float, float, float]:
     """Return the ra, dec and radius in degrees of a circle that contains `points`."""
-    vectors = compute_unit_vectors(*np.array(points).T)
-    x, y, z = vectors.sum(axis=1)
-    ra, dec = math.degrees(math.atan2(y, x)) % 360, math.degrees(math.atan2(z, math.hypot(x, y)))
-    chord = np.linalg.norm(vectors - compute_unit_vectors(np.array([ra]), np.array([dec])), axis=0).max()
-    return ra, dec, math.degrees(2 * math.asin(min(chord / 2, 1)))
+    ra, dec, radius = enclose_polygons([points])[0].tolist()
+    return ra, dec, radius
 
 
 def list_gaps(manifest: BatchManifest, batch: Batch) -> Iterator[Gap]:

@@ -7,6 +7,7 @@ Invariants:
 - A replaced file stays on disk until no search refers to it.
 """
 
+import contextlib
 import itertools
 import logging
 import math
@@ -32,7 +33,7 @@ from polaris_relay.search.index_files import (
     detect_corruption,
     write_index_file,
 )
-from polaris_relay.search.tables import CELL, create_table
+from polaris_relay.search.tables import CELL, DecodedBatch, create_table
 from polaris_relay.storage.readers import read_batch
 
 logger = logging.getLogger(__name__)
@@ -43,6 +44,8 @@ MIN_BATCHES_PER_FILE = 8
 _MAX_BATCHES_PER_FILE = 1024
 _MAX_NEW_FILE_BYTES = 128 * 1024**2
 """The size in memory of the alerts from which a new file is sorted."""
+_ROW_BYTES = 140
+"""In memory, without extra fields."""
 _MERGE_FACTOR = 8
 _FINAL_ROW_COUNT = 4 * 1024**2
 """A file with this many rows is not merged again, so none has more than _MERGE_FACTOR times as many."""
@@ -89,9 +92,17 @@ class AlertIndex:
                 file.path.unlink(missing_ok=True)
                 self.files = tuple(other for other in self.files if other is not file)
 
-    def read_batch_table(self, sequence: SequenceNumber) -> pa.Table:
+    @contextlib.contextmanager
+    def discard_if_corrupt(self, file: IndexFile) -> Iterator[None]:
         try:
-            return create_table(read_batch(self._data_directory, sequence))
+            yield
+        except CorruptDataError as error:
+            self.discard_file(file, error)
+            raise
+
+    def read_batch(self, sequence: SequenceNumber) -> DecodedBatch:
+        try:
+            return DecodedBatch(read_batch(self._data_directory, sequence))
         except RetryableError:
             with self._lock:
                 self._unreadable = self._unreadable.with_number(sequence)
@@ -117,9 +128,12 @@ class AlertIndex:
         self._add_batches(list(itertools.islice(reversed(readable), _MAX_BATCHES_PER_FILE)))
         return True
 
-    def _prepare_directory(self, required_bytes: int) -> None:
+    def check_free_space(self, required_bytes: int) -> None:
         if shutil.disk_usage(self._data_directory).free < _MIN_FREE_BYTES + required_bytes:
             raise StorageFullError(f"the disk has less than {_MIN_FREE_BYTES + required_bytes} free bytes")
+
+    def _prepare_directory(self, required_bytes: int) -> None:
+        self.check_free_space(required_bytes)
         create_directory(self._directory)
 
     def _replace_files(self, sources: list[IndexFile], file: IndexFile) -> None:
@@ -130,22 +144,25 @@ class AlertIndex:
 
     def _add_batches(self, sequences: list[SequenceNumber]) -> None:
         self._prepare_directory(0)
-        groups: defaultdict[pa.Schema, dict[SequenceNumber, pa.Table]] = defaultdict(dict)
+        groups: defaultdict[tuple[object, ...], list[DecodedBatch]] = defaultdict(list)
         size_bytes = 0
         for sequence in sequences:
             try:
-                table = self.read_batch_table(sequence)
+                part = self.read_batch(sequence)
             except RetryableError as error:
                 logger.warning("not indexed yet: %s", error)
                 continue
-            groups[table.schema][sequence] = table
-            if (size_bytes := size_bytes + table.nbytes) >= _MAX_NEW_FILE_BYTES:
+            groups[tuple((name, array.type) for name, array in part.extras.items())].append(part)
+            size_bytes += _ROW_BYTES * (part.batch.alert_count + len(part.batch.results))
+            if (
+                size_bytes := size_bytes + sum(a.nbytes for a in part.extras.values())
+            ) >= _MAX_NEW_FILE_BYTES:
                 break
-        for schema, tables in groups.items():
-            rows = pa.concat_tables(tables.values()).combine_chunks().sort_by(CELL)
-            row_groups = filter(len, rows.to_batches(ROW_GROUP_SIZE))
+        for parts in groups.values():
+            rows = create_table(parts).combine_chunks().sort_by(CELL)
+            indexed = SequenceSet.from_numbers(part.manifest.sequence for part in parts)
             self._replace_files(
-                [], write_index_file(self._directory, schema, SequenceSet.from_numbers(tables), row_groups)
+                [], write_index_file(self._directory, rows.schema, indexed, rows.to_batches(ROW_GROUP_SIZE))
             )
 
     def _find_merge_sources(self) -> list[IndexFile]:
@@ -165,15 +182,12 @@ class AlertIndex:
 
         def read_sources() -> Iterator[pa.RecordBatch]:
             for source in sources:
-                try:
-                    with (
-                        detect_corruption(source.path),
-                        source.open_reader(keeps_dictionaries=False) as reader,
-                    ):
-                        yield from reader.iter_batches(ROW_GROUP_SIZE, use_threads=False)
-                except CorruptDataError as error:
-                    self.discard_file(source, error)
-                    raise
+                with (
+                    self.discard_if_corrupt(source),
+                    detect_corruption(source.path),
+                    source.open_reader(keeps_dictionaries=False) as reader,
+                ):
+                    yield from reader.iter_batches(ROW_GROUP_SIZE, use_threads=False)
 
         settings = {
             "threads": "1",

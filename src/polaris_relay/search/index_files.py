@@ -25,7 +25,7 @@ from polaris_relay.search.tables import CELL, READOUT_TIME
 
 SUFFIX = ".parquet"
 ROW_GROUP_SIZE = 16_384
-_SUMMARY_KEY = b"polaris-relay search index v2"
+_SUMMARY_KEY = b"polaris-relay search index v3"
 """A file of another version is deleted, and its batches are indexed again."""
 _TRAILER_BYTES = 8
 """A Parquet file ends with the length of its footer and a signature."""
@@ -100,6 +100,7 @@ def write_index_file(
             schema,
             compression="lz4",
             use_dictionary=[*repetitive_names, READOUT_TIME, "midpointMjdTai"],
+            column_encoding={CELL: "DELTA_BINARY_PACKED"} | dict.fromkeys(("ra", "dec"), "BYTE_STREAM_SPLIT"),
             write_statistics=[CELL, READOUT_TIME],
             write_page_checksum=True,
             store_schema=False,

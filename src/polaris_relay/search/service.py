@@ -15,11 +15,14 @@ from collections import Counter, defaultdict
 from collections.abc import AsyncIterator
 from functools import partial
 from pathlib import Path
+from typing import TypeVar
 
 from aiohttp import web
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.batch_selection import BatchSelection
+from polaris_relay.gateway.filters import compile_filter
+from polaris_relay.gateway.histories import HistoryRequest
 from polaris_relay.gateway.limits import check_queue_length
 from polaris_relay.gateway.openapi import PENDING_HEADER, parse_count
 from polaris_relay.gateway.scheduler import Account, Steps, WorkScheduler
@@ -34,21 +37,28 @@ from polaris_relay.gateway_api.alert_search import (
 )
 from polaris_relay.gateway_api.image_selection import parse_selection
 from polaris_relay.gateway_api.instruments import parse_instruments
+from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES
 from polaris_relay.model.errors import InvalidInputError, LimitExceededError, PolarisError, RetryableError
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.search.alert_query import convert_cone_search, parse_alert_query, parse_time_range
+from polaris_relay.search.exposure_coverage import find_coverage
 from polaris_relay.search.formats import encode_result, encode_votable_error
+from polaris_relay.search.histories import HistoryFinder
+from polaris_relay.search.history_service import HistoryService
 from polaris_relay.search.image_listing import ImageLister
 from polaris_relay.search.index import AlertIndex
+from polaris_relay.search.light_curves import LightCurveSearch, parse_light_curve_query
 from polaris_relay.search.results import ResultSet
 from polaris_relay.search.scan import AlertScanner
+from polaris_relay.search.sources import SourceReader
 from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.readers import BatchReader
 
 logger = logging.getLogger(__name__)
 
+T = TypeVar("T")
 MAX_SEARCH_CPU_S = 30.0
 _MAX_PENDING_QUERIES = 512
 _WRITE_TIMEOUT_S = 60.0
@@ -66,8 +76,11 @@ class QueryService:
         self._scheduler = WorkScheduler()
         self._selections = SelectionStore(self._directory, self._scheduler)
         self._index = AlertIndex(self._directory)
-        self._scanner = AlertScanner(self._directory, self._index)
-        self._lister = ImageLister(config, node_name, self._scanner.withdrawn)
+        self._sources = SourceReader(self._directory, self._index)
+        self._scanner = AlertScanner(self._sources)
+        self._lister = ImageLister(config, node_name, self._sources.withdrawn)
+        self._history_finder = HistoryFinder(self._sources)
+        self._histories = HistoryService(config, node_name, self._history_finder)
         self._is_index_loaded = asyncio.Event()
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._query_counts: Counter[str] = Counter()
@@ -127,11 +140,55 @@ class QueryService:
                 results.add_warnings([warning])
             self._open_results.add(results)
             try:
-                steps = self._scanner.find_alerts(query, watchlist, region, snapshot.durable, results)
+                find_history = None
+                if (await account.run_call(partial(compile_filter, query.filter))).needs_history:
+                    find_history = await self._histories.create_lookup(snapshot.durable, claims.principal)
+                steps = self._scanner.find_alerts(
+                    query, watchlist, region, snapshot.durable, results, find_history
+                )
                 await account.run_steps(_limit_cpu_time(steps))
                 return await _send_result(request, account, results, query.result_format, not warning)
             finally:
                 self._open_results.remove(results)
+
+    async def find_light_curve(
+        self, request: web.Request, claims: TokenClaims, query: dict[str, str], snapshot: StoreSnapshot
+    ) -> web.Response:
+        selection = BatchSelection(parse_instruments(query), claims.principal, self._config)
+        search = LightCurveSearch(self._sources, parse_light_curve_query(query, selection))
+        return await self._answer_with_list(claims, query, snapshot, search.find_points(snapshot.durable))
+
+    async def list_coverage(
+        self, request: web.Request, claims: TokenClaims, query: dict[str, str], snapshot: StoreSnapshot
+    ) -> web.Response:
+        selection = BatchSelection(parse_instruments(query), claims.principal, self._config)
+        _, region = await self._selections.open_selections(claims, query)
+        if region is None:
+            raise InvalidInputError(f"expected the query parameter {SelectionKind.REGION.value!r}")
+        steps = find_coverage(self._sources, snapshot.durable, region, parse_time_range(query), selection)
+        return await self._answer_with_list(claims, query, snapshot, steps)
+
+    async def _answer_with_list(
+        self,
+        claims: TokenClaims,
+        query: dict[str, str],
+        snapshot: StoreSnapshot,
+        steps: Steps[tuple[list[T], list[str]]],
+    ) -> web.Response:
+        """`steps` return the items and the warnings."""
+        problem = explain_incompleteness(snapshot.is_current, snapshot.missing_count)
+        if problem and query.get(ALLOW_PARTIAL) != "true":
+            raise RetryableError(f"the result would be incomplete: {problem}")
+        await self._is_index_loaded.wait()
+        async with self._acquire_account(claims) as account:
+            items, warnings = await account.run_steps(_limit_cpu_time(steps))
+            response = await account.run_call(partial(create_json_response, items))
+        _add_headers(response, not problem, [*filter(None, [problem]), *warnings])
+        return response
+
+    async def find_history(self, request: web.Request, history_request: HistoryRequest) -> web.Response:
+        await self._is_index_loaded.wait()
+        return web.Response(body=pickle.dumps(await self._histories.get_history(history_request)))
 
     async def take_unreadable_batches(self, request: web.Request) -> web.Response:
         return web.Response(body=pickle.dumps(self._index.take_unreadable()))
@@ -159,18 +216,23 @@ class QueryService:
             except (PolarisError, OSError) as error:
                 logger.warning("cannot update the search index: %s", error)
                 delay_s = _INDEX_RETRY_INTERVAL_S
-            self._scanner.close_replaced_files()
+            self._sources.close_replaced_files()
             await asyncio.sleep(delay_s)
 
     def _update_index(self) -> bool:
         with contextlib.closing(BatchReader(self._directory)) as batches:
             stored = batches.read_durable_sequences()
-        return self._index.update_files(stored)
+        return self._index.update_files(stored) | self._history_finder.update_files()
 
 
-def _limit_cpu_time(steps: Steps[None]) -> Steps[None]:
+def _limit_cpu_time(steps: Steps[T]) -> Steps[T]:
     total_s, start_s = 0.0, time.thread_time()
-    for _ in steps:
+    while True:
+        try:
+            next(steps)
+        except StopIteration as stop:
+            result: T = stop.value
+            return result
         if (total_s := total_s + time.thread_time() - start_s) > MAX_SEARCH_CPU_S:
             raise InvalidInputError(
                 f"the search exceeds {MAX_SEARCH_CPU_S:g} s of CPU time: narrow its time range, or add a "
@@ -180,15 +242,19 @@ def _limit_cpu_time(steps: Steps[None]) -> Steps[None]:
         start_s = time.thread_time()
 
 
+def _add_headers(response: web.StreamResponse, is_complete: bool, warnings: list[str]) -> None:
+    response.headers[COMPLETE_HEADER] = str(is_complete).lower()
+    for warning in warnings:
+        response.headers.add(WARNING_HEADER, warning.encode("unicode_escape").decode()[:_MAX_WARNING_LENGTH])
+
+
 async def _send_result(
     request: web.Request, account: Account, results: ResultSet, result_format: ResultFormat, is_complete: bool
 ) -> web.StreamResponse:
     chunks = encode_result(await account.run_call(results.join_tables), results, result_format)
     response = web.StreamResponse(headers={"Content-Type": CONTENT_TYPES[result_format]})
-    response.headers[COMPLETE_HEADER] = str(is_complete).lower()
     truncation = ["the limit has cut off older alerts"] * results.is_truncated
-    for warning in results.warnings + truncation:
-        response.headers.add(WARNING_HEADER, warning.encode("unicode_escape").decode()[:_MAX_WARNING_LENGTH])
+    _add_headers(response, is_complete, results.warnings + truncation)
     await response.prepare(request)
     with contextlib.suppress(ConnectionError):
         while (chunk := await account.run_call(partial(next, chunks, None))) is not None:

@@ -4,10 +4,10 @@ A table has the alert fields except `alertId`, the extra fields with their prefi
 Its alerts all come from batches with the same extra fields, so a field has the type that it has on a stream.
 """
 
-from collections.abc import Callable
+import itertools
+from collections.abc import Callable, Sequence
 from typing import Any
 
-import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -21,20 +21,17 @@ from polaris_relay.model.alert_values import TextValues, collect_values
 from polaris_relay.model.batch import Batch, CommittedBatch
 from polaris_relay.model.extra_fields import PREFIX, ExtraType
 from polaris_relay.model.extra_values import DTYPES, NULLS, find_nulls, get_extra_type
-from polaris_relay.search.gaps import list_gaps
+from polaris_relay.search.records import compute_footprint_cells, list_record_rows
 
 CELL = "cell"
-"""The nested HEALPix index at order 29, or -1 without a position."""
+"""The nested HEALPix index at order 29, or -1 without a position. A row with less is no alert."""
 READOUT_TIME = "readoutTime"
 IMAGE_ID = "imageId"
-PROGRAM = "program"
-"""Only the table of an image with a program has this column. Check `is_visible` for each row of it."""
 INDEX = "index"
 """The last part of the alert ID."""
-GAP_CELL = -2
-"""Marks a row that is no alert. It has a readout time, an image ID, and the circle and record of a Gap."""
-GAP_RADIUS = "gapRadius"
-GAP = "gap"
+RADIUS = "radius"
+RECORD = "record"
+"""With RADIUS, `ra` and `dec`, the content of a row that is no alert. See search.records."""
 ALERT_ID = "alertId"
 ID_PARTS = [IMAGE_ID, "detector", INDEX]
 ARROW_TYPES = {
@@ -48,49 +45,53 @@ ARROW_TYPES = {
 EXTRA_TYPES = {arrow_type: extra_type for extra_type, arrow_type in ARROW_TYPES.items()}
 
 
-def create_table(committed: CommittedBatch) -> pa.Table:
-    batch = committed.decode_batch()
-    values, alert_count = collect_values(batch), batch.alert_count
-    cells = np.full(alert_count, -1, np.int64)
+class DecodedBatch:
+    def __init__(self, committed: CommittedBatch) -> None:
+        self.manifest, self.batch = committed.manifest, committed.decode_batch()
+        extras = ExtraColumns(self.batch)
+        self.extras = {
+            PREFIX + name: pa.array(data, mask=find_nulls(data)).cast(ARROW_TYPES[get_extra_type(data)])
+            for name, data in filter(None, map(extras.get_column, extras.list_names()))
+        }
+
+
+def create_table(parts: Sequence[DecodedBatch]) -> pa.Table:
+    """`parts` have the same extra fields. They are converted together, because most batches are small."""
+    results = tuple(result for part in parts for result in part.batch.results)
+    values = collect_values(Batch(image_id="", results=results))
+    alert_counts = [part.batch.alert_count for part in parts]
+    cells = np.full(sum(alert_counts), -1, np.int64)
     sorted_cells, indexes = SkyIndex(values["ra"], values["dec"]).sorted_cells
     cells[indexes] = sorted_cells
     counts = np.array(values["detector"].counts, np.int32)
-    columns = {
-        CELL: cells,
-        READOUT_TIME: np.full(alert_count, committed.manifest.exposure.readout_time, np.float64),
-        IMAGE_ID: _expand_texts(TextValues([batch.image_id], [alert_count])),
-        INDEX: (np.arange(alert_count) - np.repeat(np.cumsum(counts) - counts, counts)).astype(np.int32),
-    }
+    columns = {CELL: cells} | _create_image_columns(parts, alert_counts)
+    columns[INDEX] = (np.arange(len(cells)) - np.repeat(np.cumsum(counts) - counts, counts)).astype(np.int32)
     for field in ALERT_FIELDS:
         if not isinstance(column := values[field.name], TextValues):
             columns[field.name] = pa.array(np.ascontiguousarray(column), from_pandas=True)  # NaN is null.
         elif field.name != ALERT_ID:
             columns[field.name] = _expand_texts(column)
-    extras = ExtraColumns(batch)
-    for name, data in filter(None, map(extras.get_column, extras.list_names())):
-        columns[PREFIX + name] = pa.array(data, mask=find_nulls(data)).cast(ARROW_TYPES[get_extra_type(data)])
-    table = pa.concat_tables(
-        [pa.table(columns), _create_gap_table(committed, batch)], promote_options="default"
-    )
-    if (program := committed.manifest.exposure.program) is not None:
-        table = table.append_column(PROGRAM, pa.repeat(program, len(table)))
-    return table
+    columns |= {name: pa.concat_arrays([part.extras[name] for part in parts]) for name in parts[0].extras}
+    return pa.concat_tables([pa.table(columns), _create_record_table(parts)], promote_options="default")
 
 
-def _create_gap_table(committed: CommittedBatch, batch: Batch) -> pa.Table:
-    gaps = list(list_gaps(committed.manifest, batch))
-    ra, dec, radii = np.array([gap.compute_circle() for gap in gaps], np.float64).reshape(-1, 3).T.copy()
-    return pa.table(
-        {
-            CELL: np.full(len(gaps), GAP_CELL, np.int64),
-            READOUT_TIME: np.full(len(gaps), committed.manifest.exposure.readout_time, np.float64),
-            IMAGE_ID: pa.array([batch.image_id] * len(gaps), pa.string()),
-            "ra": ra,
-            "dec": dec,
-            GAP_RADIUS: radii,
-            GAP: pa.array(map(msgspec.msgpack.encode, gaps), pa.binary()),
-        }
-    )
+def _create_image_columns(parts: Sequence[DecodedBatch], row_counts: list[int]) -> dict[str, Any]:
+    times = np.array([part.manifest.exposure.readout_time for part in parts], np.float64)
+    image_ids = _expand_texts(TextValues([part.batch.image_id for part in parts], row_counts))
+    return {READOUT_TIME: np.repeat(times, row_counts), IMAGE_ID: image_ids}
+
+
+def _create_record_table(parts: Sequence[DecodedBatch]) -> pa.Table:
+    rows = [list(list_record_rows(part.manifest, part.batch)) for part in parts]
+    row_cells, circles, records = zip(*itertools.chain.from_iterable(rows), strict=True)
+    ra, dec, radii = np.array(circles, np.float64).T.copy()
+    cells = np.array([cell or 0 for cell in row_cells], np.int64)
+    if (is_footprint := cells == 0).any():
+        cells[is_footprint] = compute_footprint_cells(
+            ra[is_footprint], dec[is_footprint], radii[is_footprint]
+        )
+    columns = {CELL: cells, "ra": ra, "dec": dec, RADIUS: radii, RECORD: pa.array(records, pa.binary())}
+    return pa.table(columns | _create_image_columns(parts, list(map(len, rows))))
 
 
 def _expand_texts(values: TextValues) -> pa.Array:

@@ -1,5 +1,6 @@
 """Combines a request's filter, region and watch list. An alert must pass all that are present."""
 
+import copy
 import itertools
 from collections.abc import Callable
 from typing import NamedTuple
@@ -15,6 +16,7 @@ from polaris_relay.gateway.columns import AlertColumns, JoinedColumns
 from polaris_relay.gateway.extra_operands import ExtraOperand
 from polaris_relay.gateway.extras import ExtraColumn
 from polaris_relay.gateway.filters import AlertFilter
+from polaris_relay.gateway.history_values import History
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.matching import Matches, match_region, match_watchlist
 from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
@@ -22,6 +24,7 @@ from polaris_relay.gateway.sky_selections.store import OpenSelection
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.model.avro import encode_long
 from polaris_relay.model.extra_fields import ALL_FIELDS
+from polaris_relay.model.sequence import SequenceNumber
 
 _MATCHES_PER_STEP = 1024
 _SKY_INDEXES: WeakKeyDictionary[AlertColumns, SkyIndex] = WeakKeyDictionary()
@@ -118,14 +121,26 @@ class AlertSelector:
         """Selectors with equal keys give equal results."""
         self.digest = blake3(repr(self.key).encode()).digest()
         self.reads_extras = bool(extra_names or self._extra_operands)
+        self.needs_history = self.lacks_histories = alert_filter.needs_history
+        """A selector that lacks them needs `HistoryClient.bind_selector` before it selects from a batch."""
+        self.histories: dict[SequenceNumber, History] = {}
+
+    def bind_histories(self, histories: dict[SequenceNumber, tuple[History, str]]) -> "AlertSelector":
+        """Return a copy with `histories`, whose digests become part of its key."""
+        bound = copy.copy(self)
+        bound.lacks_histories = False
+        bound.histories = {sequence: history for sequence, (history, _) in histories.items()}
+        bound.key = (*self.key, *(f"{sequence}:{digest}" for sequence, (_, digest) in histories.items()))
+        bound.digest = blake3(repr(bound.key).encode()).digest()
+        return bound
 
     def verify_selections(self) -> Steps[None]:
         """Call before each batch or search. Raises CorruptDataError."""
         for selection in filter(None, (self._watchlist, self._region)):
             yield from selection.verify_segments()
 
-    def select_alerts(self, columns: AlertColumns) -> Steps[SelectedAlerts]:
-        indexes, matches = yield from self._match_alerts(columns)
+    def select_alerts(self, columns: AlertColumns, history: History | None = None) -> Steps[SelectedAlerts]:
+        indexes, matches = yield from self._match_alerts(columns, history)
         if not self.reads_extras:
             return SelectedAlerts(indexes, matches, None, [], self._has_footprints)
         extras = (yield from columns.extras.select_columns(self._extra_names)) if self._extra_names else None
@@ -134,9 +149,11 @@ class AlertSelector:
             indexes, matches, extras, list(dict.fromkeys(filter(None, problems))), self._has_footprints
         )
 
-    def _match_alerts(self, columns: AlertColumns) -> Steps[tuple[NDArray[np.intp], MatchReport | None]]:
+    def _match_alerts(
+        self, columns: AlertColumns, history: History | None
+    ) -> Steps[tuple[NDArray[np.intp], MatchReport | None]]:
         """Return the indexes of the alerts that pass, and their matches if there is a watch list."""
-        indexes = yield from self._filter.evaluate_in_steps(columns)
+        indexes = yield from self._filter.evaluate_in_steps(columns, history)
         if self._watchlist is None and self._region is None:
             return indexes, None
         if (sky := _SKY_INDEXES.get(columns)) is None:

@@ -1,0 +1,104 @@
+"""Computes the `history.*` operands of alerts from the index. See journal/decisions/histories.md.
+
+An alert is *earlier* than another if it is of another exposure and has the lower `midpointMjdTai`, or an
+equal one and the earlier readout. The alerts of withdrawn and of invisible images do not count.
+"""
+
+import math
+import time
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+from cdshealpix.nested import neighbours
+
+from polaris_relay.gateway.batch_selection import BatchSelection
+from polaris_relay.gateway.history_values import AlertPositions, History
+from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.sky_selections.sky_index import ORDERS, Integers, SkyIndex
+from polaris_relay.gateway_api.sky_selections import MAX_ORDER
+from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.search.history_files import HistoryFiles
+from polaris_relay.search.sources import Source, SourceReader
+
+_USE_INTERVAL_S = 3 * 86_400
+"""History files are written for this long after the last use, which covers a day and a cloudy night."""
+_COARSE_ORDER = 12
+"""Most alerts need one cell of this order, which is 52 arcseconds wide."""
+_IMAGE = np.dtype([("readout_time", "f8"), ("exposure_key", "i8"), ("is_counted", "?")], align=True)
+_ALERT = np.dtype(
+    [
+        *((name, "f8") for name in ("ra", "dec", "mjd", "readout_time")),
+        *((name, "i8") for name in ("exposure_key", "count")),
+        *((name, "f8") for name in ("first_mjd", "previous_mjd", "previous_readout_time")),
+        *((name, "f8") for name in ("previous_haversine", "previous_magnitude")),
+    ]
+)
+
+HistoryLookup = Callable[[AlertPositions, Any, Any], Steps[History]]
+"""Takes alerts, their readout times and their exposure keys. The last two may be scalars."""
+
+
+def _list_near_cells(positions: AlertPositions) -> tuple[Integers, Integers]:
+    """Return the ascending cells of _COARSE_ORDER in which an alert may have a match, and that alert."""
+    cells, indexes = SkyIndex(positions.ra, positions.dec).sorted_cells
+    if not len(cells):
+        return cells, indexes
+    order = int(ORDERS[0])  # MAX_RADII[0] exceeds the radius of a match.
+    near = neighbours(cells >> 2 * (MAX_ORDER - order), order, num_threads=1).astype(np.int64)
+    pairs = np.unique(((near >> 2 * (order - _COARSE_ORDER)) << 32 | indexes[:, None])[near >= 0])
+    return pairs >> 32, pairs & 0xFFFF_FFFF
+
+
+class HistoryFinder:
+    def __init__(self, sources: SourceReader) -> None:
+        self.directory = sources.directory
+        self._sources = sources
+        self._withdrawn = sources.withdrawn
+        self._files = HistoryFiles(sources.directory, sources.index)
+        self._use_time = -math.inf
+
+    def update_files(self) -> bool:
+        """Call it on the thread that updates the index. Return False if idle."""
+        return self._files.update_files(time.monotonic() < self._use_time + _USE_INTERVAL_S)
+
+    def find_history(
+        self,
+        stored: SequenceSet,
+        selection: BatchSelection,
+        earliest_pending_time: float,
+        positions: AlertPositions,
+        readout_times: Any,
+        exposure_keys: Any,
+    ) -> Steps[History]:
+        from polaris_relay.search.history_loop import match_block
+
+        self._use_time = time.monotonic()
+        alerts = np.zeros(len(positions.ra), _ALERT)
+        alerts["ra"], alerts["dec"], alerts["mjd"] = positions
+        alerts["readout_time"], alerts["exposure_key"] = readout_times, exposure_keys
+        alerts["first_mjd"], alerts["previous_mjd"], alerts["previous_magnitude"] = np.inf, -np.inf, np.nan
+        cells, indexes = _list_near_cells(positions)
+        yield from self._withdrawn.read_withdrawals(stored)
+        for source in self._sources.list_sources(stored) if len(cells) else ():
+            yield
+            shift = 2 * (MAX_ORDER - _COARSE_ORDER)
+            starts = cells.searchsorted(source.first_cells >> shift)
+            stops = cells.searchsorted(source.last_cells >> shift, "right")
+            if groups := np.flatnonzero(starts < stops).tolist():
+                images = self._describe_images(source, selection)
+                for group, block in zip(groups, self._files.read_blocks(source, groups), strict=True):
+                    match_block(block, images, alerts, np.unique(indexes[starts[group] : stops[group]]))
+                    yield
+        counts = np.full(len(alerts), np.nan)
+        counts[indexes] = alerts["count"][indexes]
+        first_mjds = np.where(alerts["count"] > 0, alerts["first_mjd"], np.nan)
+        magnitudes = alerts["previous_magnitude"].astype(np.float32)
+        return History(counts, first_mjds, magnitudes, alerts["readout_time"] <= earliest_pending_time)
+
+    def _describe_images(self, source: Source, selection: BatchSelection) -> Any:
+        table = source.images
+        images = np.empty(len(table.ids), _IMAGE)
+        images["readout_time"], images["exposure_key"] = table.readout_times, table.exposure_keys
+        images["is_counted"] = table.flag_selected(selection) & ~table.flag_withdrawn(self._withdrawn)
+        return images
