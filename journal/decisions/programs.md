@@ -18,7 +18,7 @@ Nothing here was chosen by measurement; the options were compared by the leaks t
 | Search | Only tables of images with a program have a `program` column, so they go to their own index files | A header lookup for each candidate image, which was the first version. It would cost every search one SQLite read for each image, also without programs. |
 | Relays, which have no manifests | One status request to a ledger of the site for each image, cached for 10 s | The digest as a capability: digests get published. Skipping the check without `[programs]`: an outdated file would leak. A signed grant in the status: it breaks documented plain HTTP downloads. |
 | Release 0.6.0 | Its decoder rejects manifests (`format_version` 2) and open submissions (a field of another type) | It ignores unknown fields, so it would drop the program when it re-encodes a manifest, and upgraded nodes would then serve that copy. |
-| The operator's token | No programs, and no wildcard | A Kafka export that already runs with it would publish private alerts after the next renewal. |
+| The operator's token | `subscriber.token` has no programs, and a second token has all | All programs in `subscriber.token`: a Kafka export that already runs with it would publish private alerts after the next renewal. No second token, which was the first version: `reprocess --night` and `fetch --night` select through a gateway, and silently omitted private images. |
 
 ## Wrong first guesses
 
@@ -29,6 +29,12 @@ Nothing here was chosen by measurement; the options were compared by the leaks t
 - The client's journal replaces the exposure of a partial resubmission, which silently dropped a newly stated program.
 - The watcher archives a FITS file with a damaged header as an attachment without an instrument, which was public.
 - An `INSTRUME` in another case than its table gets only a warning and the defaults. The program's lookup therefore ignores the case.
+
+## Checked with real nodes
+
+A local cluster had a gateway of release 0.6.0, and a current one whose configuration lacked `[programs]`. The first logged "message
+dropped" for each batch with a program, and kept streaming the others. The second gave a token without programs the same images in
+streams, searches and listings as an up-to-date gateway did. Ledgers and relays of release 0.6.0 were checked only by decoding records.
 
 ## Not solved
 

@@ -229,6 +229,28 @@ def test_fetch_with_a_reader_bundle(cli, tmp_path):
     assert hidden.returncode and hidden.stderr.replace("secret", "absent") == absent.stderr
 
 
+def test_operator_lists_every_image_and_forwards_only_public_alerts(cli):
+    listing = cli.read_json("images", "--since", "2019-01-01")
+    assert {image["image_id"] for image in listing} >= INGEST_OPTIONS.keys()
+    output = cli.read_output("subscribe", "--start", "earliest", "--no-follow", "--format", "jsonl")
+    assert {image_id for image_id in INGEST_OPTIONS if image_id in output} == PUBLIC_IDS
+
+
+async def test_withdrawal_has_the_program_of_its_image(cli):
+    cli.read_output("withdraw", "image-expired", "--reason", "bad reference")
+    path = "/v1/images/image-expired+supp1/batch"
+    cli.tokens["owner"] = cli.read_output("token", "issue", "owner", "--programs", "expired")
+    async with asyncio.timeout(120):
+        while '"program":"expired"' not in (await request_gateway(cli, "owner", path))[1]:
+            await asyncio.sleep(0.2)
+    assert (await request_gateway(cli, "outsider", path))[0] == 404
+    assert (await request_node(cli, "outsider", "main-ledger", "/v1/objects/image/image-expired+supp1"))[
+        0
+    ] == 404
+    status, body = await request_node(cli, "outsider", "main-ledger", "/v1/objects/image/image-expired")
+    assert status == 200 and b"supp1" not in body and b"bad reference" not in body
+
+
 def test_repeated_ingest_keeps_the_program(cli):
     arguments = "ingest", cli.frames_directory / "1", "--image-id", "image-survey"
     assert "cannot change to 'secret'" in cli.read_error(*arguments, "--program", "secret")

@@ -102,7 +102,7 @@ def search_alerts(
     if night is not None:
         since, until = map(format_time, parse_time_range(night, since, until))
     selections = alert_options.read_selections()
-    access = gateway.resolve_access()
+    access = gateway.resolve_access(is_operator=True)
     result_format = ResultFormat.COLUMNS if output_format is OutputFormat.TABLE else output_format.value
     with Subscriber(*access, instrument=instruments, **selections) as subscriber:
         body = subscriber.export_alerts(

@@ -111,7 +111,7 @@ def _select_images(
 
     images, error = [], None
     try:
-        with options.list_images(gateway.resolve_access()) as images:
+        with options.list_images(gateway.resolve_access(is_operator=True)) as images:
             pending_ids = [image.image_id for image in images if not image.batch_digest]
             if is_batch and pending_ids:
                 error = RetryableError(
@@ -233,7 +233,9 @@ def fetch_data(
 
         if is_reference or site is not None:
             raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
-        with Subscriber(*gateway.resolve_access(), footprints=has_footprints, **selections) as subscriber:
+        with Subscriber(
+            *gateway.resolve_access(is_operator=True), footprints=has_footprints, **selections
+        ) as subscriber:
             if is_batch:
                 format_name = "jsonl" if as_json else format_name or "table"
                 _fetch_batches(subscriber, identifiers, format_name, output_directory, alert_options)

@@ -39,14 +39,19 @@ class GatewayOptions:
         ),
     ] = None
 
-    def resolve_access(self) -> "GatewayAccess":
-        """Combine the options. Explicit values take precedence over those from `config_path`."""
+    def resolve_access(self, *, is_operator: bool = False) -> "GatewayAccess":
+        """Combine the options. Explicit values take precedence over those from `config_path`.
+
+        `is_operator` prefers the token that has every program. A command that forwards alerts must not.
+        """
         # Deferred, because aiohttp and numpy would delay `--help` and the download of an image.
+        from polaris_relay.client.operator_access import get_operator_access
         from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access, read_token_file
 
         token = self.token if self.token_file is None else read_token_file(self.token_file)
         if self.config_path is not None:
-            urls, token, ca_certificate = get_gateway_access(load_config(self.config_path), token)
+            get_access = get_operator_access if is_operator else get_gateway_access
+            urls, token, ca_certificate = get_access(load_config(self.config_path), token)
             return GatewayAccess(self.urls or urls, token, self.ca_certificate or ca_certificate)
         if not self.urls or token is None:
             raise InvalidInputError("expected --config, or --url with --token-file, --token or POLARIS_TOKEN")

@@ -116,7 +116,9 @@ def list_images(
         from polaris_relay.client.subscriber import Subscriber
 
         conditions = *image_options.resolve_time_range(), image_options.selection
-        with Subscriber(*gateway.resolve_access(), instrument=image_options.instrument) as subscriber:
+        with Subscriber(
+            *gateway.resolve_access(is_operator=True), instrument=image_options.instrument
+        ) as subscriber:
             covering = subscriber.list_covering_images(
                 region, *conditions, credible_level=credible_level, allow_partial=allow_partial
             )
@@ -124,5 +126,7 @@ def list_images(
         return
     if credible_level is not None:
         raise InvalidInputError("--credible-level applies only with --region")
-    with image_options.list_images(gateway.resolve_access(), limit, allow_partial=allow_partial) as images:
+    with image_options.list_images(
+        gateway.resolve_access(is_operator=True), limit, allow_partial=allow_partial
+    ) as images:
         (print_json if as_json else _print_images)(images)

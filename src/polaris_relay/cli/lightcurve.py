@@ -99,7 +99,7 @@ def show_light_curve(
         raise InvalidInputError(f"--format plot needs --output with the suffix {' or '.join(_PLOT_SUFFIXES)}")
     if output_format is None and output_path is not None:
         raise InvalidInputError(f"--output needs --format, or the suffix {' or '.join(_FORMATS_BY_SUFFIX)}")
-    with Subscriber(*gateway.resolve_access(), instrument=instruments) as subscriber:
+    with Subscriber(*gateway.resolve_access(is_operator=True), instrument=instruments) as subscriber:
         points = subscriber.list_light_curve_points(
             ra, dec, since, until, radius_arcsec=radius_arcsec, allow_partial=allow_partial
         )

@@ -12,7 +12,7 @@ from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, expa
 from polaris_relay.cli.output import print_json
 from polaris_relay.client import reprocessing
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.client.operator_access import get_operator_access
 from polaris_relay.config.file import load_config
 from polaris_relay.gateway_api.stream import FrameType
 from polaris_relay.health.problems import format_count
@@ -123,7 +123,7 @@ def reprocess_images(
         if selects_withheld:
             image_ids = []
         elif image_id is None:
-            images = stack.enter_context(image_options.list_images(get_gateway_access(config)))
+            images = stack.enter_context(image_options.list_images(get_operator_access(config)))
             image_ids = list_exposure_ids(
                 [
                     image

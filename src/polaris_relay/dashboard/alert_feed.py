@@ -10,8 +10,9 @@ import msgspec
 from cachetools import LRUCache
 
 from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.operator_access import get_operator_access
 from polaris_relay.client.search_results import SearchResult
-from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.dashboard.snapshot import AlertView
 from polaris_relay.gateway_api.alert_search import ResultFormat
@@ -55,7 +56,7 @@ class AlertFeed:
 
     async def find_alert(self, alert_id: str) -> AlertView:
         """Return any published alert, and load its cutouts. Raises NotFoundError if there is none."""
-        async with AsyncSubscriber(*get_gateway_access(self._config)) as subscriber:
+        async with AsyncSubscriber(*get_operator_access(self._config)) as subscriber:
             result = SearchResult.decode(
                 await subscriber.export_alerts(ResultFormat.COLUMNS, alert_id=alert_id)
             )
@@ -67,7 +68,7 @@ class AlertFeed:
     async def run_subscription(self) -> None:
         while True:
             try:
-                subscriber = AsyncSubscriber(*get_gateway_access(self._config))
+                subscriber = AsyncSubscriber(*get_operator_access(self._config))
                 async with subscriber, asyncio.TaskGroup() as tasks:
                     tasks.create_task(self._refresh_alerts(subscriber))
                     async for batch in subscriber:

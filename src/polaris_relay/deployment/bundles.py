@@ -15,6 +15,7 @@ from polaris_relay.deployment.prometheus import RULES_FILE_NAME, format_scrape_c
 from polaris_relay.deployment.systemd import WATCHER_UNIT, WATCHER_UNIT_NAME, format_unit
 from polaris_relay.runtime.durable import write_atomically, write_private_file
 from polaris_relay.security.credentials import (
+    OPERATOR_TOKEN_FILE,
     SUBSCRIBER_TOKEN_FILE,
     get_credential_path,
 )
@@ -36,7 +37,10 @@ def write_bundles(config: ClusterConfig, output_directory: Path) -> None:
     _delete_outdated_files(config, output_directory)
     for host, node_names in group_nodes_by_host(config).items():
         _write_host_bundle(config, output_directory / "hosts" / host, node_names)
-    _write_bundle(config, output_directory / "clients/admin", ["admin"], SUBSCRIBER_TOKEN_FILE)
+    token_files = [SUBSCRIBER_TOKEN_FILE]
+    if get_credential_path(config, OPERATOR_TOKEN_FILE).exists():
+        token_files.append(OPERATOR_TOKEN_FILE)
+    _write_bundle(config, output_directory / "clients/admin", ["admin"], *token_files)
     _write_ingest_bundle(config, output_directory / "clients/ingest")
     _write_bundle(config, output_directory / "clients/reader", ["reader"])
     for name in list_reader_names(config):

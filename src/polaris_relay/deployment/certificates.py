@@ -26,6 +26,7 @@ from polaris_relay.model.errors import ConfigError, ConflictError, InvalidInputE
 from polaris_relay.model.identifiers import validate_identifier
 from polaris_relay.runtime.durable import write_atomically, write_private_file
 from polaris_relay.security.credentials import (
+    OPERATOR_TOKEN_FILE,
     READER_PREFIX,
     SUBSCRIBER_TOKEN_FILE,
     TOKEN_PRIVATE_KEY_FILE,
@@ -39,6 +40,7 @@ from polaris_relay.security.credentials import (
 )
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.security.tokens import (
+    ALL_PROGRAMS,
     compute_holder_id,
     issue_token,
     read_holder_programs,
@@ -69,6 +71,8 @@ def create_credentials(config: ClusterConfig) -> None:
         _issue_certificate(config, _get_identity(config, name))
     if not get_credential_path(config, SUBSCRIBER_TOKEN_FILE).exists():
         issue_operator_token(config)
+    if config.programs and not get_credential_path(config, OPERATOR_TOKEN_FILE).exists():
+        issue_operator_token(config, OPERATOR_TOKEN_FILE)
 
 
 def read_issued_generations(config: ClusterConfig) -> dict[str, int]:
@@ -93,10 +97,13 @@ def validate_generations(config: ClusterConfig) -> None:
             )
 
 
-def issue_operator_token(config: ClusterConfig) -> None:
-    """Write the subscriber token of the dashboard and the CLI. Its limits admit load tests."""
-    token = issue_token(config, "operator", max_streams=100_000, requests_per_s=100_000, is_broker=True)
-    write_private_file(get_credential_path(config, SUBSCRIBER_TOKEN_FILE), token.encode())
+def issue_operator_token(config: ClusterConfig, file_name: str = SUBSCRIBER_TOKEN_FILE) -> None:
+    """Write a token of the dashboard and the CLI. Its limits admit load tests."""
+    programs = [ALL_PROGRAMS] if file_name == OPERATOR_TOKEN_FILE else []
+    token = issue_token(
+        config, "operator", max_streams=100_000, requests_per_s=100_000, is_broker=True, programs=programs
+    )
+    write_private_file(get_credential_path(config, file_name), token.encode())
 
 
 def list_holder_names(config: ClusterConfig) -> list[str]:
@@ -153,6 +160,8 @@ def revoke_reader(config: ClusterConfig, reader_name: str) -> str:
 
 def issue_bundled_tokens(config: ClusterConfig) -> None:
     issue_operator_token(config)
+    if get_credential_path(config, OPERATOR_TOKEN_FILE).exists():
+        issue_operator_token(config, OPERATOR_TOKEN_FILE)
     for name in list_reader_names(config):
         issue_reader_token(config, name, read_holder_programs(config, name))
 

@@ -29,6 +29,8 @@ RETIRED_TOKEN_KEYS_FILE = "token-keys.retired"
 READER_PREFIX = "readers/"
 """Precedes the name of a reader who has a certificate of their own."""
 SUBSCRIBER_TOKEN_FILE = "subscriber.token"
+OPERATOR_TOKEN_FILE = "operator.token"
+"""Exists if the cluster has programs, and grants all of them. Only the admin bundle has it."""
 PROGRAM_URI_PREFIX = "urn:polaris:program:"
 """A reader's certificate has one alternative name with this prefix for each of the reader's programs."""
 

@@ -24,7 +24,7 @@ from polaris_relay.model.errors import (
     NotFoundError,
 )
 from polaris_relay.runtime.durable import write_atomically
-from polaris_relay.security.access import Principal
+from polaris_relay.security.access import UNRESTRICTED, Principal
 from polaris_relay.security.credentials import (
     RETIRED_TOKEN_KEYS_FILE,
     TOKEN_PRIVATE_KEY_FILE,
@@ -38,6 +38,8 @@ DEFAULT_MAX_STREAMS = 20
 DEFAULT_REQUESTS_PER_S = 50
 TOKEN_AUDIENCE = "polaris-subscriber-v1"
 REVOCATION_AUDIENCE = "polaris-revocation-v1"
+ALL_PROGRAMS = "*"
+"""In the operator's token. It is no valid program name, so `token issue` cannot grant it."""
 _ALGORITHM = "EdDSA"
 
 
@@ -60,7 +62,7 @@ class TokenClaims(
 
     @property
     def principal(self) -> Principal:
-        return Principal(self.programs)
+        return UNRESTRICTED if ALL_PROGRAMS in self.programs else Principal(self.programs)
 
 
 def _read_keys(config: ClusterConfig, name: str) -> list[jwt.Key]:
