@@ -15,7 +15,7 @@ Nothing here was chosen by measurement; the options were compared by the leaks t
 | Outdated tables | The record holds the summit's terms, the stricter side applies, and `revision` relaxes | Only the node's table: an older file with a shorter embargo leaks. Only the record: nothing could be released, or tightened after a mistake. File times do not order two configurations. |
 | Private alerts after the embargo | They stay private | A stream's cursor has passed the batch by then, so "public later" would deliver to some subscribers and not to others. |
 | Streams | `BatchSelection` replaces the instrument selection in the key of cohorts and standby sets | `AlertSelector.key`: it would split the encoded payloads by token, although a visible batch has the same bytes for all. |
-| Search | Only tables of images with a program have a `program` column, so they go to their own index files | A header lookup for each candidate image, which was the first version. It would cost every search one SQLite read for each image, also without programs. |
+| Search | Each index file has its images' labels, and a search checks each distinct set of labels once | A header lookup for each candidate image, which was the first version. It would cost every search one SQLite read for each image, also without programs. |
 | Relays, which have no manifests | One status request to a ledger of the site for each image, cached for 10 s | The digest as a capability: digests get published. Skipping the check without `[programs]`: an outdated file would leak. A signed grant in the status: it breaks documented plain HTTP downloads. |
 | Release 0.6.0 | Its decoder rejects manifests (`format_version` 2) and open submissions (a field of another type) | It ignores unknown fields, so it would drop the program when it re-encodes a manifest, and upgraded nodes would then serve that copy. |
 | The operator's token | `subscriber.token` has no programs, and a second token has all | All programs in `subscriber.token`: a Kafka export that already runs with it would publish private alerts after the next renewal. No second token, which was the first version: `reprocess --night` and `fetch --night` select through a gateway, and silently omitted private images. |

@@ -256,3 +256,40 @@ def test_repeated_ingest_keeps_the_program(cli):
     assert "cannot change to 'secret'" in cli.read_error(*arguments, "--program", "secret")
     assert "invalid program name" in cli.read_error(*arguments, "--program", "")
     assert cli.read_json(*arguments)["exposure"]["program"] == "survey"
+
+
+async def test_live_streams_with_one_cursor_and_filter_share_no_private_data(cli):
+    """It adds images, so it comes last. The public one repeats the detections of the private one."""
+
+    async def read_batches(response):
+        batches = []
+        while not batches or batches[-1]["image_id"] != "live-public":
+            line = await response.content.readline()
+            assert line
+            if line.startswith(b"data:") and b'"image_id"' in line:
+                batches.append(json.loads(line[5:]))
+        return {item["image_id"]: len(item["alerts"]) for item in batches}
+
+    # Several streams of each kind make it likely that one worker serves both tokens.
+    requests = [
+        (holder, text) for holder in ("member", "outsider") for text in ("", "history.count == 0")
+    ] * 4
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(120):
+        responses = []
+        for holder, text in requests:
+            session = await stack.enter_async_context(open_session(cli, holder, GATEWAYS[0]))
+            request = session.get("/v1/batches/stream", params={"filter": text}, read_bufsize=2**20)
+            responses.append(await stack.enter_async_context(request))
+        directory = cli.write_exposure(len(INGEST_OPTIONS))
+        for image_id, options in [("live-secret", ("--program", "secret")), ("live-public", ())]:
+            arguments = "ingest", directory, "--image-id", image_id, "--reference-id", "sky", *options
+            await asyncio.to_thread(cli.read_output, *arguments)
+            while (await request_gateway(cli, "member", f"/v1/images/{image_id}/batch"))[0] != 200:
+                await asyncio.sleep(0.2)
+        results = [await read_batches(response) for response in responses]
+    unfiltered, member_new, outsider_unfiltered, outsider_new = results[:4]
+    assert results == results[:4] * 4
+    assert unfiltered["live-secret"] == unfiltered["live-public"] > 0
+    assert outsider_unfiltered == {"live-public": unfiltered["live-public"]}
+    assert member_new["live-public"] == 0 and outsider_new.keys() == {"live-public"}
+    assert outsider_new["live-public"] > 0

@@ -6,6 +6,7 @@
 | Lower | One for each footprint, sorted by size and position | A FootprintRecord |
 """
 
+import math
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -86,7 +87,11 @@ def list_record_rows(manifest: BatchManifest, batch: Batch) -> Iterator[RecordRo
                 loss.detector, loss.status, None, default_time, default_band, other_corners=others
             )
             yield RecordRow(None, circle, encode(item))
-    labels = msgspec.structs.replace(exposure, readout_time=0.0, field=None, band=None, key=None)
+    # Images with equal labels share one check. The visibility of alerts does not depend on `start_time`.
+    terms = exposure.program_terms and msgspec.structs.replace(exposure.program_terms, start_time=math.inf)
+    labels = msgspec.structs.replace(
+        exposure, readout_time=0.0, field=None, band=None, key=None, program_terms=terms
+    )
     yield RecordRow(IMAGE_CELL, image_circle, encode(labels))
 
 
