@@ -54,6 +54,18 @@ async def test_queued_fresh_chunks_start_oldest_image_first(open_store, started_
 
 
 @pytest.mark.parametrize("size", SIZES)
+async def test_small_image_does_not_wait_for_the_queue_of_an_older_large_one(
+    open_store, started_calls, monkeypatch, size
+):
+    """K600."""
+    monkeypatch.setattr("polaris_relay.storage.file_store._LARGE_QUEUE_BYTES", 1_000_000)
+    small_write = next(create_writes("small", Urgency.FRESH, 0.0, size))
+    writes = [*create_writes("large", Urgency.FRESH, 5.0, size), small_write]
+    await write_concurrently(await open_store(), writes, started_calls)
+    assert list_image_order(list_started_chunks(started_calls)) == ["large", "small", "large"]
+
+
+@pytest.mark.parametrize("size", SIZES)
 async def test_bulk_writes_start_after_queued_fresh_writes(open_store, started_calls, size):
     writes = [
         *create_writes("fresh", Urgency.FRESH, 0.0, size),

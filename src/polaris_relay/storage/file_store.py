@@ -47,6 +47,9 @@ _THREADS_PER_FILE = 2
 """One writes while the other syncs or hashes. More would wait for the inode, and starve other files."""
 _SMALL_FILE_THREADS = 2
 """More threads would spend their time passing the interpreter lock at each system call."""
+_LARGE_QUEUE_BYTES = 16 * 1024**2
+_LARGE_QUEUE_DELAY_S = 3600.0
+"""An image's unwritten chunks past _LARGE_QUEUE_BYTES sort as if it had been read out this much later."""
 _MAX_BATCHED_ENTRIES = 16
 """The confirmations of manifests up to this size share a call and a commit."""
 _VERIFICATION_COST_BYTES = 1024**2
@@ -99,6 +102,7 @@ class FileStore:
         self._cache = self._store.forwarding_cache
         self._unsynced = self._store.unsynced
         self._readouts: ReadoutTracker[ObjectKey] = ReadoutTracker()
+        self._unwritten_bytes: dict[ObjectKey, int] = {}
         self._tasks = TaskSet(is_essential=True)
 
     @classmethod
@@ -175,15 +179,18 @@ class FileStore:
         """Verify and store each chunk, and return every block now held. A failure is a refusal, not an error.
 
         The queued chunks of a file share one sync, and queued small files share a call, whatever their image.
-        Fresh chunks are written oldest image first. `is_copy` means that a sibling sent the chunks.
+        Fresh chunks are written oldest image first, but an image with a long queue lets the others pass.
+        `is_copy` means that a sibling sent the chunks.
         """
         futures = []
         for (urgency, file), group in itertools.groupby(writes, _get_batch_key):
             pool, order, items = PoolName.BULK_WRITE, 0.0, list(group)
-            chunk = items[0][0]
+            chunk, payload_bytes = items[0][0], sum(len(data.payload) for _, data in items)
+            key = chunk.file.object_key
             if urgency is Urgency.FRESH:
                 pool = PoolName.URGENT_WRITE
-                order = self._readouts.record_readout(chunk.file.object_key, time.monotonic() - chunk.age_s)
+                order = self._readouts.record_readout(key, time.monotonic() - chunk.age_s)
+                order += _LARGE_QUEUE_DELAY_S * (self._unwritten_bytes.get(key, 0) >= _LARGE_QUEUE_BYTES)
             is_whole = file is None or chunk.size == file.size
             futures.append(
                 self._pools.submit_items(
@@ -192,13 +199,20 @@ class FileStore:
                     items,
                     is_copy,
                     batch_key=(file, urgency),
-                    payload_bytes=sum(len(data.payload) for _, data in items),
+                    payload_bytes=payload_bytes,
                     limit_key=file,
                     max_running_count=_SMALL_FILE_THREADS if file is None else _THREADS_PER_FILE,
                     order=order,
                 )
             )
+            if urgency is Urgency.FRESH:
+                self._count_unwritten_bytes(key, payload_bytes)
+                futures[-1].add_done_callback(partial(self._count_unwritten_bytes, key, -payload_bytes))
         return await _join_results(futures)
+
+    def _count_unwritten_bytes(self, key: ObjectKey, byte_count: int, future: object = None) -> None:
+        if total_bytes := self._unwritten_bytes.pop(key, 0) + byte_count:
+            self._unwritten_bytes[key] = total_bytes
 
     async def write_chunk(self, chunk: Chunk, data: ChunkData, *, is_copy: bool = False) -> FileCustody:
         return (await self.write_chunks([(chunk, data)], is_copy=is_copy))[0]
