@@ -58,8 +58,9 @@ class WatchlistSegment:
         self._names = names.view(np.uint8).data
 
     def list_encoded_names(self, rows: Integers) -> list[bytes]:
-        starts, stops = self._name_spans.take(rows).view(np.int32).reshape(-1, 2).T.tolist()
-        return list(map(memoryview.tobytes, map(self._names.__getitem__, map(slice, starts, stops))))
+        spans = self._name_spans.take(rows).view(np.int32).tolist()
+        names = self._names.tobytes()  # Slices of it are five times faster than those of a memoryview.
+        return [names[start:stop] for start, stop in zip(spans[::2], spans[1::2], strict=True)]
 
 
 class RegionSegment:

@@ -62,30 +62,29 @@ class DistanceMap:
         side = min(math.isqrt(_MAP_PIXELS_PER_ALERT * len(unit_vectors)), _MAX_MAP_SIDE)
         pixel_size = max(float(np.ptp(points, axis=1).max()) / side, _MIN_PIXEL_SIZE)
         self._side = side + 2 * _MAP_REACH + 4
-        self._axes = axes / pixel_size
-        self._origin = points.min(axis=1) / pixel_size - _MAP_REACH - 2
+        self._axes = np.pad(axes / pixel_size, ((0, 0), (0, 1)))
+        self._origin = points.min(axis=1, keepdims=True) / pixel_size - _MAP_REACH - 2
         self._squared_pixel_size = 0.999 * pixel_size**2  # The factor covers rounding.
         offsets = np.arange(-_MAP_REACH, _MAP_REACH + 1)
         squared_gaps = np.maximum(np.abs(offsets) - 1, 0) ** 2
         squared_distances = np.add.outer(squared_gaps, squared_gaps)
         pixel_offsets = np.add.outer(offsets * self._side, offsets)
         self._squared_distances = np.full(self._side**2, _MAP_REACH**2, np.uint8)
-        pixels = np.sort(self._locate_pixels(unit_vectors))[:, None]
+        pixels = np.sort(self._locate_pixels(np.pad(unit_vectors, ((0, 0), (0, 1)))))[:, None]
         for value in np.unique(squared_distances[squared_distances < _MAP_REACH**2])[::-1]:
             self._squared_distances[pixels + pixel_offsets[squared_distances == value]] = value
 
-    def _locate_pixels(self, unit_vectors: Floats) -> Integers:
-        x, y, z = unit_vectors.T
-        rows, columns = (
-            (axis[0] * x + axis[1] * y + axis[2] * z - origin).clip(0, self._side - 1).astype(np.int64)
-            for axis, origin in zip(self._axes, self._origin, strict=True)
-        )
-        pixels: Integers = rows * self._side + columns
+    def _locate_pixels(self, circles: Floats) -> Integers:
+        points = self._axes @ circles.T
+        points -= self._origin
+        rows, columns = points.clip(0, self._side - 1, out=points).astype(np.int32)
+        rows *= self._side
+        pixels: Integers = np.add(rows, columns, dtype=np.int64)
         return pixels
 
     def find_candidates(self, circles: Floats) -> Integers:
         """Return the rows of `circles` (unit vector and squared chord) that may contain an alert."""
-        bounds = self._squared_distances.take(self._locate_pixels(circles[:, :3]))
+        bounds = self._squared_distances.take(self._locate_pixels(circles))
         return np.flatnonzero(bounds * self._squared_pixel_size <= circles[:, 3])
 
 
