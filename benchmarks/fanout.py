@@ -46,6 +46,7 @@ CASES = (
     "small-distinct",
     "small-late",
     "small-mosaic",
+    "small-burst",
     "burst",
     "interference",
     "kill",
@@ -61,6 +62,10 @@ SMALL_BATCHES_PER_S = 22
 
 The case small-mosaic has one batch of 10,000 alerts among them.
 """
+BURST_BATCHES_PER_S = 100
+"""For the first third of the case small-burst, during which every second load process is stopped."""
+MAX_REORDERING = 12
+"""A small batch is committed up to this many positions after its sequence number."""
 
 
 def log_progress(message: str) -> None:
@@ -174,12 +179,22 @@ class FanoutRun:
     async def deliver_small_batches(self, load: SubscriberLoad) -> None:
         """Arrivals are a Poisson process. A fifth of the batches is empty, and the mean has 120 alerts."""
         rng = random.Random(self.options.seed)
-        sizes = (rng.lognormvariate(4.5, 1.1) for _ in range(SMALL_BATCHES_PER_S * self.options.duration_s))
-        batches = [self.create_batch(min(round(size), 1000) * (rng.random() > 0.2), 1) for size in sizes]
+        duration_s, burst_s = (
+            self.options.duration_s,
+            self.options.duration_s / 3 * (self.case == "small-burst"),
+        )
+        offsets_s = [rng.uniform(0, duration_s) for _ in range(SMALL_BATCHES_PER_S * duration_s)]
+        burst_count = round((BURST_BATCHES_PER_S - SMALL_BATCHES_PER_S) * burst_s)
+        offsets_s = sorted(offsets_s + [rng.uniform(0, burst_s) for _ in range(burst_count)])
+        sizes = [min(round(rng.lognormvariate(4.5, 1.1)), 1000) * (rng.random() > 0.2) for _ in offsets_s]
         if self.case == "small-mosaic":
-            batches.insert(len(batches) // 3, self.create_batch(10_000))
-        offsets_s = sorted(rng.uniform(0, self.options.duration_s) for _ in batches)
+            sizes[len(sizes) // 3] = 10_000
+        batches = [self.create_batch(size, 1 if size <= 1000 else 189) for size in sizes]
+        batches.sort(key=lambda batch: batch.manifest.sequence.counter + rng.uniform(0, MAX_REORDERING))
         await asyncio.sleep(self.options.interval_s)
+        for process in load.processes[1::2] if burst_s else ():
+            process.send_signal(signal.SIGSTOP)
+            asyncio.get_running_loop().call_later(burst_s, process.send_signal, signal.SIGCONT)
         load_pids = [process.pid for process in load.processes]
         self.load_cpu_s = -measure_processes(load_pids)[0]
         (start_cpu_s, _), start_time = measure_processes(self.pids), time.monotonic()
@@ -237,6 +252,11 @@ class FanoutRun:
         if is_small:
             delays = [np.subtract(receive_times[key], start) for key, start in self.commit_times.items()]
             result["delivery_p50_and_p99_s"] = np.percentile(delays, [50, 99]).round(3).tolist()
+            if self.case == "small-burst":
+                parts = np.array_split(np.array(delays), 12)
+                result["p10_p50_max_s_by_twelfth"] = [
+                    np.percentile(part, [10, 50, 100]).round(1).tolist() for part in parts
+                ]
             result["p99_and_max_s"] = np.percentile(latencies, [99, 100]).round(3).tolist()
             result["deliveries_per_core_s"] = round(len(filters) * len(latencies) / self.cpu_times[0])
             result["subscriber_us_per_delivery"] = round(

@@ -9,7 +9,7 @@ import random
 import time
 import weakref
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
-from polaris_relay.gateway import group_replay, rounds, stream_groups
+from polaris_relay.gateway import group_replay, interned_cursors, round_plans, stream_groups
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.encoding import get_avro_format
 from polaris_relay.gateway.filters import compile_filter
@@ -28,7 +28,7 @@ from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.gateway.subscription import Subscription
 from polaris_relay.gateway.tls_transport import TlsTransport
 from polaris_relay.gateway.worker_state import WorkerState
-from polaris_relay.gateway_api.cursor import Cursor, decode_cursor
+from polaris_relay.gateway_api.cursor import Cursor, decode_cursor, encode_cursor
 from polaris_relay.gateway_api.stream import BatchDelivery
 from polaris_relay.gateway_api.stream_codec import StreamDecoder, StreamSchema
 from polaris_relay.model.alert_values import list_alerts
@@ -54,6 +54,8 @@ def config(tmp_path_factory):
 class Reader(TlsTransport):
     """Decodes what a stream writes. While it is not reading, the next write is the last."""
 
+    write_s = 0.0
+
     def __init__(self):
         self.deliveries, self.times, self.write_count = [], [], 0
         self.is_reading, self._is_blocked, self._decoder = asyncio.Event(), False, StreamDecoder()
@@ -65,6 +67,7 @@ class Reader(TlsTransport):
         self.deliveries += deliveries
         self.times += [time.monotonic()] * len(deliveries)
         self.write_count += bool(deliveries)
+        block_event_loop(self.write_s * bool(deliveries))
         self._is_blocked = not self.is_reading.is_set()
 
     def get_write_buffer_size(self):
@@ -198,6 +201,54 @@ async def test_streams_with_a_replay_share_their_writes_and_encodings_too(config
     assert len(calls) < 70
 
 
+@pytest.mark.parametrize("is_fresh", [True, False])
+@use_virtual_time
+async def test_streams_at_different_cursors_share_encodings_and_merge(config, is_fresh, monkeypatch):
+    """K605. Each of them used to encode every batch, and a cursor for every batch."""
+    gateway, selected_counts, cursors = Gateway(config), [], []
+    for _ in range(400):
+        await gateway.add_batch(2, is_fresh=is_fresh)
+    select_alerts = BatchList.select_alerts
+    monkeypatch.setattr(
+        BatchList,
+        "select_alerts",
+        lambda items, selector: selected_counts.append(len(items.batches)) or select_alerts(items, selector),
+    )
+    monkeypatch.setattr(
+        interned_cursors, "encode_cursor", lambda *items: cursors.append(1) or encode_cursor(*items)
+    )
+    readers = {}
+    for start in range(0, 300, 10):
+        cursor = Cursor(SequenceSet.from_numbers(list(gateway.served)[:start]))
+        readers[start] = await gateway.open_stream("snr > 9", cursor=encode_cursor(cursor, SequenceSet()))
+        await asyncio.sleep(1)
+    assert all(reader.image_ids == list(gateway.batches)[start:] for start, reader in readers.items())
+    assert sum(selected_counts) == 400
+    assert len(cursors) == sum(reader.write_count for reader in readers.values()) < 200
+    assert len(gateway.workers[0].groups._cohorts) == 1
+
+
+@use_virtual_time
+async def test_lagging_streams_yield_to_current_ones_and_still_advance(config):
+    """Each write takes 50 ms, so the current streams alone need all of the time."""
+    gateway = Gateway(config)
+    for _ in range(200):
+        await gateway.add_batch(0)
+    cursor = gateway.workers[0].cursors.get_latest_cursor().text
+    current = [await gateway.open_stream(cursor=cursor) for _ in range(5)]
+    received_sets = (SequenceSet.from_numbers([SequenceNumber(1, 100 + index)]) for index in range(25))
+    lagging = [
+        gateway.open_stream(cursor=encode_cursor(Cursor(item), SequenceSet())) for item in received_sets
+    ]
+    with patch.object(Reader, "write_s", 0.05):
+        opening, start_time = asyncio.gather(*lagging), time.monotonic()
+        while time.monotonic() < start_time + 10:
+            await gateway.add_batch(0)
+            await asyncio.sleep(0.1)
+        assert min(reader.write_count for reader in await opening) >= 1
+        assert max(delay_s for reader in current for delay_s in gateway.list_delays_s(reader)) < 1
+
+
 @use_virtual_time
 async def test_replayed_batches_are_freed_without_the_cycle_collector(config):
     gateway = Gateway(config)
@@ -310,7 +361,7 @@ def add_selection_cost(monkeypatch, get_step_count):
 async def test_stream_that_starts_one_deadline_behind_finishes_its_rounds(config, step_count, monkeypatch):
     """A batch arrives every 0.1 s. With a `step_count` of 30, the stream cannot keep up."""
     add_selection_cost(monkeypatch, lambda batches, _: step_count * len(batches))
-    monkeypatch.setattr(rounds, "MAX_GROUPED_BATCHES", 10)
+    monkeypatch.setattr(round_plans, "MAX_GROUPED_BATCHES", 10)
     gateway, start_time = Gateway(config), time.monotonic()
     worker = gateway.workers[0]
     worker._get_deadline_s = lambda _: 3.0

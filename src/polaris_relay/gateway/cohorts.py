@@ -82,7 +82,10 @@ class Cohort:
         self.batch_selection = batch_selection
         self.groups: dict[Hashable, StreamGroup] = {}
         self.due_time = -math.inf
-        """Before this time, small batches wait."""
+        """Before this time, small batches wait. It is infinite until a round has left no backlog."""
         self.loaded_batches: dict[SequenceNumber, EncodedBatch] = {}
         """For the next round. The worker's cache may drop them while further ones are loaded."""
         self.is_loading = False
+        self.is_lagging = False
+        """Whether it yields to the current cohorts."""
+        self.is_queued = False

@@ -121,8 +121,9 @@ class EncodedBatch:
         self.batch = decode_record(served.data, Batch)
         self.alert_count = self.batch.alert_count
         self.is_large = self.alert_count > MAX_SMALL_BATCH_ALERTS
-        self.empty_payloads: dict[Hashable, bytes] = {}
-        """By everything that distinguishes two payloads without alerts and warnings."""
+        self.identity = msgspec.msgpack.encode(served.identity)
+        self.common_payloads: dict[Hashable, bytes] = {}
+        """Those with no alert and, for a small batch, with every alert, by all that distinguishes them."""
         self._templates: dict[tuple[StreamSchema, bool, bool], BatchTemplate] = {}
         self.size_bytes = _ALERT_MEMORY_BYTES * (self.alert_count + len(self.batch.results) + 10)
         self.size_bytes += 2 * sum(len(part.data) for result in self.batch.results for part in result.columns)
@@ -132,7 +133,8 @@ class EncodedBatch:
     def copy_encodings(self, served: ServedBatch) -> "EncodedBatch":
         """Return the batch `served`, which has this one's `data`, with the alerts encoded so far."""
         batch = copy.copy(self)
-        batch.served, batch.empty_payloads, batch._templates = served, {}, {}
+        batch.served, batch.common_payloads, batch._templates = served, {}, {}
+        batch.identity = msgspec.msgpack.encode(served.identity)
         return batch
 
     @cached_property
@@ -442,6 +444,6 @@ def get_event_stream_format(is_compressed: bool, is_multiline: bool = False) -> 
     return (_GzipEventStreamFormat if is_compressed else _EventStreamFormat)(is_multiline)
 
 
-@lru_cache(maxsize=256)
+@lru_cache(maxsize=2048)
 def encode_checkpoint(stream_format: StreamFormat, checkpoint: Checkpoint) -> bytes:
     return stream_format.encode_event(checkpoint)

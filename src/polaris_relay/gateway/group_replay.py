@@ -8,22 +8,18 @@ Invariants:
 
 import asyncio
 import contextlib
-import itertools
 import time
 from collections.abc import AsyncIterator
 from functools import partial
 from typing import TYPE_CHECKING
 
-from cachetools import LRUCache
-
 from polaris_relay.gateway.cohorts import StreamGroup
-from polaris_relay.gateway.encoding import EncodedBatch
-from polaris_relay.gateway.payloads import BatchList
-from polaris_relay.gateway.rounds import Round, cut_at_large_batch, is_round_full
+from polaris_relay.gateway.round_plans import RoundPlan, load_plan
+from polaris_relay.gateway.rounds import Round
 from polaris_relay.gateway.scheduler import Account, Computation
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
-from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES
-from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S
+from polaris_relay.model.sequence import SequenceSet
 
 if TYPE_CHECKING:
     from polaris_relay.gateway.stream_groups import StreamGroups
@@ -38,8 +34,6 @@ class GroupReplay:
     def __init__(self, worker: "WorkerState", groups: "StreamGroups") -> None:
         self._worker = worker
         self._groups = groups
-        self._batch_lists = LRUCache[bytes, BatchList](2)
-        """Groups that replay the same small batches share their joined columns."""
 
     def start_replay(self, group: StreamGroup) -> None:
         if group.replay_task is None:
@@ -56,10 +50,9 @@ class GroupReplay:
         if cohort and not cohort.is_loading and self._worker.cursors.get_backlog(cohort.cursor).is_replay:
             self.start_replay(group)
 
-    def _list_sequences(self, group: StreamGroup) -> list[SequenceNumber]:
+    def _get_pending(self, group: StreamGroup) -> SequenceSet:
         state = self._worker.state
-        pending = state.held - next(iter(group.members)).cursor.value.received - state.fresh
-        return list(itertools.islice(pending, MAX_GROUPED_BATCHES))
+        return state.held - next(iter(group.members)).cursor.value.received - state.fresh
 
     @contextlib.asynccontextmanager
     async def _acquire_any_slot(self, group: StreamGroup) -> AsyncIterator[Account]:
@@ -70,7 +63,7 @@ class GroupReplay:
             return
         granted: asyncio.Future[Account] = asyncio.get_running_loop().create_future()
         tasks: dict[Account, asyncio.Task[None]] = {}
-        sequence = next(iter(self._list_sequences(group)), None)
+        sequence = next(iter(self._get_pending(group)), None)
 
         async def hold_slot(account: Account) -> None:
             async with account.acquire_bulk_slot(sequence):
@@ -94,42 +87,26 @@ class GroupReplay:
     async def _send_round(self, group: StreamGroup) -> None:
         worker, encoder = self._worker, self._worker.payloads
         async with self._acquire_any_slot(group) as account:
-            batches: list[EncodedBatch] = []
-            for sequence in self._list_sequences(group):
-                batches.append(await worker.get_batch(sequence))
-                if is_round_full(batches) or batches[-1].is_large:
-                    break
-            cursor, batch_selection = next(iter(group.members)).cursor.value, group.selector.batch_selection
-            selected = [batch for batch in batches if batch.is_selected(cursor, batch_selection)]
-            batches, selected = cut_at_large_batch(batches, selected)
-            batch_list = BatchList(selected, list(map(worker.is_late, selected)))
-            if len(selected) > 1:
-                batch_list = self._batch_lists.setdefault(batch_list.digest, batch_list)
-            selector = await worker.histories.bind_selector(group.selector, selected)
-            inputs = batch_list, group.stream_format, selector
+            cursor, selection = next(iter(group.members)).cursor.value, group.selector.batch_selection
+            planning = worker.planner.plan_round(self._get_pending(group), cursor, selection)
+            plan = await load_plan(planning, worker.get_batch)
+            selector = await worker.histories.bind_selector(group.selector, plan.batches.batches)
+            inputs = plan.batches, group.stream_format, selector
             computation = encoder.share_computation(Computation(encoder.encode_payloads(*inputs)), *inputs)
             payloads = await account.run_computation(computation)
-        while await account.run_call(
-            partial(self._write_members, group, batches, batch_list, payloads, selector)
-        ):
+        while await account.run_call(partial(self._write_members, group, plan, payloads, selector)):
             pass
 
     def _write_members(
-        self,
-        group: StreamGroup,
-        batches: list[EncodedBatch],
-        batch_list: BatchList,
-        payloads: list[bytes],
-        selector: AlertSelector,
+        self, group: StreamGroup, plan: RoundPlan, payloads: list[bytes], selector: AlertSelector
     ) -> bool:
         """Return whether members remain that can be written to."""
         worker, cohort, now = self._worker, group.cohort, time.monotonic()
-        if cohort is None or cohort.is_loading or not group.members or not batches:
+        if cohort is None or cohort.is_loading or not group.members or not plan.covered:
             return False
-        current_round = Round(worker, cohort.cursor, batches, batch_list, is_replay=True)
-        is_repeated = any(batch.served.sequence in cohort.cursor.value.received for batch in batches)
-        if is_repeated or now > current_round.expiry_time:  # A batch was fresh at the selection.
-            return False
+        if plan.covered_set & cohort.cursor.value.received or now > plan.expiry_time:
+            return False  # A batch was fresh at the selection.
+        current_round = Round(worker, cohort.cursor, plan, is_replay=True)
         chunks = current_round.create_chunks(payloads, group.stream_format, group.frame_chunk)
         advanced = group.create_sibling()
         if not worker.cursors.get_backlog(current_round.end_cursor).is_replay:

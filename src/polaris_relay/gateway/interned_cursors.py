@@ -45,10 +45,11 @@ class CursorTable:
         self._state = GatewayState()
         self._version = 0
         self._latest: InternedCursor | None = None
+        self._unfetched = EMPTY_SEQUENCES
         self.advance_cursor = lru_cache(maxsize=256)(self._advance_cursor)
 
     def set_state(self, state: GatewayState) -> None:
-        self._state = state
+        self._state, self._unfetched = state, state.known - state.held
         self._version += 1
         self._latest = None
 
@@ -83,16 +84,19 @@ class CursorTable:
         if cursor.backlog_version != self._version:
             pending = self._state.held - cursor.value.received
             fresh = pending & self._state.fresh
-            unsent = self._state.known - cursor.value.received
+            unfetched, pending_count = self._unfetched - cursor.value.received, len(pending)
             cursor.backlog = Backlog(
                 next(iter(fresh or pending), None),
-                len(unsent),
-                len(pending) > len(fresh),
+                pending_count + len(unfetched),
+                pending_count > len(fresh),
                 fresh,
-                next(iter(unsent - pending), None),
+                next(iter(unfetched), None),
             )
             cursor.backlog_version = self._version
         return cursor.backlog
+
+    def extend_cursor(self, cursor: InternedCursor, sequences: SequenceSet) -> InternedCursor:
+        return self.intern_cursor(Cursor(cursor.value.received | sequences, cursor.value.start_time_ms))
 
     def _advance_cursor(self, cursor: InternedCursor, sequence: SequenceNumber) -> InternedCursor:
         value = cursor.value

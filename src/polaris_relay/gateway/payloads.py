@@ -21,6 +21,8 @@ from polaris_relay.gateway.sky_selections.selector import AlertSelector, Selecte
 from polaris_relay.model.sequence import SequenceNumber
 
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
+_MIN_SOURCE_FRACTION = 0.9
+"""A list that has less of its source is encoded by itself, so that a costly selector does no extra work."""
 _decode_payloads = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
@@ -41,8 +43,11 @@ class BatchList:
         self.batches = batches
         self.late_flags = late_flags
         self.warnings = warnings
-        identities = [batch.served.identity for batch in batches]
+        identities = [batch.identity for batch in batches]
         self.digest = blake3(msgspec.msgpack.encode((identities, late_flags, warnings))).digest()
+        self.source: BatchList | None = None
+        """A list that has these batches at `source_indexes`, and whose payloads more streams need."""
+        self.source_indexes: list[int] = []
 
     @cached_property
     def _columns(self) -> JoinedColumns:
@@ -98,22 +103,50 @@ class PayloadEncoder:
         self, batches: BatchList, stream_format: StreamFormat, selector: AlertSelector
     ) -> Steps[list[bytes]]:
         """No worker waits for another: each encodes what it does not find in the shared cache."""
-        key = _create_key(batches, stream_format, selector)
-        if (data := self.shared_cache.get_value(key)) is not None:
-            return _decode_payloads(data)
+        source, indexes = batches.source, batches.source_indexes
+        if source is not None and not (selector.reads_extras or selector.needs_history):
+            payloads = self._find_payloads(source, stream_format, selector)
+            if payloads is None and len(indexes) >= _MIN_SOURCE_FRACTION * len(source.batches):
+                payloads = yield from self._encode_list(source, stream_format, selector)
+            if payloads is not None:
+                return [payloads[index] for index in indexes]
+        return self._find_payloads(batches, stream_format, selector) or (
+            yield from self._encode_list(batches, stream_format, selector)
+        )
+
+    def _find_payloads(
+        self, batches: BatchList, stream_format: StreamFormat, selector: AlertSelector
+    ) -> list[bytes] | None:
+        data = self.shared_cache.get_value(_create_key(batches, stream_format, selector))
+        return None if data is None else _decode_payloads(data)
+
+    def _encode_list(
+        self, batches: BatchList, stream_format: StreamFormat, selector: AlertSelector
+    ) -> Steps[list[bytes]]:
         payloads = []
         selections = yield from batches.select_alerts(selector)
         for batch, is_late, selected in zip(batches.batches, batches.late_flags, selections, strict=True):
             selected.warnings.extend(batches.warnings)
-            if len(selected.indexes) or selected.warnings:
+            count, has_matches = len(selected.indexes), selected.matches is not None
+            is_whole = count == batch.alert_count and not (batch.is_large or has_matches or selected.extras)
+            if selected.warnings or (count and not is_whole):
                 payloads.append((yield from stream_format.encode_batch(batch, selected, is_late)))
                 continue
-            variant = stream_format, is_late, selected.has_footprints, selected.matches is None
-            if variant not in batch.empty_payloads:
+            variant = (
+                stream_format,
+                is_late,
+                selected.has_footprints,
+                has_matches,
+                count,
+                selected.extras is None,
+            )
+            if (payload := batch.common_payloads.get(variant)) is None:
                 payload = yield from stream_format.encode_batch(batch, selected, is_late)
-                batch.empty_payloads[variant] = payload
-            payloads.append(batch.empty_payloads[variant])
-        self.shared_cache.store_value(key, msgspec.msgpack.encode(payloads))
+                batch.common_payloads[variant] = payload
+            payloads.append(payload)
+        self.shared_cache.store_value(
+            _create_key(batches, stream_format, selector), msgspec.msgpack.encode(payloads)
+        )
         return payloads
 
 

@@ -9,8 +9,8 @@ import struct
 
 from xxhash import xxh3_64_intdigest
 
-_CAPACITY_BYTES = 32 * 1024**2
-"""Holds the payloads of a thousand filters for a batch of 20,000 alerts."""
+_CAPACITY_BYTES = 128 * 1024**2
+"""Holds the payloads of a thousand filters for a batch of 80,000 alerts, or for 300 small batches."""
 _SLOT_COUNT = 2**16
 _SLOT = struct.Struct("<IIQ")
 """The offset, size and checksum of an entry."""

@@ -14,6 +14,7 @@ Invariants:
   no round needs.
 - An encoded round always delivers a batch, even if deadlines pass meanwhile (Round.get_successor).
 - A group whose filter needs a history waits for it in a task of its own, and has no previews.
+- A stream that joins with a backlog, or has a replay of its own, yields to the current ones.
 - A blocked write or an error releases the member, whose own task deals with it and then joins again.
 """
 
@@ -23,15 +24,18 @@ import random
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
+from functools import partial
 from typing import TYPE_CHECKING, NamedTuple
 
 from polaris_relay.gateway.batch_selection import BatchSelection
+from polaris_relay.gateway.cohort_queue import CohortQueue
 from polaris_relay.gateway.cohorts import Cohort, Member, StreamGroup
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.group_replay import GroupReplay
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.payloads import BatchList
-from polaris_relay.gateway.rounds import Chunk, Round, cut_at_interval, cut_at_large_batch, is_round_full
+from polaris_relay.gateway.round_plans import Planning, RoundPlan, get_cutoff_time, load_plan, run_planning
+from polaris_relay.gateway.rounds import Chunk, Round
 from polaris_relay.gateway.scheduler import Computation
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, OVERLOAD_DELAY_S
@@ -45,6 +49,8 @@ if TYPE_CHECKING:
 _INLINE_ENCODING_S = 0.001
 _PREPARATION_S = 0.005
 """For one group. An encoding that takes longer is abandoned until the commit."""
+_MAX_LAGGING_GROUPS = 8
+"""A larger cohort with a replay stays current, because one late batch gives every stream a replay."""
 _ITERATION_S = 0.01
 """The time for which deliveries follow each other before the event loop serves its sockets."""
 
@@ -76,7 +82,7 @@ class StreamGroups:
     def __init__(self, worker: "WorkerState") -> None:
         self._worker = worker
         self._cohorts: dict[tuple[InternedCursor, BatchSelection], Cohort] = {}
-        self._changed_cohorts: set[Cohort] = set()
+        self._queue = CohortQueue()
         self._deliveries: deque[_Delivery] = deque()
         self._transmissions: deque[_Transmission] = deque()
         self._preparation: Iterator[bool] = iter(())
@@ -115,9 +121,16 @@ class StreamGroups:
             if not cohort.groups:
                 del self._cohorts[cohort.cursor, cohort.batch_selection]
 
-    def handle_change(self) -> None:
-        """Call when the held batches have changed."""
-        self._changed_cohorts.update(self._cohorts.values())
+    def handle_change(self, *, may_wait: bool = True) -> None:
+        """Call when the held batches have changed. With `may_wait`, each new one is known to be small."""
+        now, due_time = time.monotonic(), None
+        for cohort in self._cohorts.values():
+            if may_wait and now < cohort.due_time:
+                due_time = cohort.due_time
+            else:
+                self._queue.add_cohort(cohort)
+        if due_time is not None:
+            self._start_timer(due_time)
         self._schedule_iteration()
 
     def prepare_batch(self, preview: EncodedBatch) -> None:
@@ -149,10 +162,9 @@ class StreamGroups:
         if not group.members:
             return
         key = cursor, group.selector.batch_selection
-        if (cohort := self._cohorts.get(key)) is None:
+        if is_new := (cohort := self._cohorts.get(key)) is None:
             cohort = self._cohorts[key] = Cohort(*key)
-            self._changed_cohorts.add(cohort)
-            self._schedule_iteration()
+        assert cohort is not None
         if due_time > cohort.due_time:
             cohort.due_time = due_time
         if (other := cohort.groups.get(group.key)) is not None:
@@ -163,8 +175,14 @@ class StreamGroups:
             group.join_time, other.cohort = min(group.join_time, other.join_time), None
             self.discard_if_empty(other)
         cohort.groups[group.key], group.cohort = group, cohort
-        if self._worker.cursors.get_backlog(cursor).is_replay:
+        if (backlog := self._worker.cursors.get_backlog(cursor)).is_replay:
             self._replay.start_replay(group)
+        if is_new or cohort.is_lagging:
+            has_own_replay = backlog.is_replay and len(cohort.groups) <= _MAX_LAGGING_GROUPS
+            cohort.is_lagging = has_own_replay or (cohort.due_time == -math.inf and bool(backlog.fresh))
+            cohort.is_queued &= cohort.is_lagging  # A cohort that has become current changes its queue.
+            self._queue.add_cohort(cohort)
+            self._schedule_iteration()
 
     def _schedule_iteration(self) -> None:
         if not self._worker.scheduler.is_delivering:
@@ -179,8 +197,8 @@ class StreamGroups:
                 self._write_members(now, deadline)
             elif self._deliveries:
                 self._encode_delivery(self._deliveries.popleft(), now)
-            elif self._changed_cohorts:
-                self._plan_round(self._changed_cohorts.pop(), now)
+            elif (cohort := self._queue.take_cohort(now)) is not None:
+                self._plan_round(cohort, now)
             elif not next(self._preparation, False):
                 self._worker.scheduler.is_delivering = False
                 return
@@ -196,32 +214,26 @@ class StreamGroups:
                 self._replay.start_replay(group)
         if not backlog.fresh:
             return
-        batches: list[EncodedBatch] = []
-        for sequence in backlog.fresh:
-            if (batch := cohort.loaded_batches.get(sequence) or worker.find_batch(sequence)) is None:
-                cohort.is_loading = True
-                self._tasks.start_task(self._load_batch(cohort, sequence))
-                return
-            batches.append(batch)
-            if is_round_full(batches):
-                break
-        selected = [
-            batch for batch in batches if batch.is_selected(cohort.cursor.value, cohort.batch_selection)
-        ]
-        is_complete = len(batches) == len(backlog.fresh)
-        if now < cohort.due_time and is_complete and not any(batch.is_large for batch in selected):
+        plan_round = partial(
+            worker.planner.plan_round,
+            backlog.fresh,
+            cohort.cursor.value,
+            cohort.batch_selection,
+            get_cutoff_time(now),
+        )
+        plan = run_planning(
+            plan_round(), lambda key: cohort.loaded_batches.get(key) or worker.find_batch(key)
+        )
+        if plan is None:
+            cohort.is_loading = True
+            self._tasks.start_task(self._load_batches(cohort, plan_round()))
+        elif now < cohort.due_time and not (plan.has_backlog or plan.is_large):
             self._start_timer(cohort.due_time)
-            return
-        if is_complete and not any(batch.is_large for batch in selected):
-            (batches, selected), has_backlog = cut_at_interval(batches, selected, now), False
         else:
-            batches, selected = cut_at_large_batch(batches, selected)
-            has_backlog = len(batches) < len(backlog.fresh)
-        next_due_time = -math.inf if has_backlog else (now // GROUP_INTERVAL_S + 1) * GROUP_INTERVAL_S
-        try:
-            self._start_round(cohort, batches, selected, now, next_due_time)
-        except PolarisError:
-            self._release_cohort(cohort)
+            try:
+                self._start_round(cohort, plan, now)
+            except PolarisError:
+                self._release_cohort(cohort)
 
     def _release_cohort(self, cohort: Cohort) -> None:
         for group in list(cohort.groups.values()):
@@ -238,27 +250,22 @@ class StreamGroups:
             delay_s = due_time - time.monotonic() + 0.001
             self._timer = asyncio.get_running_loop().call_later(delay_s, handle_timer)
 
-    async def _load_batch(self, cohort: Cohort, sequence: SequenceNumber) -> None:
+    async def _load_batches(self, cohort: Cohort, planning: Planning) -> None:
+        async def load_batch(sequence: SequenceNumber) -> EncodedBatch:
+            if sequence not in cohort.loaded_batches:
+                cohort.loaded_batches[sequence] = await self._worker.get_batch(sequence)
+            return cohort.loaded_batches[sequence]
+
         try:
-            cohort.loaded_batches[sequence] = await self._worker.get_batch(sequence)
+            await load_plan(planning, load_batch)
         except PolarisError:
             self._release_cohort(cohort)
         cohort.is_loading = False
-        self._changed_cohorts.add(cohort)
+        self._queue.add_cohort(cohort)
         self._schedule_iteration()
 
-    def _start_round(
-        self,
-        cohort: Cohort,
-        batches: list[EncodedBatch],
-        selected: list[EncodedBatch],
-        now: float,
-        next_due_time: float,
-    ) -> None:
-        """Advance `cohort` past `batches`, and send those that are in `selected`."""
-        worker = self._worker
-        batch_list = BatchList(selected, list(map(worker.is_late, selected)))
-        current_round = Round(worker, cohort.cursor, batches, batch_list)
+    def _start_round(self, cohort: Cohort, plan: RoundPlan, now: float) -> None:
+        current_round, selected = Round(self._worker, cohort.cursor, plan), plan.batches.batches
         del self._cohorts[cohort.cursor, cohort.batch_selection]
         groups, cohort.groups = list(cohort.groups.values()), {}
         if not selected:
@@ -268,15 +275,18 @@ class StreamGroups:
                 self.add_group(group, current_round.end_cursor, cohort.due_time)
             return
         due_time = max(selected[0].served.load_monotonic, min(cohort.due_time, now))
+        next_due_time = (now // GROUP_INTERVAL_S + 1) * GROUP_INTERVAL_S
+        if plan.has_backlog:
+            next_due_time = -math.inf if cohort.is_lagging else now
         # Small rounds keep the order, so that the gaps between a stream's writes stay even.
-        for group in _rotate_groups(groups) if selected[0].is_large else groups:
+        for group in _rotate_groups(groups) if plan.is_large else groups:
             group.cohort = None
             self._deliveries.append(_Delivery(group, current_round, due_time, next_due_time, group.selector))
 
     def _encode_delivery(self, delivery: _Delivery, now: float) -> None:
         group, encoder = delivery.group, self._worker.payloads
         if now > delivery.round.expiry_time:
-            self.add_group(group, delivery.round.start_cursor)
+            self.add_group(group, delivery.round.start_cursor, min(delivery.next_due_time, now))
             return
         if delivery.selector.lacks_histories:
             group.task = asyncio.create_task(self._bind_histories(delivery)) if group.members else None
@@ -373,7 +383,7 @@ class StreamGroups:
         current_round.count_deliveries(payloads, complete_count)
         if is_reported:
             worker.record_delivery_delay(delay_s)
-            if current_round.batches.batches[0].is_large:
+            if current_round.plan.is_large:
                 worker.scheduler.extend_pause(now)
         if not members:
             self._transmissions.popleft()

@@ -121,7 +121,7 @@ class Subscription:
         self._interrupted_write: _Write | None = None
         """The batch in which a write of the group has blocked."""
         self._has_change = asyncio.Event()
-        self._is_inside_batch = False
+        self._is_inside_batch = self._was_blocked = False
         self._write_time = self._heartbeat_time = 0.0
         self._idle_interval_s = HEARTBEAT_INTERVAL_S
         self._heartbeat_period_s = SLOW_HEARTBEAT_INTERVAL_S - random.random()
@@ -176,7 +176,11 @@ class Subscription:
             await self._write_payload(write)
             if write.delay_s:
                 self.report_delay(write.delay_s)
-        if is_blocked := write is not None or self._transport.get_write_buffer_size() > 0:
+        is_blocked, self._was_blocked = (
+            self._was_blocked or self._transport.get_write_buffer_size() > 0,
+            False,
+        )
+        if is_blocked:
             await self._transport.drain()
             self._idle_time = time.monotonic()
         return is_blocked
@@ -189,14 +193,17 @@ class Subscription:
         self, current_round: Round, payloads: list[bytes], chunks: list[Chunk], selector: AlertSelector
     ) -> int:
         transport = self._transport
-        if transport.get_write_buffer_size() or time.time() >= self._claims.expiry_time:
+        self._was_blocked = transport.get_write_buffer_size() > 0
+        if self._was_blocked or time.time() >= self._claims.expiry_time:
             self.leave_group()
             return 0
         data, batch_count, offset = chunks[0]
-        if len(chunks) == 1 and len(data) <= RECORD_BYTES and not current_round.is_replay:
+        if len(chunks) > 1 or transport.has_long_queue:
+            is_fresh_large = current_round.plan.is_large and not current_round.is_replay
+            transport.set_long_queue(self._is_websocket and is_fresh_large)
+        if len(chunks) == 1 and len(data) <= RECORD_BYTES:
             transport.write(data)
         else:
-            transport.set_long_queue(self._is_websocket and not current_round.is_replay)
             transport.set_cork(True)
             for data, batch_count, offset in chunks:  # noqa: B007
                 transport.write(data)
@@ -205,17 +212,19 @@ class Subscription:
             transport.set_cork(False)
         self._write_time = self._idle_time = time.monotonic()
         if batch_count:
-            self.cursor = self._reported_cursor = current_round.entries[batch_count - 1].cursor
+            self.cursor = self._reported_cursor = current_round.get_cursor(batch_count - 1)
         if offset:
-            batches, checkpoints = current_round.batches, current_round.get_checkpoints(self._format)[0]
+            batches = current_round.batches
+            checkpoint = current_round.get_checkpoint(self._format, batch_count)
             sequence, is_late = batches.batches[batch_count].served.sequence, batches.late_flags[batch_count]
             key, self._bound_selector = PayloadKey(sequence, self._format, selector.key, is_late), selector
-            cursor = current_round.entries[batch_count].cursor
+            cursor = current_round.get_cursor(batch_count)
             account = self.bulk_account if current_round.is_replay else self.urgent_account
-            self._interrupted_write = _Write(key, account, checkpoints[batch_count], cursor, offset)
+            self._interrupted_write = _Write(key, account, checkpoint, cursor, offset)
             self._payload = self._worker.payloads.intern_payload(key, payloads[batch_count])
             self._sequence, self._is_inside_batch = sequence, True
         if transport.get_write_buffer_size():
+            self._was_blocked = True
             self.leave_group()
         return batch_count
 

@@ -41,6 +41,8 @@ def _has_peer_closed(descriptor: int) -> bool:
 class TlsTransport(asyncio.Transport):
     """The server side of one connection. The protocol is paused whenever any byte is unsent."""
 
+    has_long_queue = False
+
     def __init__(
         self,
         connection: socket.socket,
@@ -61,7 +63,7 @@ class TlsTransport(asyncio.Transport):
         self._is_drained = asyncio.Event()
         self._is_closing = False
         self._has_started = False
-        self._is_corked = self._has_long_queue = False
+        self._is_corked = False
         self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.abort)
         self._loop.add_reader(self._descriptor, self._queue_handshake)
 
@@ -147,8 +149,8 @@ class TlsTransport(asyncio.Transport):
 
     def set_long_queue(self, is_long: bool) -> None:
         """Let the kernel hold _LONG_QUEUE_BYTES that it cannot send yet, instead of _UNSENT_KERNEL_BYTES."""
-        if is_long != self._has_long_queue and not self._is_closing:
-            self._has_long_queue = is_long
+        if is_long != self.has_long_queue and not self._is_closing:
+            self.has_long_queue = is_long
             set_tcp_option(
                 self._socket, "TCP_NOTSENT_LOWAT", _LONG_QUEUE_BYTES if is_long else _UNSENT_KERNEL_BYTES
             )

@@ -21,6 +21,7 @@ from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.histories import HistoryClient
 from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.payloads import PayloadEncoder, PayloadKey
+from polaris_relay.gateway.round_plans import RoundPlanner
 from polaris_relay.gateway.scheduler import Account, WorkScheduler
 from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.shared_ring import SharedRing
@@ -43,7 +44,8 @@ from polaris_relay.security.tokens import (
     verify_claims,
 )
 
-BATCH_CACHE_BYTES = 80 * 1024**2
+BATCH_CACHE_BYTES = 256 * 1024**2
+"""Holds the fresh batches at 3,000 alerts a second. Without server-sent events they take half of it."""
 _CATCH_UP_TIMEOUT_S = 2.0
 """A query waits this long for the gateway to become current, and for the batches that it is fetching."""
 _CATCH_UP_INTERVAL_S = 0.05
@@ -79,6 +81,7 @@ class WorkerState:
         self.selections = SelectionStore(data_directory, self.scheduler)
         self.listeners = TimingWheel[StateListener]()
         self.ungrouped_listeners: set[StateListener] = set()
+        self.planner = RoundPlanner(self)
         self.groups = StreamGroups(self)
         self.histories = HistoryClient(self)
         self.payloads = PayloadEncoder(shared_cache)
@@ -156,7 +159,8 @@ class WorkerState:
         elif state.held != previous.held:
             for listener in self.ungrouped_listeners:
                 listener.handle_change()
-            self.groups.handle_change()
+            batches = map(self.find_batch, state.held - previous.held)
+            self.groups.handle_change(may_wait=all(batch and not batch.is_large for batch in batches))
 
     async def run_ticks(self) -> None:
         while True:

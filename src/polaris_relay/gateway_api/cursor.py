@@ -16,6 +16,7 @@ and, in the same text encoding, the batch's epoch and counter with their own CRC
 """
 
 import base64
+import functools
 import itertools
 import struct
 import zlib
@@ -45,6 +46,7 @@ _PRIMES = {1: 2**64 - 59, 2: 2**107 - 1}
 _SUM_BYTES = {1: 8, 2: 14}
 """By version. A position of version 2 is an epoch and the first counter of a range, and has its length."""
 _DIGEST_BYTES = 16
+_encode_value = functools.lru_cache(maxsize=4096)(encode_varint)
 
 
 class Cursor(msgspec.Struct, frozen=True):
@@ -125,7 +127,7 @@ def encode_cursor(cursor: Cursor, known: SequenceSet, max_listed_epochs: int = M
     values = [version, cursor.start_time_ms, boundary, len(counters), *sorted(counters)]
     for epoch in sorted(counters):
         values += _flatten_counters(counters[epoch])
-    return _encode_text(b"".join(map(encode_varint, values)) + sketch)
+    return _encode_text(b"".join(map(_encode_value, values)) + sketch)
 
 
 class _CursorFields:

@@ -389,11 +389,13 @@ class StreamDecoder:
         self._splitter = BlockSplitter()
         self._decoder: BlockDecoder | None = None
         self._batch: BatchRecord | None = None
+        self._group: list[tuple[BatchRecord, Checkpoint]] = []
+        """The batches with a suffix, until the whole cursor and `pending_count` that end their group."""
         self._cursor = ""
 
     @property
     def is_inside_event(self) -> bool:
-        return self._batch is not None or self._splitter.has_partial_block
+        return self._batch is not None or bool(self._group) or self._splitter.has_partial_block
 
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""
@@ -401,31 +403,43 @@ class StreamDecoder:
         if not (blocks := self._splitter.split_blocks(data)):
             return events
         decoder = self._decoder = self._decoder or _get_block_decoder(self._splitter.header)
-        decode_block, batch, cursor = self._decode_block, self._batch, self._cursor
+        decode_block, batch = self._decode_block, self._batch
         for block in blocks:
             record = decode_block(decoder, block)
             if batch is not None and type(record) is Checkpoint:
-                is_suffix = record.cursor[:1] == SUFFIX_SEPARATOR
-                cursor = cursor + record.cursor if is_suffix else record.cursor
-                delivery = BatchDelivery(
-                    batch.envelope,
-                    batch.data,
-                    cursor,
-                    record.pending_count,
-                    record.deadline_monotonic,
-                    decoder.alert_version,
-                    batch.is_columnar,
-                    not is_suffix,
-                )
-                events.append(delivery)
+                self._group.append((batch, record))
+                if record.cursor[:1] != SUFFIX_SEPARATOR:
+                    self._finish_group(events, decoder.alert_version)
                 batch = None
             elif batch is None and type(record) is BatchRecord:
                 batch = record
-            elif batch is not None or isinstance(record, Checkpoint | BatchRecord):
+            elif batch is not None or self._group or isinstance(record, Checkpoint | BatchRecord):
                 raise ProtocolError("expected exactly one Checkpoint directly after each Batch")
             else:
                 if isinstance(record, Heartbeat) and record.cursor:
-                    cursor = record.cursor
+                    self._cursor = record.cursor
                 events.append(record)
-        self._batch, self._cursor = batch, cursor
+        self._batch = batch
         return events
+
+    def _finish_group(self, events: list[StreamEvent], version: int) -> None:
+        group, self._group, cursor = self._group, [], self._cursor
+        final = group[-1][1]
+        pending_count = final.pending_count + len(group)
+        for batch, checkpoint in group:
+            is_final, pending_count = checkpoint is final, pending_count - 1
+            cursor = checkpoint.cursor if is_final else cursor + checkpoint.cursor
+            deadline = checkpoint.deadline_monotonic
+            events.append(
+                BatchDelivery(
+                    batch.envelope,
+                    batch.data,
+                    cursor,
+                    pending_count,
+                    deadline,
+                    version,
+                    batch.is_columnar,
+                    is_final,
+                )
+            )
+        self._cursor = cursor

@@ -4,7 +4,7 @@ from xxhash import xxh3_64_intdigest
 
 from polaris_relay.gateway_api.stream_codec import BlockDecoder, StreamDecoder, StreamEvent, StreamRecord
 
-_CAPACITY_BYTES = 32 * 1024**2
+_CAPACITY_BYTES = 128 * 1024**2
 _ENTRY_OVERHEAD_BYTES = 1024
 
 

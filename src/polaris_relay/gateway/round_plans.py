@@ -1,0 +1,209 @@
+"""Chooses the batches of a round. See journal/bugs/delivery/k605-lagging-streams-collapse-a-gateway.md.
+
+Streams share work only where their rounds are equal, so rounds end at boundaries that no stream chooses:
+- A current stream's round ends with an interval of GROUP_INTERVAL_S, which is the same in every worker.
+- A longer backlog is cut into *spans* of MAX_GROUPED_BATCHES sequence numbers. A stream takes its part of a
+  span's payloads, and the streams that have finished a span have the same cursor.
+- A large batch has a round of its own.
+"""
+
+import itertools
+import math
+import time
+from collections.abc import Awaitable, Callable, Generator, Hashable, Iterable, Sequence
+from typing import TYPE_CHECKING
+
+from cachetools import LRUCache
+
+from polaris_relay.gateway.batch_selection import BatchSelection
+from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_checkpoint
+from polaris_relay.gateway.payloads import BatchList
+from polaris_relay.gateway_api.cursor import Cursor, format_suffix
+from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES, Checkpoint
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+
+if TYPE_CHECKING:
+    from polaris_relay.gateway.worker_state import WorkerState
+
+_MAX_ROUND_ALERTS = 16_384
+_UPDATE_MARGIN_S = 0.008
+"""The time in which a batch reaches every worker. With GROUP_INTERVAL_S it stays below 0.25 s."""
+
+
+class RoundPlan:
+    """The part of a round that does not depend on the rest of the cursor."""
+
+    def __init__(
+        self,
+        covered: Sequence[SequenceNumber],
+        batches: BatchList,
+        deadlines: list[float],
+        *,
+        has_backlog: bool = False,
+    ) -> None:
+        """The round advances a cursor past `covered`, of which the streams select `batches`."""
+        self.covered, self.covered_set = covered, SequenceSet.from_numbers(covered)
+        self.batches = batches
+        self.deadlines = deadlines
+        self.has_backlog = has_backlog
+        """Whether the next round can begin at once."""
+        indexes = {sequence: index for index, sequence in enumerate(covered)}
+        self.stops = [*(indexes[batch.served.sequence] for batch in batches.batches[1:]), len(covered)]
+        """For each of `batches`, how many of `covered` its cursor includes."""
+        items = zip(deadlines, batches.late_flags, strict=True)
+        self.expiry_time = min((deadline for deadline, is_late in items if not is_late), default=math.inf)
+        """From this time on, a late flag of `batches` is out of date."""
+        self.is_large = any(batch.is_large for batch in batches.batches)
+        self._suffixes: dict[StreamFormat, list[bytes]] = {}
+
+    def get_suffixes(self, stream_format: StreamFormat) -> list[bytes]:
+        """Return the Checkpoint with a suffix for each of `batches`."""
+        if stream_format not in self._suffixes:
+            self._suffixes[stream_format] = [
+                encode_checkpoint(
+                    stream_format, Checkpoint(format_suffix(batch.served.sequence), 1, deadline)
+                )
+                for batch, deadline in zip(self.batches.batches, self.deadlines, strict=True)
+            ]
+        return self._suffixes[stream_format]
+
+    def omit_expired_batches(self, now: float) -> "RoundPlan":
+        """Omit the batches whose late flag is out of date. If that is all of them, flag them all as late."""
+        items = list(zip(self.batches.batches, self.batches.late_flags, self.deadlines, strict=True))
+        valid = [item for item in items if item[1] or now <= item[2]]
+        valid = valid or [(batch, True, deadline) for batch, _, deadline in items]
+        batches, late_flags, deadlines = map(list, zip(*valid, strict=True))
+        omitted = {batch.served.sequence for batch in set(self.batches.batches).difference(batches)}
+        covered = [sequence for sequence in self.covered if sequence not in omitted]
+        return RoundPlan(covered, BatchList(batches, late_flags), deadlines)
+
+
+Planning = Generator[SequenceNumber, EncodedBatch, RoundPlan]
+"""It yields the number of each batch that it needs, and is sent that batch."""
+
+
+def run_planning(
+    planning: Planning, find_batch: Callable[[SequenceNumber], EncodedBatch | None]
+) -> RoundPlan | None:
+    """Return None if `find_batch` lacks a batch."""
+    try:
+        sequence = next(planning)
+        while (batch := find_batch(sequence)) is not None:
+            sequence = planning.send(batch)
+    except StopIteration as stop:
+        plan: RoundPlan = stop.value
+        return plan
+    return None
+
+
+async def load_plan(
+    planning: Planning, get_batch: Callable[[SequenceNumber], Awaitable[EncodedBatch]]
+) -> RoundPlan:
+    try:
+        sequence = next(planning)
+        while True:
+            sequence = planning.send(await get_batch(sequence))
+    except StopIteration as stop:
+        plan: RoundPlan = stop.value
+        return plan
+
+
+def get_span(sequence: SequenceNumber) -> tuple[int, int]:
+    return sequence.epoch, sequence.counter // MAX_GROUPED_BATCHES
+
+
+def get_cutoff_time(now: float) -> float:
+    """Return the time before which a batch must have arrived to belong to a past interval."""
+    return now // GROUP_INTERVAL_S * GROUP_INTERVAL_S - _UPDATE_MARGIN_S
+
+
+class RoundPlanner:
+    def __init__(self, worker: "WorkerState") -> None:
+        self._worker = worker
+        self._plans = LRUCache[Hashable, RoundPlan](8)
+        self._sources = LRUCache[bytes, BatchList](4)
+        """Rounds with the same source share its joined columns."""
+
+    def plan_round(
+        self, pending: SequenceSet, cursor: Cursor, selection: BatchSelection, cutoff_time: float = math.inf
+    ) -> Planning:
+        """Plan for the oldest of `pending`. Batches from `cutoff_time` on wait for the next round."""
+        sequences = tuple(itertools.islice(pending, MAX_GROUPED_BATCHES + 1))
+        if is_long := len(sequences) > MAX_GROUPED_BATCHES:
+            last_span, cutoff_time = get_span(sequences[-1]), math.inf
+            while get_span(sequences[-1]) == last_span:
+                sequences = sequences[:-1]
+        key = sequences, is_long, selection, cursor.start_time_ms, cutoff_time
+        if (plan := self._plans.get(key)) is not None and time.monotonic() <= plan.expiry_time:
+            return plan
+        covered, selected = yield from _collect_batches(sequences, cursor, selection)
+        has_backlog = is_long or len(covered) < len(sequences)
+        earlier = [batch for batch in selected if batch.served.load_monotonic < cutoff_time]
+        if earlier and not (has_backlog or earlier[0].is_large):
+            covered, selected = (
+                [item for item in covered if item.served.load_monotonic < cutoff_time],
+                earlier,
+            )
+        source = selected
+        if is_long and selected and get_span(sequences[0]) == get_span(sequences[-1]):
+            source = yield from self._collect_span(covered, selected, selection)
+        plan = RoundPlan(
+            [batch.served.sequence for batch in covered],
+            self._create_batch_list(selected, source),
+            list(map(self._worker.get_deadline, selected)),
+            has_backlog=has_backlog,
+        )
+        if not plan.is_large:
+            self._plans[key] = plan
+        return plan
+
+    def _collect_span(
+        self, covered: list[EncodedBatch], selected: list[EncodedBatch], selection: BatchSelection
+    ) -> Generator[SequenceNumber, EncodedBatch, list[EncodedBatch]]:
+        """Return `selected` and the other batches of `selection` in its span, up to a large one."""
+        if any(batch.is_large for batch in covered):
+            return selected
+        batches, held = {batch.served.sequence: batch for batch in covered}, self._worker.state.held
+        first = covered[0].served.sequence
+        start = get_span(first)[1] * MAX_GROUPED_BATCHES
+        directions: list[Iterable[int]] = [
+            reversed(range(start, first.counter)),
+            range(first.counter, start + MAX_GROUPED_BATCHES),
+        ]
+        for counters in directions:
+            for sequence in (SequenceNumber(first.epoch, counter) for counter in counters):
+                if sequence not in batches and sequence in held:
+                    if (batch := (yield sequence)).is_large:
+                        break
+                    batches[sequence] = batch
+        return [batches[key] for key in sorted(batches) if selection.matches(batches[key].served.exposure)]
+
+    def _create_batch_list(self, selected: list[EncodedBatch], source: list[EncodedBatch]) -> BatchList:
+        late_flags = {batch: self._worker.is_late(batch) for batch in source}
+        source_list = BatchList(source, list(late_flags.values()))
+        if len(source) < 2:
+            return source_list
+        indexes = {batch: index for index, batch in enumerate(source)}
+        batch_list = BatchList(selected, [late_flags[batch] for batch in selected])
+        batch_list.source = self._sources.setdefault(source_list.digest, source_list)
+        batch_list.source_indexes = [indexes[batch] for batch in selected]
+        return batch_list
+
+
+def _collect_batches(
+    sequences: Sequence[SequenceNumber], cursor: Cursor, selection: BatchSelection
+) -> Generator[SequenceNumber, EncodedBatch, tuple[list[EncodedBatch], list[EncodedBatch]]]:
+    """Return the leading batches that fit into one round, and those of them that are selected."""
+    covered: list[EncodedBatch] = []
+    selected: list[EncodedBatch] = []
+    alert_count = 0
+    for sequence in sequences:
+        batch = yield sequence
+        is_selected = batch.is_selected(cursor, selection)
+        if is_selected and batch.is_large:
+            return (covered, selected) if selected else ([*covered, batch], [batch])
+        covered.append(batch)
+        selected += [batch] * is_selected
+        if (alert_count := alert_count + batch.alert_count) >= _MAX_ROUND_ALERTS:
+            break
+    return covered, selected
