@@ -27,6 +27,7 @@ COMMAND_SUMMARIES = {
     "images": "List a night's images with the state of each batch.",
     "alerts": "Search the published alerts.",
     "lightcurve": "List or plot every exposure of one position.",
+    "arrivals": "List each image once a site holds it, and optionally copy it.",
     "export": "Copy the alert stream to Kafka.",
     "status": "Show the cluster, or the chain of custody of one image.",
     "attest": "Release the images and searches that wait after a restart.",

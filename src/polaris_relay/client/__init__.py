@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from polaris_relay.client.alert_batch import AlertBatch as AlertBatch
+    from polaris_relay.client.arrivals import ArrivalFeed as ArrivalFeed
+    from polaris_relay.client.arrivals import AsyncArrivalFeed as AsyncArrivalFeed
     from polaris_relay.client.ingest import AsyncIngestClient as AsyncIngestClient
     from polaris_relay.client.ingest import IngestClient as IngestClient
     from polaris_relay.client.light_curves import plot_light_curve as plot_light_curve
@@ -40,6 +42,7 @@ if TYPE_CHECKING:
 
 _NAMES_BY_MODULE = {
     "client.alert_batch": ("AlertBatch",),
+    "client.arrivals": ("ArrivalFeed", "AsyncArrivalFeed"),
     "client.ingest": ("AsyncIngestClient", "IngestClient"),
     "client.light_curves": ("plot_light_curve",),
     "client.operator": ("AsyncOperatorClient",),

@@ -7,7 +7,7 @@ import logging
 import os
 import secrets
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import quote
@@ -21,7 +21,7 @@ from polaris_relay.client.operator import (
     select_replies,
 )
 from polaris_relay.client.progress import ProgressCallback, run_with_progress
-from polaris_relay.config.cluster import SiteRole
+from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.model.api import CopyState, ObjectStatus
 from polaris_relay.model.errors import (
     NODE_ERRORS,
@@ -78,7 +78,7 @@ async def download_object(
         raise RetryableError(f"{object_key} has not reached site {site} yet") if is_unknown else error
     incompleteness = await client.explain_incomplete_replies(list_unreachable_sites(results), start_monotonic)
     chosen = max(statuses.values(), key=_rank_status)
-    paths = _choose_paths(chosen, output_directory)
+    paths = choose_paths(_list_files(chosen), output_directory)
     files = sorted(file for file in paths if file_names is None or file.name in file_names)
     is_all_abandoned = bool(chosen.manifests and chosen.abandoned_files) and file_names is None
     if not files and not is_all_abandoned:
@@ -86,28 +86,15 @@ async def download_object(
             ": ".join(filter(None, (f"{object_key} is not sealed yet", chosen.waiting_reason)))
         )
     holders = [name for name, status in statuses.items() if status.summary.copies.get(name) is CopyState.HELD]
-    config = client.config
-    sites = sorted(
-        [site] if site else results,
-        key=lambda name: (name not in holders, _SITE_PREFERENCE.index(config.sites[name].role)),
-    )
-    relay_names = [relay for name in sites for relay in config.list_nodes(name, NodeRole.RELAY)]
-    sources = [_Source(name, False) for name in relay_names]
-    # A site may have a bucket that `config` lacks.
-    relay_names.sort(key=lambda name: config.sites[config.nodes[name].site].object_store is None)
-    sources += [_Source(name, True) for name in relay_names]
+    sources = list_sources(client.config, [site] if site else results, holders)
     output_directory.mkdir(parents=True, exist_ok=True)
     semaphore = asyncio.Semaphore(_CONCURRENT_DOWNLOADS)
 
-    async def ensure_file(file: FileKey) -> None:
-        (path := paths[file]).parent.mkdir(parents=True, exist_ok=True)
+    async def fetch_file(file: FileKey) -> None:
         async with semaphore:
-            if not path.exists():
-                await _download_file(client, sources, file, path)
-            else:
-                await asyncio.to_thread(_check_existing_file, file, path)
+            await ensure_file(client, sources, file, paths[file])
 
-    await run_with_progress(map(ensure_file, files), len(files), on_progress)
+    await run_with_progress(map(fetch_file, files), len(files), on_progress)
     problems = list(_describe_omitted_files(chosen, statuses, file_names))
     if missing_names := [name for name in chosen.missing_files if file_names is None or name in file_names]:
         problems.append(f"{len(missing_names)} declared files have not arrived, such as {missing_names[0]!r}")
@@ -124,6 +111,27 @@ async def download_object(
             "%s is partial: the camera abandoned %s", object_key, ", ".join(chosen.abandoned_files)
         )
     return {file: paths[file] for file in files}
+
+
+def list_sources(config: ClusterConfig, sites: Iterable[str], holders: Collection[str]) -> list[_Source]:
+    """Return the relays of `sites` in the order in which to ask them. The sites in `holders` are first."""
+    sites = sorted(
+        sites, key=lambda name: (name not in holders, _SITE_PREFERENCE.index(config.sites[name].role))
+    )
+    relay_names = [relay for name in sites for relay in config.list_nodes(name, NodeRole.RELAY)]
+    sources = [_Source(name, False) for name in relay_names]
+    # A site may have a bucket that `config` lacks.
+    relay_names.sort(key=lambda name: config.sites[config.nodes[name].site].object_store is None)
+    return sources + [_Source(name, True) for name in relay_names]
+
+
+async def ensure_file(client: AsyncOperatorClient, sources: list[_Source], file: FileKey, path: Path) -> None:
+    """Download `file` unless `path` has its bytes. Raises ConflictError if `path` has others."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    if path.exists():
+        await asyncio.to_thread(_check_existing_file, file, path)
+    else:
+        await _download_file(client, sources, file, path)
 
 
 def _list_files(status: ObjectStatus) -> list[FileKey]:
@@ -148,10 +156,11 @@ def _describe_omitted_files(
             yield f"site {site} lists {len(names)} other files, such as {names[0]!r}"
 
 
-def _choose_paths(status: ObjectStatus, output_directory: Path) -> dict[FileKey, Path]:
-    """The first file of each name has that name. Later versions go to versions/DIGEST/NAME."""
-    files = _list_files(status)
-    first_files: dict[str, FileKey] = {}
+def choose_paths(
+    files: list[FileKey], output_directory: Path, taken_names: Collection[str] = ()
+) -> dict[FileKey, Path]:
+    """The first file of each name has it, unless it is taken. Other versions go to versions/DIGEST/NAME."""
+    first_files: dict[str, FileKey | None] = dict.fromkeys(taken_names)
     directory_name = "versions"
     while any(file.name == directory_name for file in files):
         directory_name += "_"

@@ -16,6 +16,7 @@ from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import LinkStatus, SiteStatus
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.node.arrivals_api import ArrivalsApi
 from polaris_relay.node.attestation_api import create_attestation_route
 from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
 from polaris_relay.node.ingest_api import IngestApi
@@ -158,6 +159,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
     app.add_routes((ingest_api := IngestApi(ledger.driver)).list_routes())
     app.add_routes(ReferenceApi(ledger.driver).list_routes())
+    app.add_routes(ArrivalsApi(ledger.driver).list_routes())
     app.add_routes(VerificationApi(ledger.driver).list_routes())
     app.add_routes([create_attestation_route(ledger.driver)])
     if ledger.is_summit:  # The summit takes pixels while it waits for its admission.

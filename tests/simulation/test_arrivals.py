@@ -1,0 +1,198 @@
+"""The arrivals feed of simulated ledgers, under faults, selections and embargoes."""
+
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.ledger import arrivals
+from polaris_relay.ledger.arrivals import PageBuilder, create_exposure_cache
+from polaris_relay.model.arrivals import ArrivalRequest, ArrivalSelection, decode_cursor
+from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.times import format_time
+from polaris_relay.security.access import PUBLIC, Principal
+from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
+from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+
+
+def run_generator(generator):
+    while True:
+        try:
+            next(generator)
+        except StopIteration as stop:
+            return stop.value
+
+
+class Consumer:
+    def __init__(self, cluster, start="earliest", **selection):
+        self.cluster, self.principal, self.cursor = cluster, PUBLIC, None
+        self.request = ArrivalRequest(start=start, selection=ArrivalSelection(**selection), limit=3)
+        self.arrivals, self.read_count, self.incomplete_reason = [], 0, None
+
+    def read_arrivals(self, ledger_name="main-ledger"):
+        """Return the new arrivals, and count the manifests that the ledger has read for them."""
+        core, cache, start_index = (
+            self.cluster.ledgers[ledger_name].machine,
+            create_exposure_cache(),
+            len(self.arrivals),
+        )
+        while True:
+            builder = PageBuilder(core, self.request, self.principal, cache, self.cluster.scheduler.now)
+            cursor = (
+                decode_cursor(self.cursor, self.request.selection)
+                if self.cursor
+                else run_generator(builder.create_cursor())
+            )
+            page = run_generator(builder.build_page(cursor))
+            self.cursor, self.incomplete_reason, self.read_count = (
+                page.cursor,
+                page.incomplete_reason,
+                len(cache),
+            )
+            self.arrivals += page.arrivals
+            if not page.has_more:
+                return self.arrivals[start_index:]
+
+    def read_ids(self):
+        return [arrival.image_id for arrival in self.read_arrivals()]
+
+
+@pytest.fixture
+def cluster():
+    return ScriptedCluster(SimulationOptions(Scope.SYSTEM))
+
+
+def submit_images(cluster, count, **exposure_fields):
+    """Return the IDs once every site holds the images."""
+    prepare_declaration, submissions = cluster.camera._prepare_declaration, []
+
+    def add_fields(submission):
+        declaration = prepare_declaration(submission)
+        return replace(declaration, exposure=replace(declaration.exposure, **exposure_fields))
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(cluster.camera, "_prepare_declaration", add_fields)
+        for _ in range(count):
+            submissions.append(submission := cluster.submit_object())
+            cluster.wait_until(lambda item=submission: item.is_finished, "the submission")
+    cluster.wait_for_convergence()
+    return [submission.key.object_id for submission in submissions]
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_each_image_is_listed_once_across_failovers_restarts_and_emptied_ledgers(seed):
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=2, ledger_counts={"main": 3}))
+    rng, consumer, submissions = random.Random(seed), Consumer(cluster), []
+    ledgers = [cluster.ledgers[name] for name in cluster.config.list_ledgers("main")]
+    others = [cluster.ledgers["summit-ledger"], cluster.relays["main-relay-0"]]
+    for _ in range(12):
+        submissions += [cluster.submit_object() for _ in range(rng.randrange(1, 4))]
+        cluster.scheduler.advance_clock(rng.uniform(0, 1.5))
+        (process := rng.choice(ledgers + others)).crash_process()
+        if process in ledgers and rng.random() < 0.5:
+            process.replace_disk(None)
+        process.start_process()
+        for _ in range(3):
+            for arrival in consumer.read_arrivals(rng.choice(ledgers).name):
+                assert all(file.locations for file in arrival.files)
+            cluster.scheduler.advance_clock(rng.uniform(0, 0.5))
+    cluster.wait_for_convergence()
+    consumer.read_arrivals(ledgers[0].name)
+    assert consumer.incomplete_reason is None
+    listed = Counter(
+        (arrival.image_id, file.name, file.blake3)
+        for arrival in consumer.arrivals
+        for file in arrival.files
+        if file.is_new
+    )
+    assert listed == Counter(
+        (item.key.object_id, file.name, file.digest.hex())
+        for item in submissions
+        for file in item.files.values()
+    )
+
+
+def test_emptied_ledger_says_that_it_is_incomplete_until_it_lists_the_unread_image(cluster):
+    consumer = Consumer(cluster)
+    assert submit_images(cluster, 2) == consumer.read_ids()
+    unread_ids = submit_images(cluster, 1)
+    (ledger := cluster.ledgers["main-ledger"]).crash_process()
+    ledger.replace_disk(None)
+    ledger.start_process()
+    while not (image_ids := consumer.read_ids()):
+        assert consumer.incomplete_reason
+        cluster.scheduler.advance_clock(0.001)
+    assert image_ids == unread_ids
+
+
+def test_image_is_listed_again_when_a_late_file_arrives(cluster):
+    consumer, submission = Consumer(cluster), cluster.camera.create_submission(ObjectKind.IMAGE)
+    submission.stalled_names = {late_name := max(submission.files)}
+    cluster.camera.submit_until_finished(submission)
+    cluster.wait_until(consumer.read_arrivals, "the partial image", timeout_s=700)
+    submission.stalled_names.clear()
+    cluster.wait_until(consumer.read_arrivals, "the late file")
+    cluster.wait_for_convergence()
+    assert consumer.read_arrivals() == []
+    partial, whole = consumer.arrivals
+    assert (partial.is_complete, partial.missing_files) == (False, [late_name])
+    assert (whole.is_complete, whole.missing_files) == (True, [])
+    assert {file.name: file.is_new for file in whole.files} == {
+        name: name == late_name for name in submission.files
+    }
+    (merged,) = Consumer(cluster).read_arrivals()
+    assert merged.is_complete and all(file.is_new for file in merged.files)
+
+
+def test_start_and_selection_read_no_manifest_of_the_history(cluster, monkeypatch):
+    monkeypatch.setattr(arrivals, "_ROWS_PER_QUERY", 2)
+    submit_images(cluster, 5)
+    since = format_time(cluster.ledgers["main-ledger"].get_wall_time())
+    cluster.scheduler.advance_clock(1)
+    earlier_ids = submit_images(cluster, 3)
+    latest, recent = Consumer(cluster, "latest"), Consumer(cluster, None, since=since)
+    assert (latest.read_ids(), latest.read_count) == ([], 0)
+    assert (recent.read_ids(), recent.read_count) == (earlier_ids, 3)
+    later_ids = submit_images(cluster, 1, instrument="other")
+    assert (latest.read_ids(), latest.read_count) == (later_ids, 1)
+    assert Consumer(cluster, instrument="other").read_ids() == later_ids
+    with pytest.raises(InvalidInputError, match="the cursor belongs to the selection {}"):
+        decode_cursor(latest.cursor, ArrivalSelection(band="r"))
+    with pytest.raises(InvalidInputError, match="checksum mismatch"):
+        decode_cursor(latest.cursor[1:], ArrivalSelection())
+
+
+def test_private_image_is_listed_once_the_reader_has_its_program(cluster):
+    consumer = Consumer(cluster)
+    private_ids, public_ids = submit_images(cluster, 2, program="p1"), submit_images(cluster, 2)
+    other_ids = submit_images(cluster, 1, program="p2")
+    assert consumer.read_ids() == public_ids
+    consumer.principal = Principal(frozenset(["p2"]))
+    assert consumer.read_ids() == other_ids
+    consumer.principal = Principal(frozenset(["p1", "p2"]))
+    assert consumer.read_ids() == private_ids
+    assert consumer.read_ids() == []
+    assert decode_cursor(consumer.cursor, ArrivalSelection()).queues == {}
+
+
+def test_embargoed_images_are_listed_once_at_their_release_with_a_bounded_cursor(cluster, monkeypatch):
+    released_times, embargoed_ids, sizes, consumer = set(), [], [], Consumer(cluster)
+    monkeypatch.setattr(arrivals, "_MAX_EMBARGOED_PER_EPOCH", 2)
+    start_time = cluster.ledgers["main-ledger"].get_wall_time() - 20
+    monkeypatch.setattr(
+        arrivals,
+        "is_visible",
+        lambda _, __, exposure, ___: not exposure.program or exposure.readout_time in released_times,
+    )
+    for index in range(12):
+        embargoed_ids += submit_images(cluster, 1, program="p1", readout_time=start_time + index)
+        assert submit_images(cluster, 1) == consumer.read_ids()
+        sizes.append(len(consumer.cursor))
+    assert consumer.read_count <= 4
+    assert max(sizes[3:]) == sizes[3]
+    for indexes in ([1], [0, 2], range(3, 12)):
+        released_times.update(start_time + index for index in indexes)
+        assert consumer.read_ids() == [embargoed_ids[index] for index in indexes]
+    assert consumer.read_ids() == []
