@@ -32,7 +32,7 @@ _HANDLERS_BY_POLICY = {
     Policy.FILTERED: {
         "gateway": "_handle_batch_stream _handle_packet_stream _handle_standby _handle_batch _handle_images "
         "_handle_search _handle_cone_search _handle_cutout _handle_light_curve _handle_coverage",
-        "node": "_get_object _get_file handle_metrics",
+        "node": "_get_object _get_file _list_arrivals handle_metrics",
     },
 }
 POLICIES = {
