@@ -42,7 +42,7 @@ def cluster(tmp_path_factory):
     command = json.dumps(["sh", "-c", SIDECAR_SCRIPT, "sh", "{science}", "{output}"])
     (topology_path := cli.directory.with_name("topology.toml")).write_text(
         example.replace("/opt/pipelines", str(ROOT / "examples" / "source-extractor"))
-        + f"timeout_s = 60\n[pipelines.sidecar-1]\ncommand = {command}\n"
+        + f"[pipelines.sidecar-1]\ncommand = {command}\n"
     )
     options = "--profile", "tiny", "--network", "proxy", "--relays-per-site", 2, "--ledgers-per-site", 3
     with cli.start_command("cluster", "up", *options, "--topology", topology_path) as process:

@@ -12,9 +12,16 @@ from polaris_relay.model.arrivals import ArrivalRequest, ArrivalSelection, decod
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.times import format_time
+from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.security.access import PUBLIC, Principal
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.simulation.test_bucket_sites import create_bucket_cluster, wait_for_release  # noqa: F401
+from tests.simulation.test_declarations import seal_rivals_at_two_replicas
+from tests.simulation.test_receipts import create_site_with_image
+from tests.simulation.test_repair import save_images
+from tests.simulation.test_rival_images import wait_for_image
+from tests.simulation.test_sealing import create_cluster
 
 
 def run_generator(generator):
@@ -196,3 +203,37 @@ def test_embargoed_images_are_listed_once_at_their_release_with_a_bounded_cursor
         released_times.update(start_time + index for index in indexes)
         assert consumer.read_ids() == [embargoed_ids[index] for index in indexes]
     assert consumer.read_ids() == []
+
+
+def test_evicted_image_is_listed_without_locations():
+    site = create_site_with_image("summit-ledger")
+    site.fill_disk()
+    site.cluster.wait_until(site.is_released, "the eviction")
+    (arrival,) = Consumer(site.cluster).read_arrivals("summit-ledger")
+    assert [(file.name, file.locations) for file in arrival.files] == [
+        (entry.file.name, []) for entry in site.manifest.entries
+    ]
+
+
+def test_offloaded_file_is_located_in_the_bucket(create_bucket_cluster):  # noqa: F811
+    cluster = create_bucket_cluster("archive", retention_s=5.0)
+    wait_for_release(cluster, files := save_images(cluster))
+    cluster.scheduler.advance_clock(2)
+    listed = [file for item in Consumer(cluster).read_arrivals("archive-ledger") for file in item.files]
+    assert sorted(location.url for file in listed for location in file.locations) == sorted(
+        f"s3://survey/images/{file.object_key.object_id}/{file.name}" for file in files
+    )
+
+
+def test_two_exposures_with_one_id_are_listed_apart_and_without_an_ambiguous_path():
+    cluster = create_cluster(3)
+    cluster.network.add_filter(ProcessResults)
+    cameras = seal_rivals_at_two_replicas(cluster)
+    cluster.network.filters.clear()
+    wait_for_image(cluster, f"{cameras[0].key.object_id}+rival1")
+    cluster.scheduler.advance_clock(10)
+    listed = Consumer(cluster).read_arrivals()
+    assert sorted(sorted(file.blake3 for file in item.files) for item in listed) == sorted(
+        sorted(file.digest.hex() for file in camera.files.values()) for camera in cameras
+    )
+    assert {location.path for item in listed for file in item.files for location in file.locations} == {None}

@@ -16,7 +16,7 @@ from polaris_relay.model.extra_fields import ExtraType
 from polaris_relay.pipeline.extra_columns import Declaration
 from polaris_relay.plugin.interface import Detections
 
-MAX_TABLE_BYTES = 256 * 1024**2
+MAX_TABLE_BYTES = 64 * 1024**2
 _REQUIRED_COLUMNS = ("x", "y", "flux", "flux_error")
 _OPTIONAL_COLUMNS = (
     "reliability",
