@@ -165,7 +165,7 @@ def test_start_and_selection_read_no_manifest_of_the_history(cluster, monkeypatc
     later_ids = submit_images(cluster, 1, instrument="other")
     assert (latest.read_ids(), latest.read_count) == (later_ids, 1)
     assert Consumer(cluster, instrument="other").read_ids() == later_ids
-    with pytest.raises(InvalidInputError, match="the cursor belongs to the selection {}"):
+    with pytest.raises(InvalidInputError, match=r"the cursor belongs to the selection \{\}"):
         decode_cursor(latest.cursor, ArrivalSelection(band="r"))
     with pytest.raises(InvalidInputError, match="checksum mismatch"):
         decode_cursor(latest.cursor[1:], ArrivalSelection())

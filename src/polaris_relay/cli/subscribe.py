@@ -66,7 +66,7 @@ def _create_directory_handler(batch_format: BatchFormat, directory: Path) -> Cal
     return handle_batch
 
 
-async def wait_for_pipe_reader(deadline: float | None) -> None:
+async def _wait_for_pipe_reader(deadline: float | None) -> None:
     """Return when stdout, if it is a pipe, has no unread byte. A kill of the pipeline would lose those."""
     if not stat.S_ISFIFO(os.fstat(descriptor := sys.stdout.fileno()).st_mode):
         return
@@ -101,7 +101,7 @@ async def _consume_batches(
                         return
                 handle_batch(batch)
                 if waits_for_reader:
-                    await wait_for_pipe_reader(deadline)
+                    await _wait_for_pipe_reader(deadline)
                 batch_count += 1
                 if batch_count == max_batch_count:
                     await subscriber.commit_cursor()
