@@ -258,6 +258,17 @@ def test_repeated_ingest_keeps_the_program(cli):
     assert cli.read_json(*arguments)["exposure"]["program"] == "survey"
 
 
+def test_arrivals_feed_withholds_embargoed_images_without_passing_them(cli, tmp_path):
+    def fetch_arrivals(reader):
+        options = "--site", "main", "--start", "earliest", "--no-follow", "--fetch", tmp_path / "archive"
+        arguments = *options, "--cursor-file", tmp_path / "cursor", "--config", get_reader_config(cli, reader)
+        result = subprocess.run([*POLARIS, "arrivals", *arguments], capture_output=True, check=True)
+        return sorted(json.loads(line)["image_id"] for line in result.stdout.splitlines())
+
+    assert fetch_arrivals("outsider") == ["image-expired", "image-public", "image-template"]
+    assert fetch_arrivals("member") == ["image-secret", "image-survey"]
+
+
 async def test_live_streams_with_one_cursor_and_filter_share_no_private_data(cli):
     """It adds images, so it comes last. The public one repeats the detections of the private one."""
 
@@ -293,14 +304,3 @@ async def test_live_streams_with_one_cursor_and_filter_share_no_private_data(cli
     assert outsider_unfiltered == {"live-public": unfiltered["live-public"]}
     assert member_new["live-public"] == 0 and outsider_new.keys() == {"live-public"}
     assert outsider_new["live-public"] > 0
-
-
-def test_arrivals_feed_withholds_embargoed_images_without_passing_them(cli, tmp_path):
-    def fetch_arrivals(reader):
-        options = "--site", "main", "--start", "earliest", "--no-follow", "--fetch", tmp_path / "archive"
-        arguments = *options, "--cursor-file", tmp_path / "cursor", "--config", get_reader_config(cli, reader)
-        result = subprocess.run([*POLARIS, "arrivals", *arguments], capture_output=True, check=True)
-        return sorted(json.loads(line)["image_id"] for line in result.stdout.splitlines())
-
-    assert fetch_arrivals("outsider") == ["image-expired", "image-public", "image-template"]
-    assert fetch_arrivals("member") == ["image-secret", "image-survey"]

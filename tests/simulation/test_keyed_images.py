@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.download import _choose_paths
+from polaris_relay.client.download import _list_files, choose_paths
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError
@@ -326,7 +326,7 @@ def test_file_is_judged_by_its_own_labels_and_not_by_those_of_its_declaration():
 def test_directory_of_versions_has_the_name_of_no_file(tmp_path):
     cluster, image = create_image()
     files = [image.deliver_file(name) for name in (NAMES[0], "versions", NAMES[0])]
-    paths = _choose_paths(get_status(cluster, image), tmp_path)
+    paths = choose_paths(_list_files(get_status(cluster, image)), tmp_path)
     assert sorted(paths[file].relative_to(tmp_path).parts[0] for file in files) == [
         NAMES[0],
         "versions",
