@@ -13,6 +13,7 @@ from polaris_relay.fits.pixel_samples import read_pixel_sample
 from polaris_relay.ledger.ingest import declarations
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
+from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
@@ -348,3 +349,20 @@ async def test_late_detector_is_published_although_an_emptied_summit_took_it_for
     await wait_for_notices(observatory, *paths)
     assert observatory.list_withheld_files() == {blake3(contents["a.fits"]).digest(): "key_reused"}
     assert observatory.list_batches()["1+supp1"] == [blake3(contents["b.fits"]).digest()]
+
+
+async def test_proposer_waits_for_older_manifests_only_if_a_file_may_be_old(observatory):
+    await add_reference(observatory)
+    await observatory.start_watcher()
+    exposures = {"OBSID": "1"}, {"OBSID": "2"}, {"OBSID": "3"} | list_old_cards()
+    await submit_files(
+        observatory,
+        {f"{index}.fits": encode_fits(draw_pixels(index), cards) for index, cards in enumerate(exposures)},
+    )
+    core, now = observatory.cluster.ledgers[MAIN].machine, observatory.now
+    first, *manifests = (core.manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, key))[0] for key in "123")
+    core.context.sets.manifests = core.manifests.sequences.without_number(first.sequence)
+    new_image, old_image = (OpenImage(manifest, ImageState.LATE, now) for manifest in manifests)
+    assert core.pins.resolve_image(new_image, now) is not None
+    assert core.pins.resolve_image(old_image, now) is None
+    assert "fetching older manifests" in old_image.waiting_reason

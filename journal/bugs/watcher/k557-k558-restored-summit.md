@@ -25,4 +25,4 @@ The last would now be wrong: a seal no longer proves that a file is new.
 | The proposer withholds the entries of a supplementary image | The next plan has the same file again, without end. Hence the rulings. |
 | Clear K558's mark with `released` | The file keeps the slot of another exposure, so a compressed version would be published again. |
 
-**Tests.** In `tests/watcher/test_changed_identity.py`, those with "emptied" or "isolated" in their name or parameters. The proposer's wait for older manifests has no test of its own.
+**Tests.** In `tests/watcher/test_changed_identity.py`, those with "emptied" or "isolated" in their name or parameters. The proposer's wait has its own test there.
