@@ -117,7 +117,13 @@ def test_pixels_belong_to_the_first_image_that_does_not_withhold_them(tmp_path):
         )
     catalog.commit()
     catalog.close()
-    assert list(map(SqliteCatalog(tmp_path).find_pixel_image, [b"data", b"sample", b""])) == ["1", "1", None]
+    catalog, instrument = SqliteCatalog(tmp_path), MANIFEST.exposure.instrument
+    assert [catalog.find_pixel_image(instrument, item) for item in (b"data", b"sample", b"")] == [
+        "1",
+        "1",
+        None,
+    ]
+    assert catalog.find_pixel_image("other", b"data") is None
 
 
 def test_catalog_of_version_1_keeps_its_rows_and_gains_instruments(tmp_path):

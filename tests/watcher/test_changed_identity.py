@@ -366,3 +366,15 @@ async def test_proposer_waits_for_older_manifests_only_if_a_file_may_be_old(obse
     assert core.pins.resolve_image(new_image, now) is not None
     assert core.pins.resolve_image(old_image, now) is None
     assert "fetching older manifests" in old_image.waiting_reason
+
+
+@pytest.mark.parametrize("history", list_histories("replay", "corrected", "K563: equal to a second camera"))
+async def test_equal_pixels_of_another_instrument_after_a_lost_journal(observatory, history):
+    await add_reference(observatory)
+    for instrument in "AB":
+        await observatory.start_watcher()
+        content = encode_fits(draw_pixels(1), {"OBSID": "1", "INSTRUME": instrument})
+        await submit_files(observatory, {f"{instrument}.fits": content})
+        await observatory.kill_watcher()
+        shutil.rmtree(observatory.journal_path.parent)
+    assert list_published_ids(observatory) == (["A-1", "B-1"] if history == "replay" else ["A-1"])

@@ -76,7 +76,11 @@ An independent tester corrected `OBSID` in a published file, with every site up 
 [repeats that](k557-k558-restored-summit.md). Lossless `fpack` and `funpack` change the data digest, so a file also states a digest of its 64 sampled pixels. As in the journal,
 that counts only if one of the files is tiled, since the data digest is exact for two plain ones.
 
-**Cost.** Two catalog rows, 16 bytes of digest in the manifest and four to six lookups for each watched file. Equal pixels are now also withheld between two watchers.
+**Cost.** Two catalog rows, 16 bytes of digest in the manifest and four to six lookups for each watched file. Equal pixels are now also withheld between two watchers of one instrument.
+
+**A failure.** The first version compared all instruments. The tester's scenarios share one cluster, and give each instrument the same synthetic frames, so they withheld each other's files.
+So would any replay of one data set as several cameras, and one camera could withhold another's alerts. The index is now by instrument. The price is K563, which is open (`test_equal_pixels_of_another_instrument_after_a_lost_journal`): a file whose
+instrument is corrected after a lost journal gets alerts under both instruments. That is a choice, and not a case that no rule can decide.
 
 **What the argument covers now.** A new quantization together with a lost journal. `encode_twins` builds a new exposure and a version with equal bytes, and
 `test_quantized_file_with_an_unknown_key_after_a_lost_journal` gives both histories to the cluster, so no rule is right for both. It does not show that the error must be a repeat.

@@ -45,7 +45,9 @@ _MIGRATIONS = (
     ALTER TABLE manifests ADD COLUMN program TEXT;
     ALTER TABLE manifests ADD COLUMN program_terms BLOB;
     CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference';
-    CREATE TABLE pixel_images (digest BLOB PRIMARY KEY, image_id TEXT NOT NULL) WITHOUT ROWID
+    CREATE TABLE pixel_images (
+        instrument TEXT, digest BLOB, image_id TEXT NOT NULL, PRIMARY KEY (instrument, digest)
+    ) WITHOUT ROWID
     """,
 )
 _REFERENCES = (
@@ -115,8 +117,8 @@ class Catalog(Protocol):
     def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
         """Return the sorted names of the instruments that have a reference with this `field` and `band`."""
 
-    def find_pixel_image(self, digest: bytes) -> str | None:
-        """Return the ID of the first manifest that was put with `digest` in `list_pixel_digests`."""
+    def find_pixel_image(self, instrument: str | None, digest: bytes) -> str | None:
+        """Return the ID of the first manifest of `instrument` with `digest` in `list_pixel_digests`."""
 
     def sum_bytes(self, sequences: SequenceSet) -> int: ...
 
@@ -154,11 +156,15 @@ class SqliteCatalog:
         )
         for digest in list_pixel_digests(manifest):
             self._database.write(
-                "INSERT OR IGNORE INTO pixel_images VALUES (?, ?)", (digest, manifest.object_id)
+                "INSERT OR IGNORE INTO pixel_images VALUES (?, ?, ?)",
+                (exposure.instrument or "", digest, manifest.object_id),
             )
 
-    def find_pixel_image(self, digest: bytes) -> str | None:
-        rows = self._database.query("SELECT image_id FROM pixel_images WHERE digest = ?", (digest,))
+    def find_pixel_image(self, instrument: str | None, digest: bytes) -> str | None:
+        rows = self._database.query(
+            "SELECT image_id FROM pixel_images WHERE instrument = ? AND digest = ?",
+            (instrument or "", digest),
+        )
         return rows[0][0] if rows else None
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:

@@ -1,8 +1,8 @@
 """Finds a watcher's files that may have alerts under another image ID, also if its journal is lost.
 
-The evidence is in the ledger's catalog: equal pixels, or the readout time of an image of a release
-without keys, whose manifests have neither digests of pixels nor header times. The summit applies the rule to
-each declaration. It may have lost its catalog, so a processing site applies it again before each batch.
+The evidence is in the catalog: equal pixels of the same instrument, or the readout time of an image of
+a release without keys, whose manifests have neither digests of pixels nor header times. The summit applies
+the rule to each declaration. It may have lost its catalog, so a processing site repeats it before each batch.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -74,7 +74,10 @@ def _find_reasons(
     return {
         origin: WithheldReason.REPEATED_PIXELS
         for origin in unmarked
-        if set(map(catalog.find_pixel_image, origin.list_equivalent_digests())) - {None, image_id}
+        if any(
+            catalog.find_pixel_image(exposure.instrument, digest) not in (None, image_id)
+            for digest in origin.list_equivalent_digests()
+        )
     }
 
 

@@ -95,9 +95,9 @@ class MemoryCatalog:
         rows = (row for row in self._list_references(field, band) if row.exposure.instrument == instrument)
         return sorted(rows, key=lambda row: row.sequence, reverse=True)
 
-    def find_pixel_image(self, digest: bytes) -> str | None:
-        manifests = (item for item in self._manifests.values() if digest in list_pixel_digests(item))
-        return next((manifest.object_id for manifest in manifests), None)
+    def find_pixel_image(self, instrument: str | None, digest: bytes) -> str | None:
+        manifests = (item for item in self._manifests.values() if item.exposure.instrument == instrument)
+        return next((item.object_id for item in manifests if digest in list_pixel_digests(item)), None)
 
     def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
         return sorted(filter(None, {row.exposure.instrument for row in self._list_references(field, band)}))
