@@ -2,6 +2,7 @@ import io
 import json
 import select
 import shutil
+import signal
 import subprocess
 
 import fastavro
@@ -185,3 +186,104 @@ def test_self_describing_packets_decode_without_a_schema(cluster, kafka_address)
         assert alerts.setdefault(message.key().decode(), packet) is packet
     assert alerts
     assert alerts == index_alerts(read_batches(cluster))
+
+
+@pytest.mark.parametrize("failure", ["exit 3", "kill -9 $PPID"])
+def test_failure_within_a_group_repeats_no_batch_whose_command_succeeded(
+    cluster, image_ids, tmp_path, failure
+):
+    log_path = tmp_path / "log"
+    log_path.touch()
+    options = *REPLAY, "--cursor-file", tmp_path / "cursor", "--exec"
+    result = cluster.run_command(*options, f"[ $(wc -l < {log_path}) = 2 ] && {failure} || cat >> {log_path}")
+    assert result.returncode in (1, -signal.SIGKILL)
+    assert (b"exited with status 3 for image" in result.stderr) == (failure == "exit 3")
+    result = cluster.run_command(*options, f"cat >> {log_path}")
+    assert (result.returncode, result.stdout, result.stderr) == (0, b"", b"")
+    batches = list(map(json.loads, log_path.read_text().splitlines()))
+    expected = read_batches(cluster)
+    assert sorted(batch["image_id"] for batch in batches) == sorted(batch["image_id"] for batch in expected)
+    assert index_alerts(batches) == index_alerts(expected)
+    cluster.read_output(*options, "exit 3")
+
+
+def test_termination_during_a_command_saves_its_cursor(cluster, image_ids, tmp_path):
+    options = *REPLAY, "--cursor-file", tmp_path / "cursor", "--exec"
+    result = cluster.run_command(*options, "kill $PPID; sleep 0.1; echo $POLARIS_IMAGE_ID")
+    assert result.returncode == -signal.SIGTERM
+    (first_id,) = result.stdout.decode().split()
+    later_ids = cluster.read_output(*options, "echo $POLARIS_IMAGE_ID").split()
+    assert sorted([first_id, *later_ids]) == sorted(batch["image_id"] for batch in read_batches(cluster))
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        (("subscribe", "--exec", " "), "--exec needs a command"),
+        (("subscribe", "--exec", "cat", "--no-follow"), "add --cursor-file or --start"),
+        (("fetch", "first", "--packets", "--format", "png"), "--packets writes Avro files"),
+    ],
+)
+def test_invalid_combination_is_refused(cluster, arguments, expected):
+    assert expected in cluster.read_error(*arguments)
+
+
+def read_packets(directory):
+    packets = {}
+    for path in directory.glob("*.avro"):
+        with path.open("rb") as stream:
+            packets |= {packet["alertId"]: packet for packet in fastavro.reader(stream)}
+    return packets
+
+
+def test_packet_download_has_every_alert_and_resumes(cluster, image_ids, tmp_path):
+    command = "fetch", "--field", "limited", "--packets", "--output", (directory := tmp_path / "night")
+    assert [item["state"] for item in cluster.read_json(*command)] == ["downloaded"] * len(image_ids)
+    packets = read_packets(directory)
+    alerts = index_alerts([batch for batch in read_batches(cluster) if batch["image_id"] in image_ids])
+    assert packets.keys() == alerts.keys()
+    assert all(alert.items() <= packets[alert_id].items() for alert_id, alert in alerts.items())
+    alert_id = max(alerts)
+    paths = cluster.read_json("fetch", alert_id, "--output", tmp_path)
+    for kind, name in {"science": "Science", "reference": "Template", "difference": "Difference"}.items():
+        assert packets[alert_id][f"cutout{name}"] == (tmp_path / paths[kind]).read_bytes()
+
+    absent, truncated = (directory / f"{image_id}.packets.avro" for image_id in image_ids[:2])
+    absent.rename(f"{absent}.tmp")
+    truncated.write_bytes(truncated.read_bytes()[:-100])
+    states = [item["state"] for item in cluster.read_json(*command)]
+    assert states == ["downloaded", "downloaded", "present", "present"]
+    assert "has another selection" in cluster.read_error(*command, "--filter", "snr > 20")
+    assert (read_packets(directory), len(list(directory.iterdir()))) == (packets, len(image_ids))
+
+
+def test_withdrawal_reaches_cron_kafka_and_a_packet_download(cluster, kafka_address, tmp_path):
+    cluster.read_output("ingest", cluster.frames_directory / "0", "--image-id", "wrong", "--field", "wrong")
+    cluster.wait_for_archive("wrong")
+    download = "fetch", "--field", "wrong", "--packets", "--output", tmp_path / "night"
+    cluster.read_output(*download)
+    cron_line = (
+        *("subscribe", "--no-follow", "--cursor-file", tmp_path / "cursor", "--skip-empty"),
+        *("--filter", "FALSE", "--exec", 'echo "$POLARIS_IMAGE_ID $POLARIS_WITHDRAWN_IMAGE_ID"'),
+    )
+    assert cluster.read_output(*cron_line, "--start", "earliest") == ""
+    cluster.read_output("withdraw", "wrong", "--reason", "$(false) clouds")
+    cluster.wait_for_archive("wrong+supp1")
+    assert [cluster.read_output(*cron_line) for _ in range(2)] == ["wrong+supp1 wrong\n", ""]
+
+    cluster.read_output(
+        "export", "kafka", "--bootstrap-servers", kafka_address, "--no-follow", "--filter", "FALSE"
+    )
+    envelopes = [
+        json.loads(item.value()) for item in consume_messages(kafka_address, "polaris-alerts.batches")
+    ]
+    (envelope,) = (envelope for envelope in envelopes if envelope["withdrawn_image_id"])
+    assert (envelope["withdrawn_image_ids"], envelope["withdrawal_reason"]) == (["wrong"], "$(false) clouds")
+
+    cluster.read_output(*download)
+    names = sorted(path.name for path in (tmp_path / "night").iterdir())
+    assert names == ["wrong+supp1.packets.avro", "wrong.packets.avro.withdrawn"]
+    with (tmp_path / "night" / names[0]).open("rb") as stream:
+        assert (
+            json.loads(fastavro.reader(stream).metadata["polaris.envelope"])["withdrawn_image_id"] == "wrong"
+        )

@@ -60,7 +60,7 @@ class Worker:
             return self.batches[argument]
         if method is GatewayBackend.get_tasks:
             return {"D000": (await self.worker_state.get_batch(argument)).batch.image_id}
-        if argument in self.failing_image_ids and len(positions) < packets._ALERTS_PER_REQUEST:
+        if argument in self.failing_image_ids and len(positions) < packets.MAX_GROUP_SIZE:
             self.failure_count += 1
             raise RetryableError("no reachable relay")
         return [[b"science", b"reference", b"difference"]] * len(positions)

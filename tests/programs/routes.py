@@ -31,7 +31,8 @@ _HANDLERS_BY_POLICY = {
     },
     Policy.FILTERED: {
         "gateway": "_handle_batch_stream _handle_packet_stream _handle_standby _handle_batch _handle_images "
-        "_handle_search _handle_cone_search _handle_cutout _handle_light_curve _handle_coverage",
+        "_handle_search _handle_cone_search _handle_cutout _handle_cutout_group _handle_light_curve "
+        "_handle_coverage",
         "node": "_get_object _get_file _list_arrivals handle_metrics",
     },
 }
@@ -62,6 +63,7 @@ SEPARATELY_TESTED_HANDLERS = {
     "_handle_packet_stream",
     "_handle_standby",
     "_handle_cutout",
+    "_handle_cutout_group",
     "_handle_coverage",
 }
 """The filtered routes of a gateway whose replies are no text, or which need an upload (tests/search)."""

@@ -159,6 +159,10 @@ async def test_cached_cutouts_obey_the_embargo(cli, gateway, image_id, expected_
     path = f"/v1/alerts/{quote((await get_first_alert(cli, image_id))['alertId'])}/cutouts/reference"
     assert (await request_gateway(cli, "member", path, gateway))[0] == 200
     assert (await request_gateway(cli, "outsider", path, gateway))[0] == expected_status
+    _, detector, index = (await get_first_alert(cli, image_id))["alertId"].split(":")
+    path = f"/v1/images/{image_id}/cutouts?detector={detector}&indexes={index}"
+    assert (await request_gateway(cli, "member", path, gateway))[0] == 200
+    assert (await request_gateway(cli, "outsider", path, gateway))[0] == expected_status
 
 
 @pytest.mark.parametrize("holder", ["member", "outsider"])

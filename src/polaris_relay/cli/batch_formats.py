@@ -91,13 +91,15 @@ def _create_avro_writer(
     return write_batch
 
 
-def write_single_batch(batch: "AlertBatch", batch_format: BatchFormat, output: BinaryIO) -> None:
+def write_single_batch(
+    batch: "AlertBatch", batch_format: BatchFormat, output: BinaryIO, max_rows: int = sys.maxsize
+) -> None:
     is_extended = alert_fields.has_extras(batch.schema_version)
     has_matches = batch.matches is not None
     if batch_format is BatchFormat.AVRO:
         _create_avro_writer(output, has_matches, is_extended, batch.to_avro_metadata())(batch)
     else:
-        create_batch_writer(batch_format, output, sys.maxsize, has_matches, is_extended)(batch)
+        create_batch_writer(batch_format, output, max_rows, has_matches, is_extended)(batch)
 
 
 def save_batch(batch: "AlertBatch", batch_format: BatchFormat, output_directory: Path) -> Path:

@@ -1,9 +1,11 @@
 """`polaris fetch`."""
 
+import asyncio
 import re
 import sys
 import time
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, TypeVar
@@ -24,6 +26,7 @@ from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption
 from polaris_relay.client.download import download_object
 from polaris_relay.config.file import load_config
+from polaris_relay.gateway_api.stream import ImageListing
 from polaris_relay.model.errors import (
     InvalidInputError,
     LimitExceededError,
@@ -36,7 +39,7 @@ from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 from polaris_relay.runtime.durable import write_atomically
 
 if TYPE_CHECKING:
-    from polaris_relay.client.subscriber import Subscriber
+    from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
 
 _RATE_LIMIT_DELAY_S = 1.0
 """The gateway's Retry-After."""
@@ -105,8 +108,8 @@ def _fetch_images(
 
 def _select_images(
     options: ImageOptions, gateway: GatewayOptions, is_batch: bool
-) -> tuple[list[str], RetryableError | None]:
-    """Return the IDs that can be fetched, and why they are not all that `options` select."""
+) -> tuple[list[ImageListing], RetryableError | None]:
+    """Return the images that can be fetched, and why they are not all that `options` select."""
     from polaris_relay.client.subscriber import IncompleteListingError
 
     images, error = [], None
@@ -121,8 +124,7 @@ def _select_images(
         error = raised
     if not (images or error):
         raise NotFoundError("no image matches the selection")
-    published_ids = [image.image_id for image in images if image.batch_digest]
-    return published_ids if is_batch else list_exposure_ids(images), error
+    return [image for image in images if image.batch_digest or not is_batch], error
 
 
 def _fetch_batches(
@@ -153,6 +155,33 @@ def _fetch_batches(
             )
             write_batch(batch)
             output.flush()
+
+
+async def _fetch_packets(
+    subscriber: "AsyncSubscriber", images: Sequence[ImageListing | str], output_directory: Path, as_json: bool
+) -> PolarisError | None:
+    """Return the error that describes an incomplete download."""
+    from polaris_relay.client.packet_download import PacketFile, PacketFileState, download_packets
+
+    def print_result(result: PacketFile) -> None:
+        if result.problem:
+            typer.echo(f"image {result.image_id}: {result.problem}", err=True)
+        elif result.state is PacketFileState.DOWNLOADED and not as_json:
+            typer.echo(f"{result.path}: {result.alert_count:,} packets")
+
+    async with subscriber:
+        results = await download_packets(subscriber, images, output_directory, on_result=print_result)
+    counts = Counter(result.state for result in results)
+    if as_json:
+        print_json(results)
+    else:
+        states = ", ".join(f"{counts[state]:,} {state}" for state in PacketFileState if counts[state])
+        alert_count = sum(result.alert_count for result in results)
+        typer.echo(f"{output_directory}: {alert_count:,} packets; images: {states or 'none'}")
+    if not (failure_count := sum(result.problem is not None for result in results)):
+        return None
+    error_type = RetryableError if counts[PacketFileState.UNAVAILABLE] else PolarisError
+    return error_type(f"{failure_count:,} of {len(results):,} images were not fetched completely")
 
 
 def _fetch_cutouts(
@@ -188,11 +217,14 @@ def fetch_data(
             "--output",
             "-o",
             file_okay=False,
-            help="Default: ./ID for files, . for cutouts, stdout for a batch.",
+            help="Default: ./ID for files, . for cutouts and packets, stdout for a batch.",
         ),
     ] = None,
     is_batch: Annotated[
         bool, typer.Option("--batch", help="Fetch the image's alerts, not its files.")
+    ] = False,
+    has_packets: Annotated[
+        bool, typer.Option("--packets", help="Fetch the alerts with their cutouts: an Avro file an image.")
     ] = False,
     is_reference: Annotated[bool, typer.Option("--reference", help="ID is a reference ID.")] = False,
     site: Annotated[str | None, typer.Option(help="Fetch files from this site only.")] = None,
@@ -213,29 +245,45 @@ def fetch_data(
 
     Without an ID, it fetches every image that the options of `polaris images` select. Files need --config
     with the reader or admin certificate. Batches and cutouts need only a subscriber token.
+    A repeated command resumes a download of files or packets.
     """
+    if has_packets and (format_name not in (None, "avro") or ":" in (identifier or "")):
+        raise InvalidInputError("--packets writes Avro files, and takes an image ID or a selection of images")
+    is_batch = is_batch or has_packets
     for option in ("filter", "watchlist", "region", "extras"):
         if getattr(alert_options, option) is not None and not is_batch:
-            raise InvalidInputError(f"--{option} applies only with --batch")
+            raise InvalidInputError(f"--{option} applies only with --batch or --packets")
     if has_footprints and not is_batch:
-        raise InvalidInputError("--footprints applies only with --batch")
+        raise InvalidInputError("--footprints applies only with --batch or --packets")
     selections = alert_options.read_selections()
     if (identifier is None) != image_options.has_condition:
         raise InvalidInputError("expected either an ID, or options that select images, such as --night")
+    selection_error: PolarisError | None
     if identifier is not None:
-        identifiers, selection_error = [identifier], None
+        identifiers, images, selection_error = [identifier], list[ImageListing](), None
     elif is_reference:
         raise InvalidInputError("--reference needs an ID")
     else:
-        identifiers, selection_error = _select_images(image_options, gateway, is_batch)
-    if is_batch or ":" in (identifier or ""):
+        images, selection_error = _select_images(image_options, gateway, is_batch)
+        identifiers = [image.image_id for image in images] if is_batch else list_exposure_ids(images)
+    uses_gateway = is_batch or ":" in (identifier or "")
+    if uses_gateway and (is_reference or site is not None):
+        raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
+    if has_packets:
+        from polaris_relay.client.subscriber import AsyncSubscriber
+
+        client = AsyncSubscriber(
+            *gateway.resolve_access(is_operator=True), footprints=has_footprints, **selections
+        )
+        error = asyncio.run(
+            _fetch_packets(client, images or identifiers, output_directory or Path(), as_json)
+        )
+        selection_error = selection_error or error
+    elif uses_gateway:
         from polaris_relay.client.subscriber import Subscriber
 
-        if is_reference or site is not None:
-            raise InvalidInputError("--reference and --site apply only to files, not to batches or cutouts")
-        with Subscriber(
-            *gateway.resolve_access(is_operator=True), footprints=has_footprints, **selections
-        ) as subscriber:
+        access = gateway.resolve_access(is_operator=True)
+        with Subscriber(*access, footprints=has_footprints, **selections) as subscriber:
             if is_batch:
                 format_name = "jsonl" if as_json else format_name or "table"
                 _fetch_batches(subscriber, identifiers, format_name, output_directory, alert_options)

@@ -114,9 +114,8 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         return {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
 
     def to_avro_metadata(self) -> dict[str, str]:
-        """Return the metadata of an Avro file with this batch: its envelope as JSON, without `matches`."""
-        envelope = {name: value for name, value in self.get_envelope().items() if name != "matches"}
-        return {ENVELOPE_METADATA_KEY: msgspec.json.encode(envelope).decode()}
+        """Return the metadata of an Avro file with this batch: its envelope as JSON."""
+        return {ENVELOPE_METADATA_KEY: msgspec.json.encode(self.get_envelope()).decode()}
 
     def to_dict(self) -> dict[str, object]:
         """Return the envelope fields, `cursor` and `alerts` as JSON-compatible values."""

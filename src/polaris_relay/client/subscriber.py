@@ -8,6 +8,7 @@ batches, so a crash delivers the handled batches of one group again, with the sa
 
 import asyncio
 import contextlib
+import logging
 from collections import defaultdict
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from datetime import date, datetime
@@ -36,6 +37,7 @@ from polaris_relay.gateway_api.alert_search import (
     INCLUDE_WITHDRAWN,
     ResultFormat,
 )
+from polaris_relay.gateway_api.cutout_groups import CUTOUT_GROUP_PATH, decode_cutout_group
 from polaris_relay.gateway_api.image_selection import ImageSelection
 from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, format_instruments
 from polaris_relay.gateway_api.light_curves import (
@@ -63,6 +65,8 @@ if TYPE_CHECKING:
 
 QueryTime = Union[str, date, "Time"]
 """A string or datetime without an offset is UTC."""
+
+logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
 
@@ -104,6 +108,8 @@ class StreamOptions(TypedDict, total=False):
     """Holds the cursor and the known gateways between runs. One subscriber at a time can iterate with it."""
     follow: bool
     """False ends the iteration when a current gateway has nothing more to send. The default is True."""
+    skip_empty: bool
+    """True omits each batch in which no alert is selected, unless it withdraws an image."""
 
 
 def read_token_file(path: Path) -> FileToken:
@@ -177,7 +183,7 @@ class AsyncSubscriber(AsyncClient):
             self._query["extras"] = ",".join(
                 parse_field_names(extras if isinstance(extras, str) else ",".join(extras))
             )
-        self._batch_query = self._query.copy()
+        self.batch_query = self._query.copy()
         """A batch that is fetched by its ID may have any instrument."""
         if (names := options.get("instrument")) is not None:
             self._query[INSTRUMENT_PARAMETER] = format_instruments(
@@ -189,6 +195,7 @@ class AsyncSubscriber(AsyncClient):
             str(start) if is_keyword else _format_query_time(start, "start (earliest, latest or a time)")
         )
         self.follow = options.get("follow", True)
+        self._skips_empty = options.get("skip_empty", False)
         self._cursor_file = CursorFile(path) if (path := options.get("cursor_file")) else None
         self._cursor_write: asyncio.Future[None] | None = None
         self.cursor: str | None = None
@@ -237,6 +244,8 @@ class AsyncSubscriber(AsyncClient):
             async for event in events:
                 if isinstance(event, BatchDelivery):
                     yielded_ids_by_image.pop(event.envelope.image_id, None)
+                    if image_ids := event.envelope.withdrawn_image_ids:
+                        logger.warning("the alerts of %s are withdrawn", ", ".join(image_ids))
                     continue
                 yielded_ids = yielded_ids_by_image[parse_alert_id(event.alert_id)[0]]
                 if event.alert_id not in yielded_ids:
@@ -290,7 +299,7 @@ class AsyncSubscriber(AsyncClient):
         validate_identifier(image_id, "image ID")
         clock = GatewayClock()
         clock.add_sample(0.0)
-        body = await self._gateways.fetch_body(stream.BATCH_PATH.format(image_id=image_id), self._batch_query)
+        body = await self._gateways.fetch_body(stream.BATCH_PATH.format(image_id=image_id), self.batch_query)
         for event in StreamDecoder().decode_events(body):
             if isinstance(event, BatchDelivery):
                 return AlertBatch.from_delivery(clock.update_late_flag(event))
@@ -305,6 +314,13 @@ class AsyncSubscriber(AsyncClient):
         parse_alert_id(alert_id)
         path = stream.CUTOUT_PATH.format(alert_id=quote(alert_id, safe=""), kind=quote(kind, safe=""))
         return await self._gateways.fetch_body(path, {"format": file_format})
+
+    async def fetch_cutouts(self, image_id: str, detector: str, indexes: Sequence[int]) -> list[list[bytes]]:
+        """Return the science, reference and difference FITS cutouts of up to 128 alerts of one detector."""
+        validate_identifier(image_id, "image ID")
+        query = {"detector": detector, "indexes": ",".join(map(str, indexes))}
+        result = await self._gateways.fetch_query_result(CUTOUT_GROUP_PATH.format(image_id=image_id), query)
+        return decode_cutout_group(result.body, len(indexes))
 
     async def list_images(
         self,
@@ -537,7 +553,7 @@ class AsyncSubscriber(AsyncClient):
                     yield event
                     continue
                 self._uncommitted_cursor = event.cursor
-                if isinstance(event, BatchDelivery):
+                if isinstance(event, BatchDelivery) and not (self._skips_empty and event.envelope.is_empty):
                     yield event
                 self._mark_handled()
                 if not isinstance(event, BatchDelivery) or event.ends_group:
@@ -563,6 +579,7 @@ class Subscriber(BlockingClient[AsyncSubscriber]):
     fetch_start_cursor = create_blocking_method(AsyncSubscriber.fetch_start_cursor)
     fetch_batch = create_blocking_method(AsyncSubscriber.fetch_batch)
     fetch_cutout = create_blocking_method(AsyncSubscriber.fetch_cutout)
+    fetch_cutouts = create_blocking_method(AsyncSubscriber.fetch_cutouts)
     list_images = create_blocking_method(AsyncSubscriber.list_images)
     search_alerts = create_blocking_method(AsyncSubscriber.search_alerts)
     fetch_light_curve = create_blocking_method(AsyncSubscriber.fetch_light_curve)

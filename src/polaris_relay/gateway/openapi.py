@@ -7,6 +7,7 @@ from typing import Any, get_args
 import msgspec
 
 from polaris_relay.gateway_api import alert_search, light_curves, stream
+from polaris_relay.gateway_api.cutout_groups import CUTOUT_GROUP_PATH, MAX_GROUP_SIZE
 from polaris_relay.gateway_api.image_selection import ProblemKind
 from polaris_relay.gateway_api.instruments import INSTRUMENT_PARAMETER, MAX_PARAMETER_LENGTH
 from polaris_relay.gateway_api.sky_selections import SelectionKind, UploadReply
@@ -269,6 +270,16 @@ _PATHS = {
         _describe_parameter("path", "alert_id", "Alert ID."),
         _describe_parameter("path", "kind", "Source of the pixels.", enum=CUTOUT_KINDS),
         _describe_format("fits", "png"),
+    ),
+    CUTOUT_GROUP_PATH: _describe_get(
+        "getCutoutGroup",
+        "The three FITS cutouts of each of several alerts of one detector.",
+        _AVRO,
+        _describe_parameter("path", "image_id", "Image ID."),
+        _describe_parameter("query", "detector", "Detector name."),
+        _describe_parameter(
+            "query", "indexes", f"The last parts of up to {MAX_GROUP_SIZE} alert IDs, with commas."
+        ),
     ),
     stream.STATUS_PATH: _describe_get(
         "getStatus",

@@ -16,15 +16,13 @@ from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.worker_state import WorkerState
+from polaris_relay.gateway_api.cutout_groups import MAX_GROUP_SIZE
 from polaris_relay.model.alert_values import get_detections
-from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import EmbargoError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS, AlertPosition
 from polaris_relay.security.access import Principal, Resource, describe_embargo, is_visible
 
-_ALERTS_PER_REQUEST = 128
-"""A request decodes its detector once, and returns at most 10 MB."""
 _REQUESTS_IN_FLIGHT = 8
 CUTOUT_TIMEOUT_S = 60.0
 """Outlasts the restart of a relay. After it, alerts are worth more than their cutouts."""
@@ -52,9 +50,14 @@ def _find_embargo(worker: WorkerState, batch: EncodedBatch, principal: Principal
 
 
 async def fetch_alert_cutouts(
-    worker: WorkerState, alert_id: str, principal: Principal, account: Account
-) -> list[bytes]:
-    image_id, detector, index = parse_alert_id(alert_id)
+    worker: WorkerState,
+    image_id: str,
+    detector: str,
+    indexes: list[int],
+    principal: Principal,
+    account: Account,
+) -> list[list[bytes]]:
+    """Return the files of each of a detector's alerts at `indexes`, in the order of CUTOUT_KINDS."""
     sequence = await worker.find_sequence(image_id, principal)
     async with account.acquire_bulk_slot():
         batch = await worker.get_batch(sequence)
@@ -62,12 +65,13 @@ async def fetch_alert_cutouts(
             raise embargo
         task = (await worker.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
     result = next((result for result in batch.batch.results if result.detector == detector), None)
-    if result is None or task is None or index >= result.alert_count:
+    if result is None or task is None or max(indexes) >= result.alert_count:
+        alert_id = f"{image_id}:{detector}:{max(indexes)}"
         raise NotFoundError(f"the batch of image {image_id} has no alert {alert_id[:350]!r}")
-    (spans,) = await worker.backend.call_method(
-        GatewayBackend.locate_cutouts, task, _list_positions(result, [index])
+    alerts = await worker.backend.call_method(
+        GatewayBackend.locate_cutouts, task, _list_positions(result, indexes)
     )
-    return list(map(worker.cutout_ring.read_value, spans))
+    return [list(map(worker.cutout_ring.read_value, spans)) for spans in alerts]
 
 
 def _group_alerts(
@@ -77,8 +81,8 @@ def _group_alerts(
     offset = 0
     for result in batch.batch.results:
         start, stop = np.searchsorted(indexes, [offset, offset + result.alert_count])
-        for first in range(start, stop, _ALERTS_PER_REQUEST):
-            group = indexes[first : min(first + _ALERTS_PER_REQUEST, stop)]
+        for first in range(start, stop, MAX_GROUP_SIZE):
+            group = indexes[first : min(first + MAX_GROUP_SIZE, stop)]
             positions = _list_positions(result, (group - offset).tolist())
             yield result.detector, positions, records[first : first + len(group)]
         offset += result.alert_count

@@ -31,12 +31,14 @@ from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
+from polaris_relay.gateway_api.cutout_groups import CUTOUT_GROUP_PATH, encode_cutout_group, parse_indexes
 from polaris_relay.gateway_api.instruments import parse_instruments
 from polaris_relay.gateway_api.light_curves import COVERAGE_PATH, LIGHT_CURVE_PATH
 from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER
 from polaris_relay.gateway_api.stream_codec import StreamSchema
 from polaris_relay.model.alert_fields import MIN_SCHEMA_VERSION
+from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import (
     AuthenticationError,
@@ -340,11 +342,24 @@ async def _handle_cutout(request: web.Request) -> web.Response:
     worker, claims, query = admission = await _admit_request(request, stream.CUTOUT_PATH)
     kind = _check_choice("cutout kind", request.match_info["kind"], CUTOUT_KINDS)
     account = admission.get_account(is_bulk=True)
-    cutouts = await fetch_alert_cutouts(worker, request.match_info["alert_id"], claims.principal, account)
+    image_id, detector, index = parse_alert_id(request.match_info["alert_id"])
+    (cutouts,) = await fetch_alert_cutouts(worker, image_id, detector, [index], claims.principal, account)
     cutout = cutouts[CUTOUT_KINDS.index(kind)]
     if query["format"] == "png":
         cutout = await account.run_call(partial(render_png, cutout))
     return web.Response(body=cutout, content_type=f"image/{query['format']}")
+
+
+@_routes.get(CUTOUT_GROUP_PATH)
+async def _handle_cutout_group(request: web.Request) -> web.Response:
+    worker, claims, query = admission = await _admit_request(request, CUTOUT_GROUP_PATH)
+    if "detector" not in query:
+        raise InvalidInputError("expected the query parameters detector and indexes")
+    alerts = request.match_info["image_id"], query["detector"], parse_indexes(query.get("indexes", ""))
+    account = admission.get_account(is_bulk=True)
+    cutouts = await fetch_alert_cutouts(worker, *alerts, claims.principal, account)
+    body = await account.run_call(partial(encode_cutout_group, cutouts))
+    return web.Response(body=body, content_type="application/avro")
 
 
 @_routes.get(stream.STATUS_PATH)

@@ -160,6 +160,11 @@ class BatchEnvelope(msgspec.Struct, frozen=True):
     program: str | None = None
     """The observing program. None if the image has none."""
 
+    @property
+    def is_empty(self) -> bool:
+        """Whether the batch neither has a selected alert nor withdraws any."""
+        return not self.alert_count and self.withdrawn_image_id is None
+
 
 class Checkpoint(msgspec.Struct, frozen=True):
     """Follows each batch in the binary form."""

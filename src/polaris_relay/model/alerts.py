@@ -25,7 +25,7 @@ from polaris_relay.model.extra_fields import AVRO_FIELD, ExtraValues
 SCHEMA_NAMESPACE = "polaris.v1"
 """Only a change that Avro's schema resolution cannot bridge gets a new namespace."""
 
-_CUTOUT_FIELDS: list[dict[str, Any]] = [
+CUTOUT_FIELDS: list[dict[str, Any]] = [
     {"name": name, "type": ["null", "bytes"], "doc": "A FITS file."}
     for name in ("cutoutScience", "cutoutTemplate", "cutoutDifference")
 ]
@@ -37,7 +37,7 @@ def define_alert_schema(schema_version: int) -> dict[str, Any]:
 
 
 def define_packet_schema(schema_version: int) -> dict[str, Any]:
-    fields = define_avro_fields(schema_version) + _CUTOUT_FIELDS
+    fields = define_avro_fields(schema_version) + CUTOUT_FIELDS
     return {"type": "record", "name": f"{SCHEMA_NAMESPACE}.Packet", "fields": fields}
 
 
