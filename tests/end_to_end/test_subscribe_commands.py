@@ -236,8 +236,16 @@ def read_packets(directory):
     return packets
 
 
-def test_packet_download_has_every_alert_and_resumes(cluster, image_ids, tmp_path):
-    command = "fetch", "--field", "limited", "--packets", "--output", (directory := tmp_path / "night")
+def publish_field(cluster, field, image_ids):
+    for image_id in image_ids:
+        options = "--image-id", image_id, "--field", field, "--reference-id", "sky"
+        cluster.read_output("ingest", cluster.frames_directory / "0", *options)
+    assert all(cluster.wait_for_archive(image_id)["alerts"] for image_id in image_ids)
+
+
+def test_packet_download_has_every_alert_and_resumes(cluster, tmp_path):
+    publish_field(cluster, "packets", image_ids := [f"packets-{index}" for index in range(3)])
+    command = "fetch", "--field", "packets", "--packets", "--output", (directory := tmp_path / "night")
     assert [item["state"] for item in cluster.read_json(*command)] == ["downloaded"] * len(image_ids)
     packets = read_packets(directory)
     alerts = index_alerts([batch for batch in read_batches(cluster) if batch["image_id"] in image_ids])
@@ -252,14 +260,13 @@ def test_packet_download_has_every_alert_and_resumes(cluster, image_ids, tmp_pat
     absent.rename(f"{absent}.tmp")
     truncated.write_bytes(truncated.read_bytes()[:-100])
     states = [item["state"] for item in cluster.read_json(*command)]
-    assert states == ["downloaded", "downloaded", "present", "present"]
+    assert states == ["downloaded", "downloaded", "present"]
     assert "has another selection" in cluster.read_error(*command, "--filter", "snr > 20")
     assert (read_packets(directory), len(list(directory.iterdir()))) == (packets, len(image_ids))
 
 
 def test_withdrawal_reaches_cron_kafka_and_a_packet_download(cluster, kafka_address, tmp_path):
-    cluster.read_output("ingest", cluster.frames_directory / "0", "--image-id", "wrong", "--field", "wrong")
-    cluster.wait_for_archive("wrong")
+    publish_field(cluster, "wrong", ["wrong"])
     download = "fetch", "--field", "wrong", "--packets", "--output", tmp_path / "night"
     cluster.read_output(*download)
     cron_line = (

@@ -181,7 +181,7 @@ class _PacketDownloader:
             )
             if (selection, envelope["batch_digest"]) != (self._selection, batch_digest):
                 raise ConflictError(
-                    f"{path} has another selection or batch: use another --output. Its selection is {selection}"
+                    f"{path} has another selection or batch, so use another --output: {selection}"
                 )
             return count if (count := _count_records(stream)) == envelope["alert_count"] else None
         return None
