@@ -16,6 +16,7 @@ from polaris_relay.client import AsyncSubscriber, RetryableError
 from polaris_relay.model.times import format_time
 from polaris_relay.search import history_files
 from polaris_relay.security.tokens import issue_token
+from polaris_relay.testbed.gateway_batches import create_random_batch
 from tests.gateway.conftest import gateway as gateway
 from tests.gateway.session import list_processes
 from tests.polling import wait_until
@@ -225,3 +226,20 @@ async def test_stopped_query_process_delays_only_the_streams_with_a_history(gate
         finally:
             os.kill(pid, signal.SIGCONT)
         assert (await waiting.read_until("batch"))["alert_count"] == 2000
+
+
+async def test_stalled_reader_resumes_its_batch_although_the_history_has_changed(gateway, visits):
+    """The batches have equal positions and times, and the later ones displace the cached payload."""
+    stall_count = (await gateway.fetch_counters()).get("polaris_stalled_deliveries_total", 0)
+    batches = [create_random_batch(f"large-{index}", 40_000, 5) for index in range(3)]
+    condition = "history.firstMjd IS NULL OR history.firstMjd < midpointMjdTai"
+    async with gateway.open_stream(filter=condition) as stalled:
+        await gateway.commit_batch(batches[0])
+        await gateway.wait_for_counter("polaris_stalled_deliveries_total", stall_count + 1)
+        async with gateway.open_stream() as other:
+            for batch in batches[1:]:
+                await gateway.commit_batch(batch, readout_time=START_TIME)
+            await other.read_image_ids(2)
+        assert len((await stalled.read_until("batch", image_id="large-0"))["alerts"]) == 40_000
+    _, batch = await gateway.fetch_json("/v1/images/large-0/batch", filter=condition)
+    assert len(batch["alerts"]) < 100  # Only those that coincide with an alert of another test.

@@ -12,6 +12,7 @@ from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.encoding import EncodedBatch
 from polaris_relay.gateway.history_values import AlertPositions, History
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
+from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.runtime.query_process import send_query
@@ -68,12 +69,15 @@ class HistoryClient:
                 principal = selector.batch_selection.principal
                 key = HistoryKey(batch.served.sequence, principal, len(state.held), time_interval)
                 histories[key.sequence] = await self._cache.get_value(
-                    key, partial(self._fetch_history, key, batch)
+                    key, partial(self._fetch_history, key, batch, state)
                 )
         return selector.bind_histories(histories)
 
-    async def _fetch_history(self, key: HistoryKey, batch: EncodedBatch) -> tuple[History, str]:
-        state, positions = self._worker.state, AlertPositions.from_columns(batch.columns)
+    async def _fetch_history(
+        self, key: HistoryKey, batch: EncodedBatch, state: GatewayState
+    ) -> tuple[History, str]:
+        """All batches of a round have one `state`, so only the first waits for the store's commit."""
+        positions = AlertPositions.from_columns(batch.columns)
         request = HistoryRequest(
             key,
             batch.batch.image_id,

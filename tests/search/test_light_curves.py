@@ -1,0 +1,83 @@
+"""Light curves of exposures whose detectors lack corners, a result or a zero point."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.client import plot_light_curve
+from polaris_relay.gateway.batch_selection import BatchSelection
+from polaris_relay.gateway.scheduler import run_steps
+from polaris_relay.model.alert_values import list_alerts
+from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus, Footprint
+from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.search.index import AlertIndex
+from polaris_relay.search.light_curves import LightCurveSearch, parse_light_curve_query
+from polaris_relay.search.sources import SourceReader
+from polaris_relay.storage.batch_store import FileBatchStore
+from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
+from tests.search.visits import compute_corners, create_wcs
+
+
+def create_result(side_arcsec=100, status=DetectorStatus.OK, depth=(30.0, 500.0)):
+    """The detector is centered on (10, 20)."""
+    corners = compute_corners(create_wcs((10, 20)), (-side_arcsec / 2,) * 2, side_arcsec)
+    footprints = (Footprint(None, corners, *depth),)
+    return DetectorResult("D0", status, midpoint_mjd_tai=61_000.0, footprints=footprints)
+
+
+def find_points(directory, batches, ra, dec):
+    with contextlib.closing(FileBatchStore(directory)) as store:
+        for index, batch in enumerate(batches):
+            store.put_batch(create_committed_batch(batch, SequenceNumber(1, index), index))
+        store.commit()
+        query = parse_light_curve_query(
+            {"ra": str(ra), "dec": str(dec), "radius_arcsec": "1"}, BatchSelection()
+        )
+        search = LightCurveSearch(SourceReader(directory, AlertIndex(directory)), query)
+        return run_steps(search.find_points(store.durable))
+
+
+@pytest.mark.parametrize("side_arcsec", [1, 100, 10_000, 200_000])
+def test_detector_of_any_size_covers_only_the_inside_of_its_corners(tmp_path, side_arcsec):
+    batches, wcs = [Batch(image_id="image", results=(create_result(side_arcsec),))], create_wcs((10, 20))
+    for index, (fraction, count) in enumerate([(0.49, 1), (-0.49, 1), (0.51, 0)]):
+        (directory := tmp_path / str(index)).mkdir()
+        position = wcs.all_pix2world([(fraction * side_arcsec, 0.49 * side_arcsec)], 0)[0]
+        assert len(find_points(directory, batches, *position)[0]) == count
+
+
+@pytest.mark.parametrize(
+    ("dec", "expected"),
+    [(20, [None]), (20.02, ["the detector is missing, and its corners are unknown"]), (21, [])],
+)
+def test_missing_detector_may_cover_only_the_surroundings_of_the_others(tmp_path, dec, expected):
+    results = create_result(), DetectorResult("D1", DetectorStatus.MISSING)
+    points, _ = find_points(tmp_path, [Batch(image_id="image", results=results)], 10, dec)
+    assert [point.reason for point in points] == expected
+
+
+def test_exposure_without_corners_is_a_detection_or_a_warning(tmp_path):
+    batches = [create_random_batch(f"image-{seed}", 10, seed, 1) for seed in range(3)]
+    alert = list_alerts(batches[1])[0]
+    (point,), warnings = find_points(tmp_path, batches, alert.ra, alert.dec)
+    assert (point.alert_id, point.flux, point.limiting_flux) == (alert.alert_id, alert.calibrated_flux, None)
+    assert warnings == ["exposures without known corners are listed only with a detection: omitted_count=2"]
+
+
+def test_no_limit_is_invented_without_a_zero_point_or_for_a_truncated_detector(tmp_path):
+    results = create_result(depth=(None, 500.0)), create_result(status=DetectorStatus.TRUNCATED)
+    batches = [
+        Batch(image_id=f"image-{index}", results=(replace(result, band="$r"),))
+        for index, result in enumerate(results)
+    ]
+    points, _ = find_points(tmp_path, batches, 10, 20)
+    assert [(point.status, point.limiting_flux) for point in points] == [
+        ("limit", None),
+        ("not_searched", None),
+    ]
+    (figure := plot_light_curve(points)).savefig(tmp_path / "curve.svg")
+    assert figure.axes[0].get_legend_handles_labels()[1] == [
+        r"\$r: limit, no zero point",
+        r"\$r: not searched",
+    ]
