@@ -92,7 +92,7 @@ class StormRun:
     ) -> None:
         process_count = max(1, round(self.options.load_processes * len(filters) / self.options.subscribers))
         access = self.harness.access._replace(urls=self.main_urls)
-        load = SubscriberLoad(access, filters, process_count=process_count, start=start)
+        load = SubscriberLoad(access, filters, process_count=process_count, start=start, is_loopback=True)
         self.loads.append(await stack.enter_async_context(load))
 
     async def commit_live_batches(self, count: int) -> None:
