@@ -179,6 +179,29 @@ async def test_workers_that_plan_at_different_moments_form_the_same_rounds(confi
 
 
 @use_virtual_time
+async def test_worker_or_stream_that_is_behind_encodes_nothing_again(config, monkeypatch):
+    gateway, selected_counts, select_alerts = Gateway(config, worker_count=2), [], BatchList.select_alerts
+    monkeypatch.setattr(
+        BatchList,
+        "select_alerts",
+        lambda items, selector: selected_counts.append(len(items.batches)) or select_alerts(items, selector),
+    )
+    await gateway.add_batch(3)
+    await asyncio.sleep(1)
+    readers = [await gateway.open_stream("snr > 9", index=index) for index in (0, 0, 1)]
+    start_timer = gateway.workers[1].groups._start_timer
+    monkeypatch.setattr(gateway.workers[1].groups, "_start_timer", lambda due: start_timer(due + 0.3))
+    readers[1].is_reading.clear()
+    for _ in range(110):
+        await gateway.add_batch(3)
+        await asyncio.sleep(1 / 22)
+    readers[1].is_reading.set()
+    await asyncio.sleep(1)
+    assert all(reader.image_ids == list(gateway.batches) for reader in readers)
+    assert sum(selected_counts) < 125
+
+
+@use_virtual_time
 async def test_streams_with_a_replay_share_their_writes_and_encodings_too(config, monkeypatch):
     """Otherwise one late batch would multiply the cost of every fresh one, without a recovery."""
     calls, encode_payloads = [], PayloadEncoder.encode_payloads

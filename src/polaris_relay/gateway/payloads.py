@@ -22,7 +22,9 @@ from polaris_relay.model.sequence import SequenceNumber
 
 PAYLOAD_CACHE_BYTES = 16 * 1024**2
 _MIN_SOURCE_FRACTION = 0.9
-"""A list that has less of its source is encoded by itself, so that a costly selector does no extra work."""
+"""A source of which a list needs less is not encoded for it, so that a costly selector does no extra work."""
+_MAX_ENCODED_PARTS = 2
+"""Each costs an evaluation of the selector."""
 _decode_payloads = msgspec.msgpack.Decoder(list[bytes]).decode
 
 
@@ -32,6 +34,12 @@ class PayloadKey(NamedTuple):
     selector_key: tuple[str, ...]
     is_late: bool
     warnings: tuple[str, ...] = ()
+
+
+class Part(NamedTuple):
+    source: "BatchList"
+    index_pairs: list[tuple[int, int]]
+    """For each batch of the part, its index in the divided list and in `source`."""
 
 
 class BatchList:
@@ -45,9 +53,8 @@ class BatchList:
         self.warnings = warnings
         identities = [batch.identity for batch in batches]
         self.digest = blake3(msgspec.msgpack.encode((identities, late_flags, warnings))).digest()
-        self.source: BatchList | None = None
-        """A list that has these batches at `source_indexes`, and whose payloads more streams need."""
-        self.source_indexes: list[int] = []
+        self.divisions: list[list[Part]] = []
+        """Ways to take the payloads from lists that more streams need, the best first."""
 
     @cached_property
     def _columns(self) -> JoinedColumns:
@@ -103,16 +110,30 @@ class PayloadEncoder:
         self, batches: BatchList, stream_format: StreamFormat, selector: AlertSelector
     ) -> Steps[list[bytes]]:
         """No worker waits for another: each encodes what it does not find in the shared cache."""
-        source, indexes = batches.source, batches.source_indexes
-        if source is not None and not (selector.reads_extras or selector.needs_history):
-            payloads = self._find_payloads(source, stream_format, selector)
-            if payloads is None and len(indexes) >= _MIN_SOURCE_FRACTION * len(source.batches):
-                payloads = yield from self._encode_list(source, stream_format, selector)
-            if payloads is not None:
-                return [payloads[index] for index in indexes]
+        for parts in () if selector.reads_extras or selector.needs_history else batches.divisions:
+            if (results := self._find_parts(parts, stream_format, selector)) is None:
+                continue
+            payloads = [b""] * len(batches.batches)
+            for (source, index_pairs), result in zip(parts, results, strict=True):
+                result = result or (yield from self._encode_list(source, stream_format, selector))
+                for index, source_index in index_pairs:
+                    payloads[index] = result[source_index]
+            return payloads
         return self._find_payloads(batches, stream_format, selector) or (
             yield from self._encode_list(batches, stream_format, selector)
         )
+
+    def _find_parts(
+        self, parts: list[Part], stream_format: StreamFormat, selector: AlertSelector
+    ) -> list[list[bytes] | None] | None:
+        """Return the cached payloads of each source, or None if to encode the others would be extra work."""
+        results = []
+        for source, index_pairs in parts:
+            results.append(result := self._find_payloads(source, stream_format, selector))
+            is_wasteful = len(index_pairs) < _MIN_SOURCE_FRACTION * len(source.batches)
+            if result is None and (is_wasteful or results.count(None) > _MAX_ENCODED_PARTS):
+                return None
+        return results
 
     def _find_payloads(
         self, batches: BatchList, stream_format: StreamFormat, selector: AlertSelector

@@ -1,9 +1,10 @@
 """Chooses the batches of a round. See journal/bugs/delivery/k605-lagging-streams-collapse-a-gateway.md.
 
 Streams share work only where their rounds are equal, so rounds end at boundaries that no stream chooses:
-- A current stream's round ends with an interval of GROUP_INTERVAL_S, which is the same in every worker.
-- A longer backlog is cut into *spans* of MAX_GROUPED_BATCHES sequence numbers. A stream takes its part of a
-  span's payloads, and the streams that have finished a span have the same cursor.
+- A current stream's round ends with an *interval* of GROUP_INTERVAL_S, which is the same in every worker.
+  Each interval is encoded by itself, so a stream or a worker that is behind finds the others' payloads.
+- A long backlog is cut into *spans* of MAX_GROUPED_BATCHES sequence numbers, after which streams have the
+  same cursor. A span is encoded as a whole if the payloads of its intervals are not cached.
 - A large batch has a round of its own.
 """
 
@@ -17,7 +18,7 @@ from cachetools import LRUCache
 
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_checkpoint
-from polaris_relay.gateway.payloads import BatchList
+from polaris_relay.gateway.payloads import BatchList, Part
 from polaris_relay.gateway_api.cursor import Cursor, format_suffix
 from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES, Checkpoint
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -26,6 +27,7 @@ if TYPE_CHECKING:
     from polaris_relay.gateway.worker_state import WorkerState
 
 _MAX_ROUND_ALERTS = 16_384
+_REMEMBERED_INTERVALS = 256
 _UPDATE_MARGIN_S = 0.008
 """The time in which a batch reaches every worker. With GROUP_INTERVAL_S it stays below 0.25 s."""
 
@@ -112,44 +114,52 @@ def get_span(sequence: SequenceNumber) -> tuple[int, int]:
     return sequence.epoch, sequence.counter // MAX_GROUPED_BATCHES
 
 
-def get_cutoff_time(now: float) -> float:
-    """Return the time before which a batch must have arrived to belong to a past interval."""
-    return now // GROUP_INTERVAL_S * GROUP_INTERVAL_S - _UPDATE_MARGIN_S
+def _get_interval(batch: EncodedBatch) -> int:
+    return int((batch.served.load_monotonic + _UPDATE_MARGIN_S) // GROUP_INTERVAL_S)
 
 
 class RoundPlanner:
     def __init__(self, worker: "WorkerState") -> None:
         self._worker = worker
         self._plans = LRUCache[Hashable, RoundPlan](8)
-        self._sources = LRUCache[bytes, BatchList](4)
+        self._sources = LRUCache[bytes, BatchList](8 * MAX_GROUPED_BATCHES, lambda item: len(item.batches))
         """Rounds with the same source share its joined columns."""
+        self._intervals = LRUCache[int, list[SequenceNumber]](_REMEMBERED_INTERVALS)
+
+    def add_batch(self, batch: EncodedBatch) -> None:
+        """Call for each fresh batch as it arrives."""
+        if not batch.is_large:
+            self._intervals.setdefault(_get_interval(batch), []).append(batch.served.sequence)
 
     def plan_round(
-        self, pending: SequenceSet, cursor: Cursor, selection: BatchSelection, cutoff_time: float = math.inf
+        self, pending: SequenceSet, cursor: Cursor, selection: BatchSelection, interval: float = math.inf
     ) -> Planning:
-        """Plan for the oldest of `pending`. Batches from `cutoff_time` on wait for the next round."""
+        """Plan for the oldest of `pending`. Batches from the present `interval` wait for the next round."""
         sequences = tuple(itertools.islice(pending, MAX_GROUPED_BATCHES + 1))
         if is_long := len(sequences) > MAX_GROUPED_BATCHES:
-            last_span, cutoff_time = get_span(sequences[-1]), math.inf
+            last_span, interval = get_span(sequences[-1]), math.inf
             while get_span(sequences[-1]) == last_span:
                 sequences = sequences[:-1]
-        key = sequences, is_long, selection, cursor.start_time_ms, cutoff_time
+        key = sequences, is_long, selection, cursor.start_time_ms, interval
         if (plan := self._plans.get(key)) is not None and time.monotonic() <= plan.expiry_time:
             return plan
         covered, selected = yield from _collect_batches(sequences, cursor, selection)
         has_backlog = is_long or len(covered) < len(sequences)
-        earlier = [batch for batch in selected if batch.served.load_monotonic < cutoff_time]
+        earlier = [batch for batch in selected if _get_interval(batch) < interval]
         if earlier and not (has_backlog or earlier[0].is_large):
-            covered, selected = (
-                [item for item in covered if item.served.load_monotonic < cutoff_time],
-                earlier,
-            )
-        source = selected
+            covered, selected = [batch for batch in covered if _get_interval(batch) < interval], earlier
+        span = selected
         if is_long and selected and get_span(sequences[0]) == get_span(sequences[-1]):
-            source = yield from self._collect_span(covered, selected, selection)
+            span = yield from self._collect_span(covered, selected, selection)
+        batch_list = BatchList(selected, list(map(self._worker.is_late, selected)))
+        if selected and not selected[0].is_large:
+            divisions = self._list_intervals(selected, selection), [span]
+            batch_list.divisions = [
+                parts for lists in divisions if (parts := self._divide_list(batch_list, lists))
+            ]
         plan = RoundPlan(
             [batch.served.sequence for batch in covered],
-            self._create_batch_list(selected, source),
+            batch_list,
             list(map(self._worker.get_deadline, selected)),
             has_backlog=has_backlog,
         )
@@ -178,16 +188,34 @@ class RoundPlanner:
                     batches[sequence] = batch
         return [batches[key] for key in sorted(batches) if selection.matches(batches[key].served.exposure)]
 
-    def _create_batch_list(self, selected: list[EncodedBatch], source: list[EncodedBatch]) -> BatchList:
-        late_flags = {batch: self._worker.is_late(batch) for batch in source}
-        source_list = BatchList(source, list(late_flags.values()))
-        if len(source) < 2:
-            return source_list
-        indexes = {batch: index for index, batch in enumerate(source)}
-        batch_list = BatchList(selected, [late_flags[batch] for batch in selected])
-        batch_list.source = self._sources.setdefault(source_list.digest, source_list)
-        batch_list.source_indexes = [indexes[batch] for batch in selected]
-        return batch_list
+    def _list_intervals(
+        self, selected: list[EncodedBatch], selection: BatchSelection
+    ) -> list[list[EncodedBatch]]:
+        """Return the cached batches of `selection` in each interval of `selected`."""
+        intervals = (
+            sorted(self._intervals.get(key, ())) for key in dict.fromkeys(map(_get_interval, selected))
+        )
+        return [
+            [
+                batch
+                for batch in map(self._worker.find_batch, sequences)
+                if batch is not None and selection.matches(batch.served.exposure)
+            ]
+            for sequences in intervals
+            if len(sequences) <= MAX_GROUPED_BATCHES
+        ]
+
+    def _divide_list(self, batch_list: BatchList, sources: list[list[EncodedBatch]]) -> list[Part]:
+        """Return no parts unless `sources` have every batch of `batch_list`."""
+        indexes = {batch: index for index, batch in enumerate(batch_list.batches)}
+        flags, parts = dict(zip(batch_list.batches, batch_list.late_flags, strict=True)), []
+        for batches in sources:
+            late_flags = [flags[item] if item in flags else self._worker.is_late(item) for item in batches]
+            source = BatchList(batches, late_flags)
+            pairs = [(indexes.pop(batch), index) for index, batch in enumerate(batches) if batch in indexes]
+            if pairs:
+                parts.append(Part(self._sources.setdefault(source.digest, source), pairs))
+        return [] if indexes else parts
 
 
 def _collect_batches(

@@ -34,7 +34,7 @@ from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.group_replay import GroupReplay
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.payloads import BatchList
-from polaris_relay.gateway.round_plans import Planning, RoundPlan, get_cutoff_time, load_plan, run_planning
+from polaris_relay.gateway.round_plans import Planning, RoundPlan, load_plan, run_planning
 from polaris_relay.gateway.rounds import Chunk, Round
 from polaris_relay.gateway.scheduler import Computation
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
@@ -219,7 +219,7 @@ class StreamGroups:
             backlog.fresh,
             cohort.cursor.value,
             cohort.batch_selection,
-            get_cutoff_time(now),
+            now // GROUP_INTERVAL_S,
         )
         plan = run_planning(
             plan_round(), lambda key: cohort.loaded_batches.get(key) or worker.find_batch(key)

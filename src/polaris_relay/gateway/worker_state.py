@@ -119,6 +119,7 @@ class WorkerState:
             if self._preview is not None and self._preview.served.sequence == batch.sequence:
                 self._preview = None
                 self.groups.cancel_preparation()
+            self.planner.add_batch(encoded)
             added_delay_s = 0.0 if encoded.is_large else GROUP_INTERVAL_S
             self.announcer.add_batch(encoded, self.get_remaining_s(encoded), added_delay_s)
             if encoded.is_large:
