@@ -163,7 +163,7 @@ class FanoutRun:
         for _ in range(1 if self.is_failover else self.options.images):
             indexes = range(BURST_BATCH_COUNT if self.case == "burst" else 1)
             counts = (40_000 if self.case == "crowded" or index % 7 == 6 else 10_000 for index in indexes)
-            batches = list(map(self.create_batch, counts))
+            batches = [self.create_batch(round(count * self.options.alert_factor)) for count in counts]
             await asyncio.sleep(self.options.interval_s)
             start_cpu_s, _ = measure_processes(self.pids)
             if self.options.preview_s:
@@ -301,6 +301,7 @@ def main() -> None:
     parser.add_argument("--two-sites", action="store_true", help="each has half the streams and standbys")
     parser.add_argument("--workers", type=int, default=8, help="stream workers of each gateway")
     parser.add_argument("--load-processes", type=int, default=8)
+    parser.add_argument("--alert-factor", type=float, default=1, help="scales the large batches")
     parser.add_argument("--images", type=int, default=7)
     parser.add_argument("--interval-s", type=float, default=1.5, help="idle time before each image")
     parser.add_argument("--duration-s", type=int, default=15, help="of the cases with small batches")

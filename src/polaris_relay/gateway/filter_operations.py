@@ -74,7 +74,9 @@ def convert_to_number(value: Any) -> Any:
 
 
 def _has_null(value: Any) -> bool:
-    return math.isnan(np.minimum.reduce(value, initial=0) if value.ndim else value)  # NaN if any item is.
+    return math.isnan(
+        value.dot(value) if value.ndim else value
+    )  # A sum of squares is NaN only if an item is.
 
 
 def compare_values(compare: Comparison, left: Any, right: Any) -> Truth:

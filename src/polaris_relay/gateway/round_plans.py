@@ -27,6 +27,7 @@ if TYPE_CHECKING:
     from polaris_relay.gateway.worker_state import WorkerState
 
 _MAX_ROUND_ALERTS = 16_384
+_MAX_WORK_FACTOR = 10
 _REMEMBERED_INTERVALS = 256
 _UPDATE_MARGIN_S = 0.008
 """The time in which a batch reaches every worker. With GROUP_INTERVAL_S it stays below 0.25 s."""
@@ -56,6 +57,9 @@ class RoundPlan:
         self.expiry_time = min((deadline for deadline, is_late in items if not is_late), default=math.inf)
         """From this time on, a late flag of `batches` is out of date."""
         self.is_large = any(batch.is_large for batch in batches.batches)
+        alert_count = sum(batch.alert_count for batch in batches.batches)
+        self.work_factor = min(1 + alert_count / 10_000 + len(batches.batches) / 32, _MAX_WORK_FACTOR)
+        """The time that an ordinary filter needs for `batches`, relative to one small batch."""
         self._suffixes: dict[StreamFormat, list[bytes]] = {}
 
     def get_suffixes(self, stream_format: StreamFormat) -> list[bytes]:

@@ -8,8 +8,8 @@ Invariants:
   until they are written to.
 - A cohort gets small batches at most once in each GROUP_INTERVAL_S. An idle cohort and a large batch never
   wait. The intervals are the same in every worker, so the workers share the encodings of a round.
-- A group delays the others by at most _INLINE_ENCODING_S and one step. The rest of its encoding, and all of
-  it if every member is beyond its budget, runs in the scheduler on the members' accounts.
+- A group delays the others by at most the time of an ordinary filter and one step. The rest of its encoding,
+  and all of it if every member is beyond its budget, runs in the scheduler on the members' accounts.
 - Only a round writes, and only held batches enter a round. A preview merely fills the caches, in time that
   no round needs.
 - An encoded round always delivers a batch, even if deadlines pass meanwhile (Round.get_successor).
@@ -47,6 +47,8 @@ if TYPE_CHECKING:
     from polaris_relay.gateway.worker_state import WorkerState
 
 _INLINE_ENCODING_S = 0.001
+"""For each unit of `RoundPlan.work_factor`. What the scheduler finishes later, no other worker can use."""
+_ALERTS_PER_PART = 12_000
 _PREPARATION_S = 0.005
 """For one group. An encoding that takes longer is abandoned until the commit."""
 _MAX_LAGGING_GROUPS = 8
@@ -72,10 +74,13 @@ class _Transmission(NamedTuple):
     remaining_members: list[Member]
 
 
-def _rotate_groups(groups: list[StreamGroup]) -> list[StreamGroup]:
-    """Workers that begin at different groups find more of each other's encodings."""
-    start = random.randint(0, len(groups))
-    return groups[start:] + groups[:start]
+def _shuffle_groups(groups: list[StreamGroup], batch: EncodedBatch) -> list[StreamGroup]:
+    """Every worker takes parts of the selectors in one order, and the groups of a part in a random order.
+
+    They thus seldom encode the same payload at once, and find each other's before the cache replaces them.
+    """
+    part_count = 1 + batch.alert_count // _ALERTS_PER_PART
+    return sorted(groups, key=lambda group: group.selector.digest[0] * part_count // 256 + random.random())
 
 
 class StreamGroups:
@@ -149,7 +154,9 @@ class StreamGroups:
             for item in self._cohorts.values()
             if preview.is_selected(item.cursor.value, item.batch_selection)
         ]
-        for group in _rotate_groups([group for cohort in cohorts for group in cohort.groups.values()]):
+        for group in _shuffle_groups(
+            [group for cohort in cohorts for group in cohort.groups.values()], preview
+        ):
             if encoder.shared_cache.written_bytes > max_written_bytes:
                 return
             if not group.selector.needs_history and (payer := group.find_payer(now := time.monotonic())):
@@ -279,7 +286,7 @@ class StreamGroups:
         if plan.has_backlog:
             next_due_time = -math.inf if cohort.is_lagging else now
         # Small rounds keep the order, so that the gaps between a stream's writes stay even.
-        for group in _rotate_groups(groups) if plan.is_large else groups:
+        for group in _shuffle_groups(groups, selected[0]) if plan.is_large else groups:
             group.cohort = None
             self._deliveries.append(_Delivery(group, current_round, due_time, next_due_time, group.selector))
 
@@ -294,7 +301,7 @@ class StreamGroups:
         inputs = delivery.round.batches, group.stream_format, delivery.selector
         computation = Computation(encoder.encode_payloads(*inputs))
         if (payer := group.find_payer(now)) is not None:
-            computation.run_until(now + _INLINE_ENCODING_S)
+            computation.run_until(now + _INLINE_ENCODING_S * delivery.round.plan.work_factor)
             payer.budget.charge_time(time.monotonic() - now, now)
         if computation.is_done:
             self._start_transmission(delivery, computation)
