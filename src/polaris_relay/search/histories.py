@@ -4,6 +4,7 @@ An alert is *earlier* than another if it is of another exposure and has the lowe
 equal one and the earlier readout. The alerts of withdrawn and of invisible images do not count.
 """
 
+import itertools
 import math
 import time
 from collections.abc import Callable
@@ -17,7 +18,7 @@ from polaris_relay.gateway.history_values import AlertPositions, History
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.sky_index import ORDERS, Integers, SkyIndex
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER
-from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.search.history_files import HistoryFiles
 from polaris_relay.search.sources import Source, SourceReader
 
@@ -25,11 +26,13 @@ _USE_INTERVAL_S = 3 * 86_400
 """History files are written for this long after the last use, which covers a day and a cloudy night."""
 _COARSE_ORDER = 12
 """Most alerts need one cell of this order, which is 52 arcseconds wide."""
+_CENTER_NEIGHBOR = 4
+"""The column of `neighbours` that has the cell itself."""
 _IMAGE = np.dtype([("readout_time", "f8"), ("exposure_key", "i8"), ("is_counted", "?")], align=True)
 _ALERT = np.dtype(
     [
         *((name, "f8") for name in ("ra", "dec", "mjd", "readout_time")),
-        *((name, "i8") for name in ("exposure_key", "count")),
+        *((name, "i8") for name in ("exposure_key", "block_number", "count")),
         *((name, "f8") for name in ("first_mjd", "previous_mjd", "previous_readout_time")),
         *((name, "f8") for name in ("previous_haversine", "previous_magnitude")),
     ]
@@ -46,7 +49,10 @@ def _list_near_cells(positions: AlertPositions) -> tuple[Integers, Integers]:
         return cells, indexes
     order = int(ORDERS[0])  # MAX_RADII[0] exceeds the radius of a match.
     near = neighbours(cells >> 2 * (MAX_ORDER - order), order, num_threads=1).astype(np.int64)
-    pairs = np.unique(((near >> 2 * (order - _COARSE_ORDER)) << 32 | indexes[:, None])[near >= 0])
+    near >>= 2 * (order - _COARSE_ORDER)
+    is_distinct = near != (cells >> 2 * (MAX_ORDER - _COARSE_ORDER))[:, None]
+    is_distinct[:, _CENTER_NEIGHBOR] = True
+    pairs = np.sort((near << 32 | indexes[:, None])[is_distinct & (near >= 0)])
     return pairs >> 32, pairs & 0xFFFF_FFFF
 
 
@@ -61,6 +67,11 @@ class HistoryFinder:
     def update_files(self) -> bool:
         """Call it on the thread that updates the index. Return False if idle."""
         return self._files.update_files(time.monotonic() < self._use_time + _USE_INTERVAL_S)
+
+    def prepare_batch(self, sequence: SequenceNumber) -> None:
+        """Convert a stored batch now, so that the history of the next one does not wait for that."""
+        if not any(sequence in file.sequences for file in self._sources.index.files):
+            next(self._files.read_blocks(self._sources.get_batch(sequence)[1], [0]))
 
     def find_history(
         self,
@@ -79,6 +90,7 @@ class HistoryFinder:
         alerts["readout_time"], alerts["exposure_key"] = readout_times, exposure_keys
         alerts["first_mjd"], alerts["previous_mjd"], alerts["previous_magnitude"] = np.inf, -np.inf, np.nan
         cells, indexes = _list_near_cells(positions)
+        block_numbers = itertools.count(1)
         yield from self._withdrawn.read_withdrawals(stored)
         for source in self._sources.list_sources(stored) if len(cells) else ():
             yield
@@ -88,7 +100,9 @@ class HistoryFinder:
             if groups := np.flatnonzero(starts < stops).tolist():
                 images = self._describe_images(source, selection)
                 for group, block in zip(groups, self._files.read_blocks(source, groups), strict=True):
-                    match_block(block, images, alerts, np.unique(indexes[starts[group] : stops[group]]))
+                    match_block(
+                        block, images, alerts, indexes[starts[group] : stops[group]], next(block_numbers)
+                    )
                     yield
         counts = np.full(len(alerts), np.nan)
         counts[indexes] = alerts["count"][indexes]

@@ -13,10 +13,16 @@ _POLAR_DECLINATION = 89.9
 
 
 @compile_loop
-def match_block(block: Any, images: Any, alerts: Any, indexes: Any) -> None:
-    """Add the matches in `block` to the totals of `alerts[indexes]`. search.histories has the dtypes."""
+def match_block(block: Any, images: Any, alerts: Any, indexes: Any, block_number: int) -> None:
+    """Add the matches in `block` to the totals of `alerts[indexes]`. search.histories has the dtypes.
+
+    `indexes` may repeat an alert. `block_number` is positive, and differs from that of the previous calls.
+    """
     for index in indexes:
         alert = alerts[index]
+        if alert["block_number"] == block_number:
+            continue
+        alert["block_number"] = block_number
         ra, dec = alert["ra"], alert["dec"]
         cosine, sine = math.cos(math.radians(dec)), math.sin(math.radians(dec))
         max_ra_offset = 1.01 * _RADIUS / cosine if abs(dec) < _POLAR_DECLINATION else 180.0

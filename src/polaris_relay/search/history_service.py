@@ -15,8 +15,9 @@ from polaris_relay.gateway.cache import LoadingCache
 from polaris_relay.gateway.histories import HistoryKey, HistoryRequest, get_history_size
 from polaris_relay.gateway.history_values import History
 from polaris_relay.gateway.scheduler import Computation
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import Exposure
-from polaris_relay.model.sequence import SequenceSet
+from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.gateway_messages import PENDING_IMAGES_PATH
 from polaris_relay.search.histories import HistoryFinder, HistoryLookup
 from polaris_relay.search.sources import compute_exposure_key
@@ -29,6 +30,8 @@ _STORE_TIMEOUT_S = 2.0
 """A batch that the gateway has not stored by then counts as pending."""
 _STORE_INTERVAL_S = 0.02
 _LEDGER_TIMEOUT = aiohttp.ClientTimeout(total=3.0, connect=1.0)
+_PREPARATION_DELAY_S = 1.0
+"""By then the batch is stored, and its subscribers have it."""
 _FRESH_SLICE_S = 0.1
 _REPLAY_SLICE_S = 0.005
 """Searches and replays take slices of this length in turn, so a fresh batch gets most of the CPU time."""
@@ -64,17 +67,25 @@ class HistoryService:
                 computation.run_until(
                     time.monotonic() + (_FRESH_SLICE_S if request.is_fresh else _REPLAY_SLICE_S)
                 )
+        if request.is_fresh:
+            asyncio.get_running_loop().call_later(_PREPARATION_DELAY_S, self._prepare_batch, sequence)
         return computation.get_result()
+
+    def _prepare_batch(self, sequence: SequenceNumber) -> None:
+        with contextlib.suppress(RetryableError):  # The next history reports it.
+            if sequence in self._read_stored():
+                self._finder.prepare_batch(sequence)
+
+    def _read_stored(self) -> SequenceSet:
+        with contextlib.closing(BatchReader(self._finder.directory)) as batches:
+            return batches.read_durable_sequences()
 
     async def _wait_for_store(self, held: SequenceSet) -> SequenceSet:
         """Return the durable batches. A forced commit of the store would delay every stream's next batch."""
         deadline = time.monotonic() + _STORE_TIMEOUT_S
-        while True:
-            with contextlib.closing(BatchReader(self._finder.directory)) as batches:
-                stored = batches.read_durable_sequences()
-            if not held - stored or time.monotonic() > deadline:
-                return stored
+        while held - (stored := self._read_stored()) and time.monotonic() < deadline:
             await asyncio.sleep(_STORE_INTERVAL_S)
+        return stored
 
     async def create_lookup(self, stored: SequenceSet, principal: Principal) -> HistoryLookup:
         selection = BatchSelection(None, principal, self._config)
