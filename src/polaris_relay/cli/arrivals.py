@@ -23,12 +23,12 @@ app = create_app()
 
 async def _flush_stdout() -> None:
     """Wait until each line is durable or has been read from the pipe, after a signal only briefly."""
-    from polaris_relay.cli.subscribe import _wait_for_pipe_reader
+    from polaris_relay.cli.subscribe import wait_for_pipe_reader
 
     if stat.S_ISREG(os.fstat(sys.stdout.fileno()).st_mode):
         os.fsync(sys.stdout.fileno())
     task = asyncio.current_task()
-    await _wait_for_pipe_reader(0.0 if task and task.cancelling() else None)
+    await wait_for_pipe_reader(0.0 if task and task.cancelling() else None)
 
 
 async def _print_arrivals(feed: AsyncArrivalFeed, max_count: int | None) -> None:

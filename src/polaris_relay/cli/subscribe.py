@@ -79,7 +79,7 @@ def _create_command_handler(subscriber: AsyncSubscriber, run_command: BatchHandl
     return handle_batch
 
 
-async def _wait_for_pipe_reader(deadline: float | None) -> None:
+async def wait_for_pipe_reader(deadline: float | None) -> None:
     """Return when stdout, if it is a pipe, has no unread byte. A kill of the pipeline would lose those."""
     if not stat.S_ISFIFO(os.fstat(descriptor := sys.stdout.fileno()).st_mode):
         return
@@ -114,7 +114,7 @@ async def _consume_batches(
                         return
                 await handle_batch(batch)
                 if waits_for_reader:
-                    await _wait_for_pipe_reader(deadline)
+                    await wait_for_pipe_reader(deadline)
                 batch_count += 1
                 if batch_count == max_batch_count:
                     await subscriber.commit_cursor()
