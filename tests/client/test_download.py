@@ -130,8 +130,10 @@ def test_site_that_knows_of_an_abandoned_file_is_preferred_to_one_that_still_lis
     assert _rank_status(create_status(["a"], ["lost"])) > _rank_status(create_status(["a", "lost"], []))
 
 
-async def test_relay_lacks_a_file_that_is_released_during_the_request(tmp_path):
+async def test_relay_lacks_a_file_that_is_released_during_the_request(tmp_path, monkeypatch):
+    monkeypatch.setattr("polaris_relay.node.relay_api.get_principal", Mock())
     key, api = SampleFile().key, Mock()
+    api._authorizer.check_file = AsyncMock(return_value=True)
     api._store.get_path, api._driver.object_store = AsyncMock(return_value=tmp_path / "released"), None
     match_info = {"kind": key.object_key.kind, "id": key.object_key.object_id, "name": key.name}
     request = make_mocked_request(
