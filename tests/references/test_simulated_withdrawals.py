@@ -92,6 +92,7 @@ def test_image_and_its_supplement_are_withdrawn_by_one_batch(cuts, supersedes):
     assert complete_request(cluster, image_id, reference_id, name=MAIN, reason="other").image_id == new_id
     assert len(cluster.checker.published) == 3
     assert get_batch(cluster, image_id) == original
+    assert get_batch(cluster, new_id).manifest.exposure == original.manifest.exposure
 
 
 def test_late_file_of_a_withdrawn_image_gets_alerts_only_from_a_superseding_image():

@@ -14,7 +14,8 @@ from polaris_relay.config.file import load_config
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError
 from polaris_relay.model.withdrawals import validate_reason
 
-_CONCURRENT_IMAGE_COUNT = 16
+_CONCURRENT_IMAGE_COUNT = 64
+"""A withdrawal mostly waits for the next exchange of inventories between the processing sites."""
 
 app = create_app()
 

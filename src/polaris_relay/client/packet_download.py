@@ -98,7 +98,9 @@ def _encode_block(records: list[bytes], cutouts: Iterable[Iterable[bytes | None]
     packets = (
         (record, *map(encode_optional_bytes, files)) for record, files in zip(records, cutouts, strict=True)
     )
-    body = zlib.compress(b"".join(itertools.chain.from_iterable(packets)), 1, wbits=-zlib.MAX_WBITS)
+    # Pixels are noise and FITS padding is runs, so run-length matching is twice as fast for 8% more bytes.
+    compressor = zlib.compressobj(1, wbits=-zlib.MAX_WBITS, strategy=zlib.Z_RLE)
+    body = compressor.compress(b"".join(itertools.chain.from_iterable(packets))) + compressor.flush()
     return b"".join((encode_long(len(records)), encode_long(len(body)), body, SYNC_MARKER))
 
 

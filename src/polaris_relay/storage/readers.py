@@ -86,8 +86,8 @@ class BatchReader(FileBatchStore):
 
     def list_supplement_sequences(self) -> list[SequenceNumber]:
         """Return the batches whose ID may be that of a supplementary image. Only the ID index is read."""
-        rows = self._database.query("SELECT epoch, counter FROM batches WHERE instr(image_id, '+supp')")
-        return [SequenceNumber(*row) for row in rows]
+        statement = "SELECT epoch, counter FROM batches WHERE instr(image_id, '+supp') ORDER BY image_id"
+        return [SequenceNumber(*row) for row in self._database.query(statement)]
 
     def read_durable_sequences(self) -> SequenceSet:
         rows = self._database.query("SELECT record FROM sequence_sets WHERE id = 0")
