@@ -20,4 +20,4 @@ The files are the only state. A file gets its name after its sync, and a repeate
 a file of another filter was replaced, which would have let a mistyped option delete a night. It is now refused.
 
 We expected the rate limit or the relays to be the limit, and it was the client's deflate: an alert has 78 kB of cutouts, and level 1 compressed 36 MB/s to 63%. `Z_RLE` does 77 MB/s to 68%.
-A mosaic of 9,943 alerts went from 18 s to 11 s of the client's CPU time, and takes 13.6 s. One image of 60 alerts took 1.9 s, and 300 images of 10 alerts 12.6 s, which is the token's rate.
+A mosaic of 9,943 alerts went from 18 s (half of a run with two) to 11 s of the client's CPU time, and takes 13.6 s. One image of 60 alerts took 1.9 s, and 300 images of 10 alerts 12.6 s, which is the token's rate.

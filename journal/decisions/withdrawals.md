@@ -31,7 +31,7 @@ with exit status 1. Dropping the withdrawal in that case would let the batch con
 
 Index files are immutable, so a query tests image IDs against a set that is derived from the batch headers. A lookup of `ID+supp1` for each candidate
 image would cost an SQLite query for each image of every search. The set costs nothing while it is empty, and one scan at the first query after a start. That scan
-read the whole table (0.29 s for a million cached rows) until `ORDER BY image_id` made SQLite use the covering index.
+reads the whole table (0.29 s for a million cached rows). We guessed that `ORDER BY image_id` would make SQLite read only the ID index. It looked up every row as well, and took 1.14 s.
 
 ## A bug that the cluster test found (K575)
 

@@ -85,9 +85,9 @@ class BatchReader(FileBatchStore):
         return next(iter(self._read_entries("batches", "image_id = ?", image_id)), None)
 
     def list_supplement_sequences(self) -> list[SequenceNumber]:
-        """Return the batches whose ID may be that of a supplementary image. Only the ID index is read."""
-        statement = "SELECT epoch, counter FROM batches WHERE instr(image_id, '+supp') ORDER BY image_id"
-        return [SequenceNumber(*row) for row in self._database.query(statement)]
+        """Return the batches whose ID may be that of a supplementary image. It scans the whole table."""
+        rows = self._database.query("SELECT epoch, counter FROM batches WHERE instr(image_id, '+supp')")
+        return [SequenceNumber(*row) for row in rows]
 
     def read_durable_sequences(self) -> SequenceSet:
         rows = self._database.query("SELECT record FROM sequence_sets WHERE id = 0")
