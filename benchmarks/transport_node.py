@@ -103,6 +103,9 @@ class BenchmarkNode:
             queue.appendleft(msgspec.structs.replace(chunk, start_block=stop_block))
         return msgspec.structs.replace(chunk, stop_block=stop_block)
 
+    def take_express_chunk(self, peer: str, max_bytes: int) -> Chunk | None:
+        return None
+
     async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData]:
         return list(map(self._read_chunk, chunks))
 

@@ -46,6 +46,7 @@ def create_payload(chunk: Chunk) -> bytes:
 class MemoryChunkHandler:
     def __init__(self) -> None:
         self.queues: dict[tuple[str, Priority], deque[Chunk]] = {}
+        self.express_chunks: deque[Chunk] = deque()
         self.received: dict[Chunk, bytes] = {}
         self.lost: list[Chunk] = []
 
@@ -59,6 +60,9 @@ class MemoryChunkHandler:
     def take_chunk(self, peer: str, max_bytes: int, priority: Priority, allows_bulk: bool) -> Chunk | None:
         queue = self.queues.get((peer, priority))
         return queue.popleft() if queue else None
+
+    def take_express_chunk(self, peer: str, max_bytes: int) -> Chunk | None:
+        return self.express_chunks.popleft() if self.express_chunks else None
 
     async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
         return [ChunkData(b"", create_payload(chunk)) for chunk in chunks]

@@ -172,6 +172,10 @@ class RelayDriver:
         self._announced_priorities[peer] = None
         return self._core.take_chunk(peer, max_bytes, priority, time.monotonic(), allows_bulk=allows_bulk)
 
+    @exit_on_error
+    def take_express_chunk(self, peer: str, max_bytes: int) -> Chunk | None:
+        return self._core.take_express_chunk(peer, max_bytes, time.monotonic())
+
     async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
         contents = await self._store.read_chunks(chunks)
         for chunk, data in zip(chunks, contents, strict=True):

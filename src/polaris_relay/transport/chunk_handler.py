@@ -21,6 +21,12 @@ class ChunkHandler(Protocol):
         With `allows_bulk`, a bulk chunk may take the place of a fresh one.
         """
 
+    def take_express_chunk(self, peer: str, max_bytes: int) -> Chunk | None:
+        """Dequeue a fresh chunk that may pass the others, the window and the peer's backpressure.
+
+        The handler limits their bytes.
+        """
+
     async def read_chunks(self, chunks: list[Chunk]) -> list[ChunkData | None]:
         """Return the bytes of a frame's chunks. The transport drops one with None, without a callback."""
 

@@ -4,7 +4,7 @@ Invariants:
 - Classes are served in strict order. Within a class, messages precede chunks, and chunks precede duplicates.
 - Fresh chunks take the peer's best channel. Bulk chunks take every live channel, when the policy allows.
 - Only messages leave a stalled channel, so that a batch has the alternative route to itself.
-- A chunk is taken from the handler only when a channel can send it.
+- A chunk is taken from the handler only when a channel can send it. An express chunk needs no window.
 """
 
 import math
@@ -65,6 +65,8 @@ class Scheduler:
             channel.lowest_written_priority = Priority.FRESH
             channel.write_transfers(now)
             for priority in _PRIORITIES:
+                if priority is Priority.FRESH and channel is channels[0]:
+                    self._start_express_chunks(channel, now)
                 if not channel.is_accepted(priority):
                     break
                 if priority is Priority.BULK:
@@ -86,6 +88,18 @@ class Scheduler:
             if channel.next_fragment_time > now:
                 self._resume_time = min(self._resume_time, channel.next_fragment_time)
         return self._resume_time if self._resume_time < math.inf else None
+
+    def _start_express_chunks(self, channel: Channel, now: float) -> None:
+        """A slow link has short queues, and no rate to spare."""
+        if self._handler is None or channel.is_measured_slow or channel.is_throttled:
+            return
+        cap, max_bytes = channel.cap, channel.limits.chunk_bytes
+        max_bytes = cap.limit_chunk_bytes(max_bytes, Priority.FRESH) if cap else max_bytes
+        while not (cap and cap.compute_wait_s(channel, Priority.FRESH, now)) and (
+            chunk := self._handler.take_express_chunk(channel.spec.peer, max_bytes)
+        ):
+            transfer = Transfer(ChunkHeader(chunk, b"", now), Priority.FRESH, chunk.size, is_express=True)
+            self._start_transfer(channel, transfer, now)
 
     def _may_start(self, channel: Channel, priority: Priority, now: float) -> bool:
         if not channel.has_capacity(priority):

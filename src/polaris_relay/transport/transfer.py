@@ -38,6 +38,8 @@ class Transfer:
     """Set on a duplicate of a chunk."""
     is_hedge: bool = False
     """Whether this duplicate or padding tests an overdue stream. It bypasses the window and the queues."""
+    is_express: bool = False
+    """Whether this chunk of a small image is written before the other fresh chunks."""
     is_duplicated: bool = False
     is_delivered: bool = False
     """Whether this transfer, its duplicate, or its fragment on another link has been acknowledged."""

@@ -250,6 +250,10 @@ class RelayCore:
         queue = self._sender.queues.get(peer)
         return None if queue is None else queue.take_chunk(max_bytes, priority, now, allows_bulk=allows_bulk)
 
+    def take_express_chunk(self, peer: str, max_bytes: int, now: float) -> Chunk | None:
+        queue = self._sender.queues.get(peer)
+        return None if queue is None else queue.take_express_chunk(max_bytes, now)
+
     def take_instructions(self, now: float, *, defers_file_messages: bool = False) -> list[Instruction]:
         """Move the coalesced messages to the outbox, and return the instructions to execute.
 

@@ -10,6 +10,7 @@ from cachetools import FIFOCache
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.relay.instructions import Instruction, LookUpCustody, RunTask
+from polaris_relay.custody.relay.transfer_queue import SMALL_IMAGE_BYTES
 from polaris_relay.custody.relay.urgency import UrgencyTracker
 from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKey
@@ -37,6 +38,8 @@ _MAX_DUPLICATED_IMAGES = 3
 """Both sites process a fresh image at once, unless this many others are already waiting for the workers."""
 _LATE_RUN_DELAY_S = 10.0
 """Among the issued runs, a late one lets the fresh ones pass that are issued up to this much later."""
+_LARGE_RUN_DELAY_S = 2.0
+"""Likewise for the run of a file over SMALL_IMAGE_BYTES. The issued runs of a mosaic take about a second."""
 _MAX_AWAITED_FILES = 8 * MAX_WINDOW_FILES
 _RUN_OVERHEAD_BYTES = 1_000_000
 """An instrument is charged the size of each science file, and this much for the run itself."""
@@ -186,6 +189,7 @@ class TaskScheduler:
                 self.cancel_queued_tasks(image.key)
             self._free_run_count -= 1
             start_time = now if order.is_fresh or starved else now + _LATE_RUN_DELAY_S
+            start_time += _LARGE_RUN_DELAY_S * (task.science.size > SMALL_IMAGE_BYTES)
             callback = partial(self._handle_outcome, task, order.readout_monotonic)
             self._instructions.append(RunTask(task, order.urgency, start_time, callback))
 

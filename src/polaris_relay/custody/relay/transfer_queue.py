@@ -8,6 +8,8 @@ Invariants:
 - A fresh image does not start while an earlier one awaits the answer to a query.
 - Fresh images that the link cannot deliver while they are fresh get a fifth of it at most. The rest goes to
   the oldest images, so an overloaded link completes whole ones.
+- While a large fresh image is being sent, small images of other instruments may pass it as *express* chunks.
+  These are charged to their instruments, and take at most a third of the link.
 - A transfer ends only with a custody signal for the whole file, or when the caller removes it.
 """
 
@@ -47,6 +49,10 @@ QUERY_WINDOW_FILES = 2048
 """Files queried ahead of sending. It bounds the control traffic that a reconnection causes."""
 BACKLOG_CREDIT_RATIO = 4
 """Bytes of older images that precede fresh ones, for each byte of an image that was demoted unfinished."""
+SMALL_IMAGE_BYTES = 4 * 1024**2
+"""Only this much of an image can be express chunks."""
+LARGE_IMAGE_BYTES = 16 * 1024**2
+"""Past this, each byte of an image allows half a byte of express chunks. It also limits their burst."""
 _MAX_FRESH_OBJECTS = 256
 """Objects whose fresh bytes are counted. A fresh reference is never demoted, so its entry must expire."""
 
@@ -119,6 +125,11 @@ class TransferQueue:
         self._fresh_sent_bytes: dict[ObjectKey, int] = {}
         self._credit_bytes, self._credit_urgency, self._credit_instrument = 0, Urgency.BACKLOG, ""
         """Bytes of transfers of that urgency or a higher one that replace the instrument's fresh chunks."""
+        self._small_transfers: dict[FileTransfer, None] = {}
+        """The sendable fresh transfers of files up to SMALL_IMAGE_BYTES, in the order of their arrival."""
+        self._large_transfer: FileTransfer | None = None
+        """That of the last chunk of a large image."""
+        self._express_credit_bytes = 0
         self._unqueried: FairQueue[FileTransfer] = FairQueue(config)
         self._awaiting_answer: FairQueue[FileTransfer] = FairQueue(config)
         """Fresh transfers that wait only for a query, unless the peer has ignored many."""
@@ -206,6 +217,23 @@ class TransferQueue:
         if allows_bulk and oldest and oldest.urgency <= self.lowest_sent_urgency:
             # It takes the fresh chunk's class, so that no pause of bulk idles the link.
             transfer = oldest if is_credited else self._sendable.get_starved() or transfer
+        return self._take_blocks(transfer, max_bytes, now)
+
+    def take_express_chunk(self, max_bytes: int, now: float) -> Chunk | None:
+        """Return a chunk of a small image that would otherwise wait behind those of a large one."""
+        large = self._large_transfer
+        if large is None or self._express_credit_bytes <= 0 or large.file.object_key not in self._transfers:
+            return None
+        while transfer := next(iter(self._small_transfers), None):
+            sent_bytes = self._fresh_sent_bytes.get(transfer.file.object_key, 0)
+            if sent_bytes < SMALL_IMAGE_BYTES and transfer.order.instrument != large.order.instrument:
+                chunk = self._take_blocks(transfer, max_bytes, now)
+                self._express_credit_bytes -= chunk.size
+                return chunk
+            del self._small_transfers[transfer]
+        return None
+
+    def _take_blocks(self, transfer: FileTransfer, max_bytes: int, now: float) -> Chunk:
         start, stop = transfer.unsent.boundaries[:2]
         max_blocks = 1 if transfer.is_probing else max(1, max_bytes // BLOCK_BYTES)
         if stop - start > max_blocks:
@@ -223,7 +251,10 @@ class TransferQueue:
         size = chunk.size
         if transfer.order.is_fresh:
             key = chunk.file.object_key
-            self._fresh_sent_bytes[key] = self._fresh_sent_bytes.get(key, 0) + size
+            sent_bytes = self._fresh_sent_bytes[key] = self._fresh_sent_bytes.get(key, 0) + size
+            if sent_bytes > LARGE_IMAGE_BYTES:
+                self._large_transfer = transfer
+                self._express_credit_bytes = min(self._express_credit_bytes + size // 2, LARGE_IMAGE_BYTES)
             if len(self._fresh_sent_bytes) > _MAX_FRESH_OBJECTS:
                 del self._fresh_sent_bytes[next(iter(self._fresh_sent_bytes))]
         else:
@@ -352,9 +383,14 @@ class TransferQueue:
     def _remove_from_queues(self, transfer: FileTransfer) -> None:
         for queue in (self._sendable, self._unqueried, self._awaiting_answer):
             queue.remove_item(transfer)
+        self._small_transfers.pop(transfer, None)
 
     def _update_queues(self, transfer: FileTransfer) -> None:
-        _set_membership(self._sendable, transfer, bool(transfer.unsent))
+        _set_membership(self._sendable, transfer, is_sendable := bool(transfer.unsent))
+        if is_sendable and transfer.file.size <= SMALL_IMAGE_BYTES and transfer.order.is_fresh:
+            self._small_transfers[transfer] = None
+        else:
+            self._small_transfers.pop(transfer, None)
         if transfer.acknowledged is not None:
             self._awaiting_answer.remove_item(transfer)
             self._unqueried.remove_item(transfer)
