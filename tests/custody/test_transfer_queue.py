@@ -6,6 +6,7 @@ import pytest
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.custody.relay.transfer_queue import (
     BACKLOG_CREDIT_RATIO,
+    LARGE_IMAGE_BYTES,
     MIN_BACKOFF_S,
     QUERY_TIMEOUT_S,
     QUERY_WINDOW_FILES,
@@ -25,11 +26,10 @@ def queue():
     return TransferQueue(ClusterConfig({}, {}, {}), itertools.count().__next__)
 
 
-def add_file(queue, image_id, urgency=Urgency.FRESH, readout=0.0, block_count=1):
+def add_file(queue, image_id, urgency=Urgency.FRESH, readout=0.0, block_count=1, instrument=""):
     file = FileKey(ObjectKey(ObjectKind.IMAGE, image_id), "a.fits", block_count * BLOCK_BYTES, bytes(32))
-    queue.add_transfer(
-        FileTransfer(file, SchedulingKey(urgency, readout), file.all_blocks, acknowledged=EMPTY_RANGES)
-    )
+    order = SchedulingKey(urgency, readout, instrument)
+    queue.add_transfer(FileTransfer(file, order, file.all_blocks, acknowledged=EMPTY_RANGES))
     return file
 
 
@@ -220,3 +220,26 @@ def test_backlog_does_not_replace_a_fresh_chunk_while_its_cap_forbids_it(queue):
 def test_image_that_was_sent_while_fresh_gives_the_backlog_no_precedence(queue):
     add_file(queue, "backlog", Urgency.BACKLOG, block_count=1000)
     assert count_completed_images(queue, blocks_per_period=10, period_count=20) == 20
+
+
+def take_express_ids(queue):
+    chunks = iter(lambda: queue.take_express_chunk(BLOCK_BYTES, 0.0), None)
+    return [chunk.file.object_key.object_id for chunk in chunks]
+
+
+def test_small_images_of_other_instruments_pass_a_large_one_with_a_third_of_the_bytes(queue):
+    """K606."""
+    large_file = add_file(queue, "large", block_count=1000, instrument="mosaic")
+    for _ in range(LARGE_IMAGE_BYTES // BLOCK_BYTES + 8):
+        queue.take_chunk(BLOCK_BYTES, Priority.FRESH, 0.0)
+    add_file(queue, "same-instrument", readout=1, instrument="mosaic")
+    add_file(queue, "late", Urgency.UNPROCESSED, instrument="a")
+    add_file(queue, "medium", block_count=100, instrument="b")
+    add_file(queue, "first", block_count=3, instrument="c")
+    add_file(queue, "second", block_count=3, instrument="d")
+    assert take_express_ids(queue) == ["first"] * 3 + ["second"]
+    while queue.take_chunk(BLOCK_BYTES, Priority.FRESH, 0.0):
+        pass
+    add_file(queue, "third", instrument="e")
+    queue.remove_transfer(large_file)
+    assert take_express_ids(queue) == []

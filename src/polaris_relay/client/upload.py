@@ -34,6 +34,7 @@ logger = logging.getLogger(__name__)
 
 MAX_UPLOADS_PER_RELAY = 4
 """Enough to overlap one upload's sync with the next transfers, and few enough that files finish in order."""
+_LARGE_OBJECT_BYTES = 256 * 1024**2
 _MIN_BATCH_BYTES = 256 * 1024
 MAX_BATCH_BYTES = 2 * 1024**2
 """No file of a batch is forwarded before all are durable (journal/decisions/ingest-client.md)."""
@@ -88,17 +89,19 @@ class UploadClass(enum.Enum):
 class UploadScheduler:
     """Shares a client's connections among its objects, so that overlapping images add no threads.
 
-    Each class has its own queue for each relay. A calibration file also waits for all science uploads.
+    Each class has two queues for each relay, so that a small object never waits for a large one.
+    A calibration file also waits for all science uploads.
     """
 
     def __init__(self) -> None:
-        self._queues: WeakValueDictionary[tuple[UploadClass, str], _RelayQueue] = WeakValueDictionary()
+        self._queues: WeakValueDictionary[tuple[UploadClass, str, bool], _RelayQueue]
+        self._queues = WeakValueDictionary()
         self._science_upload_count = 0
         self._is_science_idle = asyncio.Event()
         self._is_science_idle.set()
 
-    def get_queue(self, upload_class: UploadClass, relay_name: str) -> _RelayQueue:
-        key = upload_class, relay_name
+    def get_queue(self, upload_class: UploadClass, relay_name: str, object_bytes: int) -> _RelayQueue:
+        key = upload_class, relay_name, object_bytes > _LARGE_OBJECT_BYTES
         queue = self._queues.get(key)
         if queue is None or queue.error:
             queue = self._queues[key] = _RelayQueue()
@@ -349,7 +352,8 @@ class FileUploader:
     async def _acquire_slot(self, relay_name: str) -> AsyncIterator[_RelayQueue]:
         """Yield the queue that has admitted an upload. An image that has become late changes its queue."""
         while True:
-            queue = self._scheduler.get_queue(upload_class := self.get_upload_class(), relay_name)
+            upload_class = self.get_upload_class()
+            queue = self._scheduler.get_queue(upload_class, relay_name, self.total_bytes)
             async with queue.acquire_slot(self._readout_time):
                 if upload_class is self.get_upload_class():
                     await self._scheduler.wait_for_turn(upload_class)

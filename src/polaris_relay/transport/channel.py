@@ -20,7 +20,6 @@ from polaris_relay.transport.capacity import (
     LINK_STREAM_COUNT,
     LONG_RTT_S,
     MAX_STREAM_COUNT,
-    SHORT_CHANNEL_STREAM_COUNT,
     SLOW_LINK_BYTES_PER_S,
     CapacityEstimator,
 )
@@ -144,6 +143,8 @@ class Channel:
         """The time of the last hedge, and the channel's delivered bytes at that time."""
         self._unwritten_bytes = [0] * len(Priority)
         self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
+        self._has_express_stream = False
+        """Whether a short channel keeps a stream for express chunks, which then pass the socket buffers."""
         self._received_bytes = 0
         self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
         self._refused_ids: list[int] = []
@@ -252,8 +253,7 @@ class Channel:
         minimum_count = count_minimum_streams(self.spec, self.rtt_s, min(rate, self.max_rate))
         stream_count = max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
         stream_count += self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
-        # The extra stream is for messages and express chunks, whose bytes would wait in the socket buffers.
-        stream_count += self.rtt_s <= LONG_RTT_S and stream_count >= SHORT_CHANNEL_STREAM_COUNT
+        stream_count += self._has_express_stream
         return max(stream_count, len(self._overdue_streams) + 1)  # A hedge needs another stream.
 
     def _count_message_streams(self) -> int:
@@ -553,11 +553,14 @@ class Channel:
         ):
             self._write_transfer(transfer_id, min(streams, key=self.data_streams.__getitem__), now)
         elif transfer.is_express and self.rtt_s <= LONG_RTT_S and self.data_streams:
+            self._has_express_stream = True
             self._write_transfer(transfer_id, min(self.data_streams, key=self.data_streams.__getitem__), now)
         else:
             ready_ids = self._ready_ids[transfer.priority]
-            index = sum(self.transfers[item].is_express for item in ready_ids) if transfer.is_express else None
-            ready_ids.insert(len(ready_ids) if index is None else index, transfer_id)
+            if transfer.is_express:
+                ready_ids.insert(sum(self.transfers[item].is_express for item in ready_ids), transfer_id)
+            else:
+                ready_ids.append(transfer_id)
             self.write_transfers(now)
 
     def write_transfers(self, now: float) -> None:

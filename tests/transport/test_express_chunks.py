@@ -1,0 +1,62 @@
+"""K606: small images waited behind the chunks of a large one."""
+
+from polaris_relay.protocol.network import Priority
+from tests.transport.harness import PRIMARY, create_chunk
+from tests.transport.virtual_node import VirtualNode
+
+LARGE_CHUNKS = [create_chunk(index, block_count=2) for index in range(1000)]
+EXPRESS_CHUNKS = [create_chunk(index) for index in (1000, 1001)]
+
+
+def take_chunks(node, channel):
+    return [frame.header.chunk for frame in node.take_frames(channel)]
+
+
+def set_writable(channel, is_writable):
+    for stream in channel.data_streams:
+        stream.is_writable = is_writable
+
+
+def test_express_chunks_pass_the_window_and_the_ready_chunks():
+    node = VirtualNode("base-relay-0")
+    channel = node.get_channel("main-relay-0", PRIMARY)
+    set_writable(channel, False)
+    node.handler.add_chunks("main-relay-0", LARGE_CHUNKS)
+    assert take_chunks(node, channel) == []
+    assert not channel.has_capacity(Priority.FRESH)
+    node.handler.express_chunks += EXPRESS_CHUNKS
+    assert take_chunks(node, channel) == []
+    set_writable(channel, True)
+    assert take_chunks(node, channel)[:3] == [*EXPRESS_CHUNKS, LARGE_CHUNKS[0]]
+
+
+def test_express_chunks_pass_the_backpressure_of_the_peer():
+    node = VirtualNode("base-relay-0")
+    channel = node.get_channel("main-relay-0", PRIMARY)
+    node.receive_feedback(channel, lowest_accepted=Priority.ALERT)
+    node.handler.add_chunks("main-relay-0", LARGE_CHUNKS)
+    node.handler.express_chunks += EXPRESS_CHUNKS
+    assert take_chunks(node, channel) == EXPRESS_CHUNKS
+
+
+def test_slow_link_takes_no_express_chunk():
+    node = VirtualNode("base-relay-0")
+    for channel in node.table.by_peer["main-relay-0"]:
+        channel.estimator.capacity = 1e5
+    node.handler.express_chunks += EXPRESS_CHUNKS
+    take_chunks(node, channel)
+    assert list(node.handler.express_chunks) == EXPRESS_CHUNKS
+
+
+def test_short_channel_keeps_a_stream_for_express_chunks():
+    node = VirtualNode("summit-relay-0", data_stream_count=9)
+    channel = node.get_channel("base-relay-0", "summit-base")
+    channel.estimator.capacity = channel.estimator.peak_rate = 100e6
+    node.receive_feedback(channel, echo_time=node.now - 0.002)
+    node.handler.add_chunks("base-relay-0", LARGE_CHUNKS)
+    take_chunks(node, channel)
+    assert channel.count_required_streams(is_control=False) == 8
+    node.handler.express_chunks.append(EXPRESS_CHUNKS[0])
+    assert take_chunks(node, channel) == EXPRESS_CHUNKS[:1]
+    assert channel.count_required_streams(is_control=False) == 9
+    assert list(channel.data_streams.values())[-1] == EXPRESS_CHUNKS[0].size
