@@ -6,7 +6,8 @@ from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, UploadClass, Uplo
 
 
 async def test_waiting_uploads_start_by_readout_and_a_cancelled_one_keeps_no_slot():
-    queue, started, finished = UploadScheduler().get_queue(UploadClass.FRESH, "relay"), [], asyncio.Event()
+    queue = UploadScheduler().get_queue(UploadClass.FRESH, "relay", 0)
+    started, finished = [], asyncio.Event()
 
     async def upload_batch(readout_time):
         async with queue.acquire_slot(readout_time):
