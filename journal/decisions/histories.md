@@ -1,0 +1,59 @@
+# Light curves, coverage and histories
+
+## Problem
+
+"A new source with a second detection" could not be written as a filter, and an exposure without a detection left no trace at a position. The targets
+were a light curve in 0.5 s, and the history of 10,000 alerts in 0.3 s, with 100 million stored alerts.
+
+## Light curves
+
+A non-detection needs the footprints that contain the position. Reading them from the batches would cost 2,000 reads for a deep field, so each
+footprint is a row of the search index, with a negative cell that is its size class followed by its HEALPix cell at that order. A position then has 9
+cells in each of 16 classes. Each batch also has one row with the labels that decide who may see it. That replaced the header lookups of searches by
+instrument and by program. Delta and byte-split encodings of the cell and the position paid for the new rows: 71 bytes an alert with them, 78 without before.
+
+Indexing had built one Arrow table for each batch, which was 4% of a cluster's CPU time with small images. It now builds one for each file. That gain was not measured.
+
+## Histories
+
+A batch touches every row group of its field, which for the deep field is 20 million alerts in 1,250 groups.
+
+| Design | Outcome |
+| --- | --- |
+| Read the Parquet row groups | 3.4 s for the deep field, including the first compilation, and 0.2 s for an ordinary one. It remains as the fallback. |
+| Decoded row groups in memory | Not built. The deep field needs 640 MB, and a dozen other fields would evict it. |
+| A second index that is always written | Not built. It costs 32 bytes an alert at gateways where nobody uses it. |
+| The same as a cache that exists only while histories are in use | Chosen. 0.15 s of CPU time for the deep field on a shared machine, of which 0.09 s is `preadv`, 0.03 s the loop and 0.01 s checksums. |
+| That cache through `mmap` | Not built. A bad sector would be a SIGBUS in every request. |
+
+A block is a row group sorted by declination, so an alert scans a strip of about 45 rows. The loop is compiled, because variable stars make the number of
+matches, here 2 million, much larger than the number of alerts. The time grows with both the field's alerts and those matches, so a field of 100
+million alerts would miss the target. A table of running totals for each source would not, but needs object identities, and repair after each late or withdrawn batch.
+
+The first run on the idle machine, at 401ffc3b, added 0.22 to 0.35 s in the deep field and 0.11 to 0.13 s elsewhere. Three changes together then cut the constant part
+from 0.10 to 0.05 s on the shared machine: converting the previous batch while idle, and removing the calls of `np.unique` for each batch and for each block (17 ms in the deep field).
+
+"Earlier" compares the exposures' own times, because the readout time defaults to the time of the ingest, and a camera may send a backlog in any order.
+
+## Streams
+
+A payload must be reproducible, because a stalled stream releases it and resumes at an offset, and a history changes. The history is therefore bound to a copy
+of the selector, whose key has its digest, and the stream keeps that copy until the batch is sent. Replays that wait for a history have their own slots: in the
+scheduler's, a stopped query process would have blocked the other replays of the token. A request does not force the batch store's commit, which runs on the thread that
+receives batches, and waits for it instead. At 22 batches of 130 alerts a second, on the shared machine, the median delivery took 0.15 s without and 0.48 s with a history.
+
+## Completeness
+
+Gaps in the sequence numbers were the first idea. They miss the end of an earlier epoch, say nothing about readout times, and stay for good when a manifest is
+superseded. The gateway instead sends its set of batches to a ledger, which returns the exposures of all other science images. A pending image has no footprint yet, so it
+counts wherever it is. With many cameras, `history.complete` is therefore often false at the first delivery.
+
+## Covered probability
+
+The union of HEALPix polygons overstates each edge, and needs a MOC for each detector. The client instead draws 524,288 points of equal probability along the nested curve, and tests them
+against the corners. The result matched the integral of a Gaussian across two detectors within the test's 0.003.
+
+## Wrong guess
+
+The test of the nights first expected the sky-noise limit in a frame with 90 bright stars in 256 by 256 pixels, and got a limit 4.3 times higher. The pipeline raises
+the limit until it holds on 97.5% of the detector, so it is conservative between the stars of a crowded field. With 16 stars it is within 13%.
