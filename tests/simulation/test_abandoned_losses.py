@@ -134,6 +134,7 @@ async def test_fetch_of_an_image_whose_files_are_all_abandoned_succeeds_with_a_w
     wait_until_saved(cluster, image)
     statuses = {"summit": get_status(cluster, image)}
     client = Mock(config=cluster.config, query_sites=AsyncMock(return_value=statuses))
+    client.explain_incomplete_replies = AsyncMock(return_value=None)
     assert await download_object(client, image.key, tmp_path) == {}
     assert f"abandoned {', '.join(NAMES)}" in caplog.text
 
