@@ -185,3 +185,19 @@ def test_log_that_has_lost_its_entries_is_rebuilt_by_the_running_ledger():
     log.loss_count += 1
     cluster.scheduler.advance_clock(1.0)
     assert len(log._keys) == len(keys) == 3 and {"complete/primary", "complete/standby"} < log._keys
+
+
+def test_ledger_that_is_reading_its_log_votes_only_when_it_is_synchronized(monkeypatch):
+    """K526."""
+    cluster = RecordingCluster(Scope.SYSTEM)
+    (log,) = cluster.ledgers[SUMMIT].membership_records.logs.values()
+    monkeypatch.setattr(log, "poll_index", lambda: False)
+    cluster.restart_ledger(SUMMIT)
+    assert cluster.publish_image()[1] < 5.0
+    cluster.cut_links(*OCEAN_LINKS)
+    cluster.restart_ledger(SUMMIT)
+    image_id = cluster.submit_object().key.object_id
+    cluster.scheduler.advance_clock(15.0)
+    assert "it is still reading its vote log" in get_commit_waits(cluster)[image_id]
+    monkeypatch.undo()
+    cluster.wait_until(lambda: image_id in cluster.checker.published, "the commit", 5.0)

@@ -1,5 +1,7 @@
 import errno
 import os
+import threading
+import time
 import tracemalloc
 from unittest import mock
 
@@ -20,8 +22,18 @@ def path(tmp_path):
     return path
 
 
+def wait_for_index(log):
+    while not log.poll_index():
+        time.sleep(0.001)
+    return log
+
+
+def load_log(path):
+    return wait_for_index(FileDigestLog(path))
+
+
 def load_keys(path):
-    return "".join(filter(FileDigestLog(path).__contains__, "abcd"))
+    return "".join(filter(load_log(path).__contains__, "abcd"))
 
 
 def test_keys_survive_restarts_and_are_stored_once(path):
@@ -31,13 +43,15 @@ def test_keys_survive_restarts_and_are_stored_once(path):
     assert load_keys(path) == "abc"
 
 
-def test_any_corrupt_byte_or_truncation_discards_the_whole_log(path):
+@pytest.mark.parametrize("max_indexed_bytes", [0, digest_log.MAX_INDEXED_BYTES])
+def test_any_corrupt_byte_or_truncation_discards_the_whole_log(path, monkeypatch, max_indexed_bytes):
+    monkeypatch.setattr(digest_log, "MAX_INDEXED_BYTES", max_indexed_bytes)
     content = path.read_bytes()
     for offset in range(HEADER_BYTES + 2 * DIGEST_BYTES):
         for suffix in (b"", bytes([content[offset] ^ 1]) + content[offset + 1 :]):
             path.write_bytes(content[:offset] + suffix)
             assert load_keys(path) == ""
-    assert FileDigestLog(path).add_keys(["c"])
+    assert load_log(path).add_keys(["c"])
     assert load_keys(path) == "c"
 
 
@@ -89,7 +103,7 @@ def test_year_of_images_needs_about_eight_bytes_each(path):
     keys = [f"standby/image-{index}" for index in range(365_000)]
     assert FileDigestLog(path).add_keys(keys)
     tracemalloc.start()
-    log = FileDigestLog(path)
+    log = load_log(path)
     memory_bytes, _ = tracemalloc.get_traced_memory()
     tracemalloc.stop()
     assert max(memory_bytes, path.stat().st_size) < 10 * len(keys)
@@ -115,14 +129,14 @@ def unindexed_log(path, monkeypatch):
 def test_limited_index_forgets_keys_only_in_memory(path, unindexed_log):
     assert "old-0" not in unindexed_log and unindexed_log.had_key_when_opened("any")
     assert unindexed_log.add_keys(["new"]) and "new" in unindexed_log
-    assert all(key in FileDigestLog(path) for key in ("old-0", "old-10", "new"))
+    assert all(key in load_log(path) for key in ("old-0", "old-10", "new"))
 
 
 def test_unindexed_log_keeps_its_keys_after_a_failed_append(path, unindexed_log):
     with mock.patch.object(durable, "sync_file", side_effect=[None, OSError(errno.EIO, "injected")]):
         assert not unindexed_log.add_keys(["failed"])
     assert unindexed_log.add_keys(["new"]) and unindexed_log.loss_count == 0
-    assert [key in FileDigestLog(path) for key in ("old-0", "failed", "new")] == [True, False, True]
+    assert [key in load_log(path) for key in ("old-0", "failed", "new")] == [True, False, True]
 
 
 @pytest.mark.parametrize("is_deleted", [True, False])
@@ -131,4 +145,36 @@ def test_unindexed_log_reports_the_loss_of_its_file(path, unindexed_log, is_dele
     assert unindexed_log.add_keys(["later"])
     path.unlink() if is_deleted else path.write_bytes(snapshot)
     assert unindexed_log.add_keys(["later", "new"]) and unindexed_log.loss_count == 1
-    assert [key in FileDigestLog(path) for key in ("old-0", "later", "new")] == [False, True, True]
+    assert [key in load_log(path) for key in ("old-0", "later", "new")] == [False, True, True]
+
+
+@pytest.fixture
+def may_read(monkeypatch):
+    """Every log counts as large, and its thread reads nothing until this event is set."""
+    event, read_buckets = threading.Event(), digest_log._read_buckets
+    monkeypatch.setattr(digest_log, "MAX_INDEXED_BYTES", 0)
+    monkeypatch.setattr(digest_log, "_read_buckets", lambda *items: event.wait() and read_buckets(*items))
+    return event
+
+
+def test_large_log_accepts_keys_before_it_has_been_read(path, may_read):
+    """K526."""
+    log = FileDigestLog(path)
+    assert log.add_keys(["c"]) and not log.poll_index() and log.had_key_when_opened("d")
+    may_read.set()
+    wait_for_index(log)
+    assert list(map(log.had_key_when_opened, "abcd")) == [True, True, False, False]
+    assert [key in log for key in "abcd"] == [True, True, True, False]
+    assert load_keys(path) == "abc"
+
+
+def test_append_does_not_validate_a_corrupt_log_that_has_not_been_read(path, may_read):
+    content = bytearray(path.read_bytes())
+    content[HEADER_BYTES] ^= 1
+    path.write_bytes(content)
+    log = FileDigestLog(path)
+    assert log.add_keys(["c"])
+    may_read.set()
+    assert load_keys(path) == ""
+    assert wait_for_index(log).loss_count == 1 and log.had_key_when_opened("d") and "b" not in log
+    assert log.add_keys(["d"]) and load_keys(path) == "d"

@@ -11,7 +11,8 @@ Invariants:
 - The log has the ID before the ledger promises or accepts. No entry is deleted.
 - Each process adds the IDs of its registers and decisions whenever it becomes synchronized with a partner.
   Only then does the log become complete for that partner.
-- Once that is done for both partners, no answer depends on the old entries, and they leave the memory.
+- The log counts as incomplete, and is not rebuilt, until its file has been read.
+- Once the rebuild is done for both partners, no answer depends on the old entries, and they leave the memory.
 """
 
 from collections.abc import Collection, Iterable, Mapping
@@ -64,16 +65,16 @@ class VoteLog:
         self._catch_ups = {partner: catch_ups[get_proposing_site(config, partner)] for partner in Partner}
         self._registers = registers
         self._batches = batches
-        self._incomplete_partners = {
-            partner for partner in Partner if _format_completion_marker(partner) not in self._log
-        }
+        self._incomplete_partners = set(Partner)
         """Those for which the log was incomplete when this process started."""
+        self._is_read = False
         self.is_attested = False
         self._rebuild_cursors = dict.fromkeys(Partner, "")
         """For each partner whose rebuild is unfinished, the last decided image ID that was added."""
         self._loss_count = self._log.loss_count
         self._recent_ids: set[str] = set()
         """Some that the log has. Every ballot asks for its ID four times."""
+        self._poll_log()
 
     @property
     def may_abstain(self) -> bool:
@@ -117,6 +118,8 @@ class VoteLog:
 
     def advance_rebuild(self) -> None:
         """Registers are added first, because a decision may replace one behind the cursor."""
+        if not self._poll_log():
+            return
         if self._loss_count != self._log.loss_count:
             self._loss_count, self._rebuild_cursors = self._log.loss_count, dict.fromkeys(Partner, "")
             self._recent_ids.clear()
@@ -150,6 +153,15 @@ class VoteLog:
             return f"it waits for the vote log of {self._node_name}: {self._log.write_error}"
         return None
 
+    def _poll_log(self) -> bool:
+        """Return whether the file has been read."""
+        if not self._is_read and self._log.poll_index():
+            self._is_read = True
+            self._incomplete_partners = {
+                partner for partner in Partner if _format_completion_marker(partner) not in self._log
+            }
+        return self._is_read
+
     def _knows_votes(self, partner: Partner) -> bool:
         is_attested = self.is_attested and partner not in self._incomplete_partners
         return is_attested or self._catch_ups[partner].is_synchronized
@@ -159,7 +171,7 @@ class VoteLog:
         if self._knows_votes(other):
             return None
         if other in self._incomplete_partners:
-            return "its vote log is new"
+            return "its vote log is new" if self._is_read else "it is still reading its vote log"
         if self._incarnation not in incarnations:
             return "the image has no token from after that ledger's restart"
         if any(self._log.had_key_when_opened(_format_entry(partner, image_id)) for partner in Partner):

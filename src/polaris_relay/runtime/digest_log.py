@@ -4,7 +4,9 @@ The file is a header, with the size and the CRC-32 of the digests, followed by t
 its digests before it updates the header. A torn append is therefore ignored, while truncation and corruption
 are detected. Space is preallocated, so that appends continue on a full disk.
 
-The digests are indexed in memory until the owner no longer needs the old ones.
+The digests are indexed in memory until the owner no longer needs the old ones. A thread reads those of a
+large file, so opening takes constant time. Appends need only the header, whose checksum they extend: if the
+earlier digests are corrupt, the whole file remains so.
 """
 
 import contextlib
@@ -12,12 +14,15 @@ import logging
 import os
 import struct
 import sys
+import threading
 import zlib
 from array import array
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
-from typing import Protocol
+from typing import BinaryIO, Protocol, TypeVar
 
 from blake3 import blake3
 
@@ -26,6 +31,8 @@ from polaris_relay.runtime import durable
 
 logger = logging.getLogger(__name__)
 
+T = TypeVar("T")
+
 _HEADER = struct.Struct("<8sQQ")
 _MARKER = b"PLRSET\x00\x01"
 """Ends with the format version."""
@@ -33,13 +40,18 @@ _DIGEST_BYTES = 8
 _BUCKET_COUNT = 4096
 MAX_INDEXED_BYTES = 512 * 1024
 _PREALLOCATED_BYTES = 256 * 1024
+_READ_BYTES = 32 * 1024
+"""Indexing this much holds the interpreter lock for about a millisecond."""
 
 
 class DigestLog(Protocol):
     write_error: str | None
     """Why the last append failed, or None if it succeeded."""
     loss_count: int
-    """How often the log has started empty again, because its file was damaged after `limit_index`."""
+    """How often the log has started empty again, because a file without a complete index was damaged."""
+
+    def poll_index(self) -> bool:
+        """Return whether the file has been read. Until then, the log answers as after `limit_index`."""
 
     def __contains__(self, key: str) -> bool: ...
 
@@ -49,7 +61,7 @@ class DigestLog(Protocol):
     def had_key_when_opened(self, key: str) -> bool: ...
 
     def limit_index(self) -> None:
-        """Permit the log to forget which keys its file has.
+        """Permit the log to forget which keys its file has. Call this only after `poll_index` has succeeded.
 
         `in` may then be False, and `had_key_when_opened` True, for any key, and a key may be stored twice.
         """
@@ -63,13 +75,39 @@ def _get_bucket_index(digest: bytes) -> int:
     return int.from_bytes(digest[:2], sys.byteorder) % _BUCKET_COUNT
 
 
-def _create_buckets(digests: bytes) -> list[bytearray]:
-    """No Python code runs for each digest, because a start waits for millions of them."""
-    view, arrays = memoryview(digests), [array("Q") for _ in range(_BUCKET_COUNT)]
+def _create_buckets() -> list[bytearray]:
+    return [bytearray() for _ in range(_BUCKET_COUNT)]
+
+
+def _read_buckets(stream: BinaryIO, size_bytes: int, checksum: int, expected: int) -> list[bytearray]:
+    """Index the next `size_bytes`, which must extend `checksum` to `expected`, and close `stream`."""
+    arrays = [array("Q") for _ in range(_BUCKET_COUNT)]
     arrays_by_prefix = arrays * (2**16 // _BUCKET_COUNT)
-    prefixes = view.cast("H")[:: _DIGEST_BYTES // 2]
-    deque(map(array.append, map(arrays_by_prefix.__getitem__, prefixes), view.cast("Q")), maxlen=0)
+    with stream:
+        for offset in range(0, size_bytes, _READ_BYTES):
+            view = memoryview(stream.read(read_bytes := min(_READ_BYTES, size_bytes - offset)))
+            if len(view) != read_bytes or read_bytes % _DIGEST_BYTES:
+                raise CorruptDataError(f"the log is truncated: size_bytes={size_bytes} offset={offset}")
+            checksum, prefixes = zlib.crc32(view, checksum), view.cast("H")[:: _DIGEST_BYTES // 2]
+            # No Python code runs for each digest.
+            deque(map(array.append, map(arrays_by_prefix.__getitem__, prefixes), view.cast("Q")), maxlen=0)
+    if checksum != expected:
+        raise CorruptDataError(f"the header does not match the digests: size_bytes={size_bytes}")
     return [bytearray(arrays.pop(0)) for _ in range(_BUCKET_COUNT)]
+
+
+def _call_on_daemon_thread(function: Callable[[], T]) -> Future[T]:
+    """The thread of an executor would delay the exit of the process."""
+    future: Future[T] = Future()
+
+    def call_function() -> None:
+        try:
+            future.set_result(function())
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=call_function, name="digest-log", daemon=True).start()
+    return future
 
 
 class FileDigestLog:
@@ -79,18 +117,25 @@ class FileDigestLog:
         self.write_error: str | None = None
         self.loss_count = 0
         self._path = path
-        self._unindexed_bytes = 0
-        digests = b""
+        self._reading: Future[list[bytearray]] | None = None
+        self._clear_state()
         try:
-            digests = self._read_digests()
+            self._start_reading()
         except FileNotFoundError:
             pass
         except (OSError, struct.error, CorruptDataError) as error:
             logger.error("discarding an unreadable log: path=%s: %s", path, error)
-        self._buckets = _create_buckets(digests)
-        """The digests by their first bytes. A set would take ten times the memory."""
-        self._size_bytes, self._checksum = len(digests), self._compute_checksum(digests)
-        self._initial_sizes = list(map(len, self._buckets))
+
+    def poll_index(self) -> bool:
+        if (reading := self._reading) and reading.done():
+            self._reading = None
+            try:
+                self._add_initial_buckets(reading.result())
+            except (OSError, CorruptDataError) as error:
+                logger.error("discarding an unreadable log: path=%s: %s", self._path, error)
+                self.loss_count += 1
+                self._clear_state()
+        return self._reading is None
 
     def __contains__(self, key: str) -> bool:
         return self._has_digest(_compute_digest(key))
@@ -121,7 +166,7 @@ class FileDigestLog:
 
     def limit_index(self) -> None:
         if self._size_bytes - self._unindexed_bytes > MAX_INDEXED_BYTES:
-            self._buckets = _create_buckets(b"")
+            self._buckets = _create_buckets()
             self._unindexed_bytes = self._size_bytes
 
     def _has_digest(self, digest: bytes) -> bool:
@@ -140,17 +185,35 @@ class FileDigestLog:
         self._size_bytes += len(digests)
         self._checksum = zlib.crc32(digests, self._checksum)
 
-    def _read_digests(self) -> bytes:
-        with self._path.open("rb") as stream:
+    def _clear_state(self) -> None:
+        self._buckets, self._reading = _create_buckets(), None
+        """The digests by their first bytes. A set would take ten times the memory."""
+        self._initial_sizes = [0] * _BUCKET_COUNT
+        self._size_bytes, self._unindexed_bytes, self._checksum = 0, 0, self._compute_checksum(b"")
+
+    def _start_reading(self) -> None:
+        with contextlib.ExitStack() as stack:
+            stream = stack.enter_context(self._path.open("rb"))
             # The last process may have crashed before its sync, or after a failed one.
             durable.sync_file(stream.fileno())
             durable.sync_directory(self._path.parent)
             durable.drop_cached_pages(stream.fileno())
             marker, size_bytes, checksum = _HEADER.unpack(stream.read(_HEADER.size))
-            digests = stream.read()[:size_bytes]
-        if (marker, size_bytes, checksum) != (_MARKER, len(digests), self._compute_checksum(digests)):
-            raise CorruptDataError(f"the header does not match the digests: size_bytes={size_bytes}")
-        return digests
+            if marker != _MARKER or _HEADER.size + size_bytes > os.fstat(stream.fileno()).st_size:
+                raise CorruptDataError(f"invalid header: marker={marker!r} size_bytes={size_bytes}")
+            stack.pop_all()
+        read_buckets = partial(_read_buckets, stream, size_bytes, self._checksum, checksum)
+        if size_bytes <= MAX_INDEXED_BYTES:
+            self._add_initial_buckets(read_buckets())
+        else:
+            self._reading, self._unindexed_bytes = _call_on_daemon_thread(read_buckets), size_bytes
+        self._size_bytes, self._checksum = size_bytes, checksum
+
+    def _add_initial_buckets(self, buckets: list[bytearray]) -> None:
+        self._initial_sizes = list(map(len, buckets))
+        for bucket, appended in zip(buckets, self._buckets, strict=True):
+            bucket.extend(appended)
+        self._buckets, self._unindexed_bytes = buckets, 0
 
     def _has_current_header(self) -> bool:
         """Return False if the file was deleted or replaced, or if a failed append has changed its header."""
@@ -176,8 +239,7 @@ class FileDigestLog:
             return digests
         logger.error("discarding a log that was deleted or replaced: path=%s", self._path)
         self.loss_count += 1
-        self._buckets = _create_buckets(b"")
-        self._size_bytes, self._unindexed_bytes, self._checksum = 0, 0, self._compute_checksum(b"")
+        self._clear_state()
         return b""
 
     def _append_digests(self, digests: bytes) -> None:

@@ -167,6 +167,9 @@ class MemoryDigestLog:
         self._initial_keys = frozenset(self._keys)
         return self
 
+    def poll_index(self) -> bool:
+        return True
+
     def __contains__(self, key: str) -> bool:
         return key in self._keys
 
