@@ -100,6 +100,24 @@ def test_burst_of_one_instrument_makes_no_image_of_another_late(cluster):
     assert cluster.backlog_count > 20
 
 
+def test_commits_continue_when_the_active_ledger_of_an_overloaded_site_is_killed():
+    """K540. The siblings started every ballot at once, and preempted each other for 25 s."""
+    ledger_counts = dict.fromkeys(("summit", "base", "main"), 3)
+    cluster = ScriptedCluster(
+        SimulationOptions(Scope.SYSTEM, 1, 0, ledger_counts, tick_interval_s=0.1, max_sync_s=0.02)
+    )
+    for ledger in cluster.ledgers.values():
+        ledger.cpu_costs = CpuCosts(event_s=0.004, message_byte_s=0.0)
+    for _ in range(100):
+        cluster.camera.submit_once(cluster.camera.create_submission(file_sizes={"D0.fits": 1000}))
+        cluster.scheduler.advance_clock(0.08)
+    cluster.ledgers[BASE].crash_process()
+    while (batch_count := len(cluster.checker.published)) < 100:
+        cluster.wait_until(
+            lambda count=batch_count: len(cluster.checker.published) > count, "the next batch", timeout_s=6.0
+        )
+
+
 def assert_gateways_know_age(cluster):
     readout_monotonic = cluster.scheduler.now
     cluster.camera.submit_until_finished(cluster.camera.create_submission())

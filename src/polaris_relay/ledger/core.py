@@ -302,7 +302,7 @@ class LedgerCore:
         self._period_time = get_next_period_time(now, self.context.period_s)
         self._take_changes(now)
         self.images.record_known_batches(self.publisher.known_sequences)
-        self.images.handle_tick(now)
+        self.images.handle_tick(now, is_congested=self.publisher.is_congested)
         self._open_late_images(now)
         for machine in (self.ingest, self._migration, self.supplements, self._manifest_sync, self._custodian):
             if machine is not None:

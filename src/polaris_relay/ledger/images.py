@@ -24,7 +24,7 @@ from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.custody_messages import Urgency
-from polaris_relay.protocol.flow_control import FairQueue, ImageWindow
+from polaris_relay.protocol.flow_control import INITIAL_WINDOW_IMAGES, FairQueue, ImageWindow
 from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.open_image import ImageState, OpenImage
@@ -62,8 +62,8 @@ class ImageTracker:
         self._sets = context.sets
         self._batches = batches
         self._is_processing_site = context.site in context.config.processing_sites
-        self._fresh_window: ImageWindow[SequenceNumber] = ImageWindow()
-        self._late_window: ImageWindow[SequenceNumber] = ImageWindow()
+        self._fresh_window = ImageWindow[SequenceNumber](max_image_count=INITIAL_WINDOW_IMAGES)
+        self._late_window = ImageWindow[SequenceNumber](max_image_count=INITIAL_WINDOW_IMAGES)
         self._credits: dict[SequenceNumber, _Credit] = {}
         self._orders = itertools.count()
         self._finished_order: float = math.inf
@@ -203,11 +203,11 @@ class ImageTracker:
         self.known_batches = known
         self.without_known_batch = self.without_local_batch and self.without_local_batch - known
 
-    def handle_tick(self, now: float) -> None:
+    def handle_tick(self, now: float, *, is_congested: bool) -> None:
         """Apply the deadlines, and adapt the windows."""
         self._expire_queued_images(now)
         for window in (self._fresh_window, self._late_window):
-            window.adapt_limit(self._context.lags.lag_s > MAX_LAG_S, now - self._tick_time)
+            window.adapt_limit(is_congested or self._context.lags.lag_s > MAX_LAG_S, now - self._tick_time)
         self._tick_time = now
         if now >= self._scan_time:
             self._scan_time = get_next_period_time(now, self._context.period_s)

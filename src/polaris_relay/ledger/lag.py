@@ -17,6 +17,8 @@ class LagMonitor:
         self._peer_lags: dict[str, tuple[float, float]] = {}
         """By ledger, its lag and the time until which that counts."""
         self._expiry_time = 0.0
+        self.step_interval_s = 0.0
+        """Set by the driver. An event may wait this long for its step, which the minimum does not show."""
         self.lag_s = 0.0
         """The time for which this ledger's events wait."""
         self.reply_lag_s = 0.0
@@ -24,7 +26,7 @@ class LagMonitor:
 
     def record_report(self, sent_time: float, now: float) -> None:
         """Take a sample from the report of a relay at this site, which spends no time on a link."""
-        lag_s = self._filter.add_sample(now - sent_time, now)
+        lag_s = max(self._filter.add_sample(now - sent_time, now), self.step_interval_s)
         self.lag_s, self._expiry_time = lag_s if lag_s >= _MIN_LAG_S else 0.0, now + _PEER_TIMEOUT_S
 
     def record_peer_lag(self, ledger: str, lag_s: float, now: float) -> None:

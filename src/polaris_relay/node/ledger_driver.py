@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import queue
 import random
 import threading
@@ -13,11 +12,12 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 
-from polaris_relay.config.cluster import ClusterConfig, SiteRole
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.step import commit_step
 from polaris_relay.model.errors import InvariantError, PolarisError, RetryableError
 from polaris_relay.node.metrics import record_commit_latency
+from polaris_relay.node.step_pacing import StepPacer
 from polaris_relay.node.watchdog import monitor_progress
 from polaris_relay.protocol.network import Outbox, Outgoing
 from polaris_relay.protocol.timers import get_next_period_time
@@ -30,15 +30,7 @@ from polaris_relay.storage.reserve import SpaceReserve
 
 logger = logging.getLogger(__name__)
 
-TICK_INTERVAL_S = 0.05
 MAX_EVENTS_PER_STEP = 2048
-_MIN_STEP_INTERVAL_S, _MAX_STEP_INTERVAL_S = 0.02, 0.15
-_STEP_INTERVAL_SHARE = 1 / 30
-"""With a backlog, events accumulate for this share of the time that an image is open, to share a step.
-
-About ten steps lie on an image's path, so that adds a sixth to its latency, whatever the load.
-"""
-_MIN_TICK_INTERVAL_S, _MAX_TICK_INTERVAL_S = 0.1, 0.25
 _CONDITION_TIME_SHARE = 0.05
 """The largest share of the thread's time for the conditions of waiting clients, whatever their number."""
 _MAX_UNLIMITED_CONDITIONS = 8
@@ -157,11 +149,13 @@ class LedgerDriver:
             waiter.cancel()
 
     def _run_steps(self) -> None:
-        next_tick_time = 0.0
+        next_tick_time, pacer = 0.0, StepPacer()
         with monitor_progress("ledger state machine") as report_progress:
             while not self._is_stopping:
                 events = self._take_events(max(next_tick_time, self._core.next_tick_time) - time.monotonic())
-                start_time, (step_interval_s, tick_interval_s) = time.monotonic(), self._choose_intervals()
+                start_time = time.monotonic()
+                step_interval_s, tick_interval_s = pacer.choose_intervals(self._core, start_time)
+                self._core.context.lags.step_interval_s = step_interval_s
                 for event in events:
                     event(self._core, self._start_event())
                 if start_time >= max(next_tick_time, self._core.next_tick_time):
@@ -184,25 +178,6 @@ class LedgerDriver:
         if now >= self._reserve_time:
             self._reserve_time = get_next_period_time(now, _RESERVE_INTERVAL_S)
             self._reserve.maintain()
-
-    def _choose_intervals(self) -> tuple[float, float]:
-        if not self._core.is_draining_backlog:
-            return 0.0, TICK_INTERVAL_S
-        context = self._core.context
-        # No batch waits for an archive, and only a failover waits for the other replicas of the primary site.
-        is_passive = context.role is SiteRole.ARCHIVE or (
-            context.role is SiteRole.PRIMARY
-            and not context.replicas.is_active
-            and context.replicas.has_majority(context.config.get_site(SiteRole.STANDBY))
-        )
-        # A step admits only a few queued share queries, so long steps would limit the rate of a catch-up.
-        may_wait = is_passive and not self._core.share_queries.has_queued_queries
-        interval_s = math.inf if may_wait else _STEP_INTERVAL_SHARE * self._core.images.mean_open_s
-        step_interval_s = min(max(interval_s, _MIN_STEP_INTERVAL_S), _MAX_STEP_INTERVAL_S)
-        return (
-            step_interval_s,
-            _MAX_TICK_INTERVAL_S if step_interval_s > _MIN_TICK_INTERVAL_S / 2 else _MIN_TICK_INTERVAL_S,
-        )
 
     def _take_events(self, timeout_s: float) -> list[Event]:
         events: list[Event] = []

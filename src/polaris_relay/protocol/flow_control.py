@@ -43,8 +43,10 @@ def estimate_load(manifest: Manifest) -> float:
 class ImageWindow(Generic[_Key]):
     """The images that one stage has in flight. It has room for the first image, whatever its size."""
 
-    def __init__(self, max_file_count: int = MAX_WINDOW_FILES) -> None:
-        self.max_image_count: float = USUAL_WINDOW_IMAGES
+    def __init__(
+        self, max_file_count: int = MAX_WINDOW_FILES, max_image_count: float = USUAL_WINDOW_IMAGES
+    ) -> None:
+        self.max_image_count = max_image_count
         self._max_file_count = max_file_count
         self._images: dict[_Key, tuple[str, int]] = {}
         self._file_count = 0

@@ -6,7 +6,7 @@ has become active, or if the recipient reports that it lacks them after the tran
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.identifiers import NodeRole
@@ -23,9 +23,19 @@ from polaris_relay.publication.peers import SMALL_BATCH_BYTES, double_timeout, e
 from polaris_relay.publication.poll import RetryTimer
 from polaris_relay.publication.proposer import Value
 
+_MAX_QUEUE_S = 2.0
+
 
 class CandidateSender:
-    def __init__(self, context: VoterContext, site: str, create_batch: Callable[[], CommittedBatch]) -> None:
+    def __init__(
+        self,
+        context: VoterContext,
+        site: str,
+        create_batch: Callable[[], CommittedBatch],
+        notice_times: Mapping[str, float],
+    ) -> None:
+        """`notice_times` has the arrival of each ledger's last CommitNotice."""
+        self._notice_times = notice_times
         self.value: Value | None = None
         """Created for the first transfer, and kept so that the commit notice needs no bytes."""
         self._config, self._replicas, self._outbox = context.config, context.replicas, context.outbox
@@ -67,10 +77,18 @@ class CandidateSender:
             self._transfer_count += 1
             self._timer.record_request(now)
             self._outbox.send(ledger, Candidate(value.batch, age_s), priority)
-        elif self._timer.is_due(replicas.peers.get_reply_timeout_s(ledger), now):
+        elif now >= self._get_query_time(ledger):
             self._timer.record_request(now)
             self._outbox.send(ledger, CandidateQuery(value.header.image_id))
-        return self._timer.get_due_time(replicas.peers.get_reply_timeout_s(ledger))
+        return self._get_query_time(ledger)
+
+    def _get_query_time(self, ledger: str) -> float:
+        """The candidate may be in the queue of a ledger that commits other images, so that gets longer."""
+        timeout_s = self._replicas.peers.get_reply_timeout_s(ledger)
+        due_time = self._timer.get_due_time(timeout_s)
+        return max(
+            due_time, min(self._notice_times.get(ledger, -math.inf) + timeout_s, due_time + _MAX_QUEUE_S)
+        )
 
     def _send_gateway_previews(self, preview: ResultPreview) -> None:
         """The site's gateways encode a large batch during the commit, and serve it only afterwards."""

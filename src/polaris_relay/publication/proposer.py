@@ -27,6 +27,7 @@ from msgspec.structs import replace
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.partner import Partner
+from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.network import Priority
 from polaris_relay.protocol.publication_messages import (
     NO_BALLOT,
@@ -43,6 +44,8 @@ from polaris_relay.protocol.publication_messages import (
     VoteRejection,
     VoteReply,
 )
+from polaris_relay.protocol.scheduling import SchedulingKey
+from polaris_relay.publication.ballot_slots import EARLY_URGENCY, BallotSlots
 from polaris_relay.publication.context import VoterContext
 from polaris_relay.publication.peers import (
     SMALL_BATCH_BYTES,
@@ -56,10 +59,8 @@ from polaris_relay.publication.result_choice import Offer, ResultChooser
 
 _TAKEOVER_MARGIN_S = 0.1
 """A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
-_MAX_QUEUE_S = 2.0
-"""The longest wait for an active replica that is busy with other images, but may not know this one."""
 _MAX_DEFERRAL_S = 8.0
-"""The longest wait for another proposer that keeps sending requests, because its replies may be lost."""
+"""The longest wait for a proposer whose replies may be lost, or that commits others and may lack this image."""
 
 
 class Value(NamedTuple):
@@ -105,6 +106,7 @@ class Proposer:
         image_id: str,
         partner: Partner,
         is_withdrawn: Callable[[BatchManifest], bool],
+        slots: BallotSlots,
     ) -> None:
         self.is_fallback = False
         """Whether the image names the other processing site, which is absent."""
@@ -116,15 +118,18 @@ class Proposer:
         """Set while this site may propose its own result."""
         self.summit_preview: CommittedBatch | None = None
         """The result that was sent to the summit, until an accept has referred to it."""
+        self.readout_monotonic, self.instrument = 0.0, ""
+        """They order the ballots that wait for a slot."""
         self.is_busy = False
         """Whether the ledger has many open images."""
         self.active_progress_time = -math.inf
-        """When the active replica last sent this ledger an accept for any image."""
+        """When the active replica last notified this ledger of any commit."""
         self.other_request_time = -math.inf
         """When another proposer last asked this ledger for a vote on the image."""
         self._config, self._replicas, self._membership, self._acceptor, self._outbox, self._rng = context
         self._image_id = image_id
         self._partner = partner
+        self._slots = slots
         self._is_withdrawn = is_withdrawn
         self._chooser = ResultChooser(context)
         self._sites = list_quorum_sites(self._config, partner)
@@ -136,6 +141,11 @@ class Proposer:
     @property
     def proposed_batch(self) -> CommittedBatch | None:
         return self._attempt.value.batch if self._attempt and self._attempt.value else None
+
+    @property
+    def awaits_replies(self) -> bool:
+        """Whether the current phase has sent a request."""
+        return self._attempt is not None and self._attempt.poll.number > 0
 
     def reset_backoff(self) -> None:
         if self._attempt:
@@ -155,17 +165,24 @@ class Proposer:
             self._abandon_ballot(now)
         offer = None if register.value else self._choose_offer(age_s, now)
         if self._attempt is None:
-            if now < (start_time := self._get_start_time(bool(register.value or offer), priority, now)):
+            has_value = bool(register.value or offer)
+            if now < (start_time := self._get_start_time(has_value, priority, now)):
                 return start_time
+            if not self._request_slot(priority, has_value=has_value):
+                return math.inf
             self._attempt = _Attempt(self._create_ballot(register), self._create_poll())
         attempt = self._attempt
         if attempt.is_prepared and attempt.value is None:
+            if (register.value or offer) and not self._request_slot(priority, has_value=True):
+                return math.inf
             self._choose_value(attempt, register, offer, priority, now)
             if attempt.value is None:
                 return attempt.fetch_deadline or math.inf
         timeout_s = self._get_reply_timeout_s()
         has_timed_out = attempt.timer.is_due(timeout_s, now)
         if has_timed_out or attempt.poll.needs_repeat():
+            if has_timed_out and attempt.poll.number:
+                self._slots.record_timeout(self._image_id)
             self._send_requests(attempt, priority, now, has_timed_out=has_timed_out)
         return attempt.timer.get_due_time(timeout_s)
 
@@ -182,7 +199,17 @@ class Proposer:
         if isinstance(reply, PrepareReply):
             self._count_promise(attempt, reply)
             return None
-        return attempt.value if self._count_acceptance(attempt, reply) else None
+        if not self._count_acceptance(attempt, reply):
+            return None
+        self._slots.record_quorum(self._image_id)
+        return attempt.value
+
+    def _request_slot(self, priority: Priority, *, has_value: bool) -> bool:
+        urgency = Urgency.FRESH if priority is Priority.ALERT else Urgency.UNPROCESSED
+        order = SchedulingKey(
+            urgency if has_value else EARLY_URGENCY, self.readout_monotonic, self.instrument
+        )
+        return self._slots.request_slot(self._image_id, order)
 
     def _count_promise(self, attempt: _Attempt, reply: PrepareReply) -> None:
         if reply.accepted and reply.accepted.ballot > attempt.reported_ballot:
@@ -190,6 +217,7 @@ class Proposer:
             self._acceptor.merge_register(Register(self._image_id, attempt.ballot, reply.accepted))
         attempt.poll.record_reply(reply.origin, reply.number)
         if attempt.poll.find_confirmed_quorum():
+            self._slots.record_quorum(self._image_id)
             attempt.is_prepared, attempt.poll, attempt.timer = True, self._create_poll(), RetryTimer()
 
     def _count_acceptance(self, attempt: _Attempt, reply: AcceptReply) -> bool:
@@ -237,7 +265,7 @@ class Proposer:
         if rank := replicas.list_live_ledgers(replicas.site).index(replicas.node_name):
             delay_s = rank * (self._get_reply_timeout_s() + _TAKEOVER_MARGIN_S)
             progress_time = min(
-                max(self.active_progress_time, self._value_time), self._value_time + _MAX_QUEUE_S
+                max(self.active_progress_time, self._value_time), self._value_time + _MAX_DEFERRAL_S
             )
             wait_time, start_time = (
                 max(wait_time, self._value_time),

@@ -142,6 +142,11 @@ class Publisher:
         return not self.is_recovered or (self.vote_log is not None and self.vote_log.is_rebuilding)
 
     @property
+    def is_congested(self) -> bool:
+        """Whether further open images would only wait for their ballots."""
+        return self._voter is not None and self._voter.slots.is_congested
+
+    @property
     def known_sequences(self) -> SequenceSet:
         """The committed batches that this ledger holds or that a peer has advertised."""
         return self._replicator.known_sequences

@@ -55,6 +55,7 @@ from polaris_relay.protocol.publication_messages import (
 )
 from polaris_relay.protocol.timers import Timers, get_next_period_time
 from polaris_relay.publication.acceptor import Acceptor
+from polaris_relay.publication.ballot_slots import BallotSlots
 from polaris_relay.publication.batch_record import BatchRecord
 from polaris_relay.publication.candidate import CandidateSender
 from polaris_relay.publication.catch_up import CatchUp
@@ -91,6 +92,7 @@ class _OpenCommit:
 
     image_id: str
     deadline_s: float
+    instrument: str = ""
     readout_monotonic: float | None = None
     offer: Offer | None = None
     proposer: Proposer | None = None
@@ -155,6 +157,7 @@ class Voter:
             self._fallback = FallbackPolicy(config, replicas)
         self.is_withdrawn: Callable[[BatchManifest], bool] = lambda manifest: False
         self._commits: dict[str, _OpenCommit] = {}
+        self.slots = BallotSlots(config)
         self._changed_ids: dict[str, None] = {}
         self._timers: Timers[str] = Timers()
         self._conditions: object = None
@@ -166,7 +169,9 @@ class Voter:
             if replicas.site in (sites := list_quorum_sites(config, partner))
         }
         """For each partner with which this ledger votes."""
-        self._resolution_time = self._sync_time = self._active_progress_time = -math.inf
+        self._resolution_time = self._sync_time = -math.inf
+        self._notice_times: dict[str, float] = {}
+        """When each ledger last reported a commit, which shows that it makes progress."""
         self._is_attested = False
 
     def attest_disks(self) -> list[str]:
@@ -195,7 +200,11 @@ class Voter:
         if commit.proposer:
             commit.proposer.offer = commit.offer
         if site != self._replicas.site:
-            commit.sender = CandidateSender(self._context, site, offer.create_batch) if offer else None
+            commit.sender = (
+                CandidateSender(self._context, site, offer.create_batch, self._notice_times)
+                if offer
+                else None
+            )
 
     def send_preview(self, manifest: BatchManifest, now: float) -> None:
         """Send this site's result ahead, so that a later commit here sends no bytes to another site."""
@@ -222,6 +231,7 @@ class Voter:
     def close_image(self, image_id: str) -> None:
         self._commits.pop(image_id, None)
         self._timers.cancel_item(image_id)
+        self.slots.remove_image(image_id)
 
     def reset_backoffs(self) -> None:
         """Call this when a route has appeared, so that no request waits for a long retry interval."""
@@ -263,6 +273,7 @@ class Voter:
                 commit.sender.handle_request(source, now)
                 self._changed_ids[image_id] = None
             case CommitNotice():
+                self._notice_times[source] = now
                 readout_monotonic = None if message.age_s is None else envelope.sent_time - message.age_s
                 self._handle_notice(message, readout_monotonic, now)
             case RegisterRequest():
@@ -312,6 +323,7 @@ class Voter:
             self._changed_ids.clear()
             return
         may_propose = self.may_vote(self._partner)
+        self.slots.update_limit(self._replicas.peers.reply_lag_s, is_active=self._replicas.is_active)
         is_fallback = self._fallback is not None and self._fallback.is_due(now)
         if (conditions := (may_propose, is_fallback, self._replicas.revision)) != self._conditions:
             self._conditions, self._changed_ids = conditions, dict.fromkeys(self._commits)
@@ -320,6 +332,9 @@ class Voter:
             if is_fallback and commit.proposer is None and commit.incarnations is not None:
                 self._create_proposer(commit).is_fallback = True
             self._advance_commit(commit, now, may_propose=may_propose)
+        while image_ids := self.slots.assign_slots(now):
+            for image_id in image_ids:
+                self._advance_commit(self._commits[image_id], now, may_propose=may_propose)
 
     def may_vote(self, partner: Partner | None) -> bool:
         catch_ups = self._quorum_catch_ups.get(partner)
@@ -337,6 +352,7 @@ class Voter:
     def _open_commit(self, manifest: BatchManifest) -> _OpenCommit:
         commit, named = self._get_commit(manifest.object_id), manifest.incarnations or ()
         commit.deadline_s = self._config.get_deadline_s(manifest.exposure.instrument)
+        commit.instrument = manifest.exposure.instrument or ""
         earlier = named if commit.incarnations is None else commit.incarnations
         commit.incarnations = tuple(incarnation for incarnation in earlier if incarnation in named)
         if commit.proposer:
@@ -347,7 +363,7 @@ class Voter:
 
     def _create_proposer(self, commit: _OpenCommit) -> Proposer:
         proposer = commit.proposer = Proposer(
-            self._context, commit.image_id, self._partner, self.is_withdrawn
+            self._context, commit.image_id, self._partner, self.is_withdrawn, self.slots
         )
         proposer.offer, proposer.incarnations = commit.offer, commit.incarnations or ()
         return proposer
@@ -363,9 +379,14 @@ class Voter:
         priority = select_priority(age_s, commit.deadline_s)
         due_time = get_recheck_time(len(self._commits), now)
         if commit.proposer and may_propose:
+            commit.proposer.readout_monotonic = commit.readout_monotonic or 0.0
+            commit.proposer.instrument = commit.instrument
             commit.proposer.is_busy = len(self._commits) >= BUSY_IMAGE_COUNT
-            commit.proposer.active_progress_time = self._active_progress_time
+            active_ledger = self._replicas.get_active_ledger(self._replicas.site)
+            commit.proposer.active_progress_time = self._notice_times.get(active_ledger, -math.inf)
             due_time = min(due_time, commit.proposer.advance_ballot(age_s, priority, now))
+        if not (commit.proposer and may_propose and commit.proposer.awaits_replies):
+            self.slots.release_slot(commit.image_id)
         if commit.sender:
             due_time = min(due_time, commit.sender.advance_transfer(commit.preview, age_s, priority, now))
         self._timers.cancel_item(commit.image_id)
@@ -470,8 +491,6 @@ class Voter:
                 )
             elif request.batch and not (request.is_sent_to_all or self._acceptor.find_decision(image_id)):
                 self._forward_to_siblings(source, request)
-            if request.origin.ledger == self._replicas.get_active_ledger(self._replicas.site):
-                self._active_progress_time = now
         self._queued_requests.setdefault(image_id, []).append(request)
 
     def _record_queued_votes(self, requests: list[VoteRequest], now: float) -> None:
@@ -545,7 +564,8 @@ class Voter:
         header, batch = value
         commit_time = None if readout_monotonic is None else header.readout_time + now - readout_monotonic
         self._replicator.add_batch(batch, readout_monotonic, now, commit_time)
-        commit, reference = self._commits.pop(header.image_id), BatchReference.from_batch(batch)
+        commit, reference = self._commits[header.image_id], BatchReference.from_batch(batch)
+        self.close_image(header.image_id)
         notice = replace(self._create_notice(header, now), reference=reference)
         for peer in self._peers:
             self._outbox.send(peer, notice)

@@ -227,7 +227,7 @@ class OpenObjects:
     def _schedule_query(self, open_object: OpenObject, delay_s: float, now: float) -> None:
         open_object.query_deadline = now + _MAX_QUERY_INTERVAL_S
         self._queries.cancel_item(open_object)
-        self._queries.schedule_item(open_object, now + delay_s)
+        self._queries.schedule_item(open_object, now + delay_s + self._context.lags.reply_lag_s)
 
     def _record_change(self, open_object: OpenObject) -> None:
         self.checks.schedule_item(open_object, -math.inf)
