@@ -38,7 +38,8 @@ def test_slots_grow_with_prompt_phases_and_not_while_the_ledgers_lag(slots):
             slots.record_quorum(image_id)
             slots.remove_image(image_id)
         slots.update_limit(reply_lag_s, is_active=True)
-        assert len(holders := slots.assign_slots(0.0)) == expected_count
+        holders = slots.assign_slots(0.0)
+        assert len(holders) == expected_count
 
 
 def test_ballots_that_time_out_hold_no_slot_and_instruments_share_the_queue(slots):
@@ -46,7 +47,8 @@ def test_ballots_that_time_out_hold_no_slot_and_instruments_share_the_queue(slot
     assert not request_slots(slots, "other", 1)
     for image_id in holders:
         slots.record_timeout(image_id)
-    assert len(holders := slots.assign_slots(0.0)) == MIN_SLOT_COUNT and "other-0" in holders
+    holders = slots.assign_slots(0.0)
+    assert len(holders) == MIN_SLOT_COUNT and "other-0" in holders
 
 
 def test_replica_that_is_not_active_starts_few_ballots(slots):

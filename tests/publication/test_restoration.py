@@ -147,5 +147,5 @@ def test_verification_counts_a_batch_once_although_its_image_has_two_manifests()
     core = cluster.ledgers[BASE].machine
     (manifest,) = core.manifests.list_manifests(cluster.camera.submissions[-1].key)
     for sequence in (manifest.sequence, SequenceNumber(1, 0)):
-        core._check_batch(replace(manifest, sequence=sequence), report)
+        core._check_batches([replace(manifest, sequence=sequence)], report)
     assert (report.batch_count, report.problems) == (1, [])

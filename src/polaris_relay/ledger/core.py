@@ -162,7 +162,7 @@ class LedgerCore:
             second_copies,
             share_queries,
             bucket,
-            self._check_batch,
+            self._check_batches,
         )
         self.acquirer, self.verifier = self._custodian.acquirer, self._custodian.verifier
         self.pushed = self._custodian.pushed
@@ -563,11 +563,16 @@ class LedgerCore:
             for image in self.images.open_late_images(candidates, now):
                 self._resolve_image(image, now)
 
-    def _check_batch(self, manifest: Manifest, report: VerifyReport) -> None:
-        sequence = self.batches.find_sequence(manifest.object_id)
-        if sequence is None or sequence not in self.batches.sequences:
-            report.problems.append(VerifyProblem(f"batch/{manifest.object_id}", "missing"))
-        elif not self.batches.verify_batch(sequence):
-            report.problems.append(VerifyProblem(f"batch/{manifest.object_id}", "corrupt"))
-        elif sequence == manifest.sequence:
-            report.batch_count += 1
+    def _check_batches(self, manifests: list[Manifest], report: VerifyReport) -> None:
+        sequences = [self.batches.find_sequence(manifest.object_id) for manifest in manifests]
+        held = self.batches.sequences
+        intact = set(
+            self.batches.verify_batches(dict.fromkeys(item for item in sequences if item and item in held))
+        )
+        for manifest, sequence in zip(manifests, sequences, strict=True):
+            if sequence in intact:
+                report.batch_count += sequence == manifest.sequence
+            elif sequence is None or sequence not in held:
+                report.problems.append(VerifyProblem(f"batch/{manifest.object_id}", "missing"))
+            else:
+                report.problems.append(VerifyProblem(f"batch/{manifest.object_id}", "corrupt"))

@@ -56,7 +56,7 @@ class Custodian:
         second_copies: SecondCopyPlanner,
         share_queries: ShareQueryTracker,
         bucket: BucketContents,
-        check_batch: BatchCheck,
+        check_batches: BatchCheck,
     ) -> None:
         self._context = context
         self._manifests = manifests
@@ -87,7 +87,7 @@ class Custodian:
             self._bucket_requests,
             losses,
             second_copies,
-            check_batch,
+            check_batches,
         )
         self._evictor = Evictor(*common, inventories)
         self._rebalancer = Rebalancer(*common, second_copies)

@@ -136,6 +136,11 @@ class ShareQueryTracker:
 
     def handle_reply(self, relay: str, reply: ShareReply, now: float) -> None:
         self._holdings.handle_report(relay, reply.report, now)
+        for query_id, share in reply.other_shares.items():
+            self._record_reply(relay, ShareReply.from_share(query_id, share, reply.report), now)
+        self._record_reply(relay, reply, now)
+
+    def _record_reply(self, relay: str, reply: ShareReply, now: float) -> None:
         if (query := self._queries.get(reply.query_id)) and not self._has_reply(query, relay):
             query.replies[relay], self._changed[reply.query_id] = reply, query
             self._reply_times[relay] = now, query.send_times.get((relay, reply.report.incarnation), -math.inf)
@@ -186,7 +191,14 @@ class ShareQueryTracker:
                 if not self._has_reply(query, relay) and self._is_send_due(query, process, now):
                     query.send_times[process] = now
                     acknowledged, absent = (report.incarnation, report.version), self._holdings.absent_relays
-                    message = ShareQuery(query_id, query.manifest, acknowledged, query.verify, absent)
+                    message = ShareQuery(
+                        query_id,
+                        query.manifest,
+                        acknowledged,
+                        query.verify,
+                        absent,
+                        accepts_other_shares=True,
+                    )
                     self._context.outbox.send(relay, message)
 
     def _admit_queued_queries(self, urgency: Urgency, max_load: float, interval_s: float, now: float) -> None:

@@ -41,8 +41,8 @@ MAX_SCRUBBED_FILES_PER_S = 250
 """A small or absent file costs CPU time that its verified bytes do not reflect."""
 
 
-BatchCheck = Callable[[Manifest, VerifyReport], None]
-"""Verifies the batch of an image, and adds the outcome to the report."""
+BatchCheck = Callable[[list[Manifest], VerifyReport], None]
+"""Verifies the batches of images, and adds the outcomes to the report. Small ones share a read."""
 
 
 @dataclass(eq=False)
@@ -58,6 +58,9 @@ class Verification:
     """Of the running objects."""
     finished_count: int = 0
     file_count: int = 0
+    unchecked_images: list[Manifest] = field(default_factory=list)
+    """Those whose batches have yet to be read."""
+    unchecked_load: float = 0.0
 
 
 def _list_storage_problems(result: ShareQueryResult) -> list[VerifyProblem]:
@@ -99,7 +102,7 @@ class Verifier:
         bucket_requests: BucketRequestTracker,
         losses: LossDetector,
         second_copies: SecondCopyPlanner,
-        check_batch: BatchCheck,
+        check_batches: BatchCheck,
     ) -> None:
         self._losses = losses
         self._second_copies = second_copies
@@ -109,7 +112,7 @@ class Verifier:
         self._share_queries = share_queries
         self._bucket = bucket
         self._bucket_requests = bucket_requests
-        self._check_batch = check_batch
+        self._check_batches = check_batches
         self._batch_verifications: list[Verification] = []
         self._max_load: float = CONCURRENT_OBJECTS
 
@@ -145,8 +148,8 @@ class Verifier:
                 load += estimate_load(manifest) if manifest else MIN_LOAD
                 verification.finished_count += 1
                 if isinstance(manifest, BatchManifest):
-                    self._check_batch(manifest, verification.report)
-            del verification.report.problems[MAX_REPORTED_PROBLEMS:]
+                    verification.unchecked_images.append(manifest)
+            self._read_batches(verification)
             if load < self._max_load:
                 self._batch_verifications.remove(verification)
                 verification.callback(verification, now)
@@ -165,8 +168,15 @@ class Verifier:
                     manifest, partial(self._check_bucket, verification), verify=True
                 )
             del verification.report.problems[MAX_REPORTED_PROBLEMS:]
+        if verification.running_count == 0 or verification.unchecked_load >= self._max_load / 2:
+            self._read_batches(verification)
         if verification.running_count == 0:
             verification.callback(verification, now)
+
+    def _read_batches(self, verification: Verification) -> None:
+        self._check_batches(verification.unchecked_images, verification.report)
+        verification.unchecked_images, verification.unchecked_load = [], 0.0
+        del verification.report.problems[MAX_REPORTED_PROBLEMS:]
 
     def _check_bucket(self, verification: Verification, result: ShareQueryResult, now: float) -> None:
         manifest, callback = result.manifest, partial(self._record_outcome, verification, result)
@@ -222,7 +232,8 @@ class Verifier:
         elif missing_names and manifest.sequence not in self._losses.find_discarded():
             report.problems.append(VerifyProblem(str(manifest.object_key), "missing", missing_names))
         if isinstance(manifest, BatchManifest):
-            self._check_batch(manifest, report)
+            verification.unchecked_images.append(manifest)
+            verification.unchecked_load += estimate_load(manifest)
         verification.running_count -= 1
         verification.finished_count += 1
         verification.load -= estimate_load(manifest)

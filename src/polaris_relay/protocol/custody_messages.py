@@ -13,7 +13,7 @@ from polaris_relay.model.identifiers import BLOCK_BYTES, FileKey, ObjectKey
 from polaris_relay.model.manifest import DecodedManifest, DetectorTask, convert_record
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault
+from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, StorageFault
 from polaris_relay.model.supplements import Comparison
 from polaris_relay.protocol.network import Message, Priority
 
@@ -196,6 +196,8 @@ class ShareQuery(Message, frozen=True):
     """Relays that are not answering. Their files may be a part of this relay's share."""
     needs_reply: bool = True
     """If False, the query is sent once, and one RelayReport follows all such queries that end together."""
+    accepts_other_shares: bool = False
+    """Whether the ledger reads `ShareReply.other_shares`. One of release 0.6.0 does not."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "manifest", convert_record(self.manifest))
@@ -211,6 +213,12 @@ class ShareReply(Message, frozen=True):
     faults: tuple[StorageFault, ...] = ()
     missing: tuple[int, ...] = ()
     lost: tuple[int, ...] = ()
+    other_shares: dict[int, Share] = msgspec.field(default_factory=dict)
+    """By query ID, the answers that were ready at the same time. A report can be far larger than they are."""
+
+    @classmethod
+    def from_share(cls, query_id: int, share: Share, report: RelayReport) -> "ShareReply":
+        return cls(query_id, share.held, share.corrupt, report, share.faults, share.missing, share.lost)
 
 
 class ReleaseFiles(Message, frozen=True):

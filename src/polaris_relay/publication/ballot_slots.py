@@ -1,8 +1,8 @@
 """A congestion window for ballots, so that an overloaded proposer finishes some before it starts more.
 
-Without it, all ballots advance together, their timeouts add to the load, and none commits until the last phase.
-The first request of a phase needs a slot. A ballot returns it when it has nothing to wait for, or when a request
-times out, so an image whose quorum is absent holds none. Safety does not depend on any of this.
+Without it, all ballots advance together, their timeouts add to the load, and none commits until the last
+phase. The first request of a phase needs a slot. A ballot returns it when it has nothing to wait for, or when
+a request times out, so an image whose quorum is absent holds none. Safety does not depend on any of this.
 """
 
 from polaris_relay.config.cluster import ClusterConfig

@@ -60,7 +60,7 @@ from polaris_relay.publication.result_choice import Offer, ResultChooser
 _TAKEOVER_MARGIN_S = 0.1
 """A proposer that is waiting for votes repeats its request this long before its next sibling would start."""
 _MAX_DEFERRAL_S = 8.0
-"""The longest wait for a proposer whose replies may be lost, or that commits others and may lack this image."""
+"""The longest wait for a proposer whose replies may be lost, or that commits only other images."""
 
 
 class Value(NamedTuple):

@@ -53,7 +53,7 @@ _LARGE_QUEUE_DELAY_S = 3600.0
 _MAX_BATCHED_ENTRIES = 16
 """The confirmations of manifests up to this size share a call and a commit."""
 _VERIFICATION_COST_BYTES = 1024**2
-"""Verifications of up to this size share a call, and each counts this much toward its limit."""
+"""Verifications of up to this size share a call. Each counts its size, and at least a quarter of this."""
 _PATH_LOOKUP_ORDER = -1.0
 """Below the default `order`, so that a pipeline run does not wait for queued chunk reads."""
 
@@ -446,7 +446,8 @@ class FileStore:
             self._store,
             verify,
             batch_key=None if is_batched else object(),
-            payload_bytes=_VERIFICATION_COST_BYTES * verify,
+            payload_bytes=max(min(read_bytes, _VERIFICATION_COST_BYTES), _VERIFICATION_COST_BYTES // 4)
+            * verify,
             limit_key=is_batched,
             max_running_count=(_SMALL_FILE_THREADS if verify else 1) if is_batched else math.inf,
             order=order,

@@ -15,6 +15,7 @@ from functools import partial
 from typing import NamedTuple, Protocol
 
 from cachetools import FIFOCache
+from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.placement import Placement
@@ -107,6 +108,8 @@ class ShareReporter:
         self._nonces: dict[str, int] = {}
         self._broadcast_claims = NO_CLAIMS
         self._claiming_ledgers: dict[str, None] = {}
+        self._unsent_shares: dict[str, dict[int, Share]] = {}
+        """By ledger and query ID."""
         self._is_source = config.sites[self._site].role is SiteRole.SOURCE
         self._next_report_time = self._next_change_time = 0.0
         self._retry_times: FIFOCache[int, float] = FIFOCache(MAX_TRACKED_QUERIES)
@@ -145,7 +148,7 @@ class ShareReporter:
         elif key not in self._running_deletions and now >= self._retry_times.get(query.query_id, now):
             if query.needs_reply:
                 self._record_query(ledger, query, now)
-                callback = partial(self._send_share, ledger, key, query.query_id)
+                callback = partial(self._send_share, ledger, query)
             else:
                 self._latest_queries.pop(key, None)
                 callback = partial(self._finish_claim, ledger)
@@ -153,7 +156,11 @@ class ShareReporter:
             self._instructions.append(ConfirmShare(query.manifest, query.verify, candidates, callback))
 
     def send_claims(self, now: float) -> None:
-        """Report the finished claims to the ledgers that asked. At the summit, clients wait at all three."""
+        """Answer the finished queries and claims. At the summit, clients wait at all three ledgers."""
+        while self._unsent_shares:
+            ledger, shares = self._unsent_shares.popitem()
+            reply = ShareReply.from_share(*shares.popitem(), self._create_report())
+            self._outbox.send(ledger, replace(reply, other_shares=shares))
         ledgers, self._claiming_ledgers = self._claiming_ledgers, {}
         if ledgers and self._is_source:
             self._broadcast_report(now)
@@ -239,20 +246,15 @@ class ShareReporter:
         self._broadcast_claims = self._store.claims
         self._ledgers.send_to_all(self._create_report())
 
-    def _send_share(self, ledger: str, key: ObjectKey, query_id: int, share: Share, now: float) -> None:
+    def _send_share(self, ledger: str, query: ShareQuery, share: Share, now: float) -> None:
+        key, query_id = query.manifest.object_key, query.query_id
         self._retry_times[query_id] = -math.inf
         if self._is_latest_query(key, query_id):
             self._latest_queries[key] = self._latest_queries[key]._replace(reply_time=now)
-        reply = ShareReply(
-            query_id,
-            share.held,
-            share.corrupt,
-            self._create_report(),
-            share.faults,
-            share.missing,
-            share.lost,
-        )
-        self._outbox.send(ledger, reply)
+        if query.accepts_other_shares:
+            self._unsent_shares.setdefault(ledger, {})[query_id] = share
+        else:
+            self._outbox.send(ledger, ShareReply.from_share(query_id, share, self._create_report()))
 
     def _send_manifest(self, ledger: str, manifest: Manifest | None, now: float) -> None:
         if manifest is not None:

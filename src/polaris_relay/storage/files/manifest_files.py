@@ -36,6 +36,10 @@ def _get_slot_offset(sequence: SequenceNumber) -> int:
     return sequence.counter % MANIFESTS_PER_GROUP * SLOT_BYTES
 
 
+def _get_slot_record(slot: bytes) -> bytes:
+    return slot[_LENGTH_BYTES : _LENGTH_BYTES + int.from_bytes(slot[:_LENGTH_BYTES])]
+
+
 def _read_from_device(path: Path | str, offset: int = 0, size: int | None = None) -> bytes:
     """Return no bytes if `path` does not exist."""
     with contextlib.suppress(FileNotFoundError), durable.open_descriptor(path) as descriptor:
@@ -73,11 +77,25 @@ class ManifestFiles:
                 errors |= dict.fromkeys(slots, error)
         return errors
 
-    def has_identical_manifest(self, manifest: Manifest) -> bool:
-        """Compare the stored bytes with those of `manifest`. Encoding is much cheaper than decoding."""
-        sequence = manifest.sequence
-        stored = self._read_slot(sequence) or _read_from_device(self._layout.get_manifest_path(sequence))
-        return stored == encode_record(manifest)
+    def find_identical_manifests(self, manifests: Iterable[Manifest]) -> set[SequenceNumber]:
+        """Return the manifests whose stored bytes equal their encoding, which is much cheaper than decoding.
+
+        Each table is read once. A manifest that cannot be read is omitted.
+        """
+        by_table: dict[str, dict[int, Manifest]] = defaultdict(dict)
+        for manifest in manifests:
+            path = self._layout.format_manifest_table_path(manifest.sequence)
+            by_table[path][_get_slot_offset(manifest.sequence)] = manifest
+        identical = set()
+        for path, by_offset in by_table.items():
+            with contextlib.suppress(OSError):
+                slots = _read_from_device(path, start := min(by_offset), max(by_offset) + SLOT_BYTES - start)
+                for offset, manifest in by_offset.items():
+                    stored = _get_slot_record(slots[offset - start : offset - start + SLOT_BYTES])
+                    stored = stored or _read_from_device(self._layout.get_manifest_path(manifest.sequence))
+                    if stored == encode_record(manifest):
+                        identical.add(manifest.sequence)
+        return identical
 
     def read_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         """Read a manifest from the device. Returns None if it is absent or corrupt."""
@@ -96,8 +114,7 @@ class ManifestFiles:
 
     def _read_slot(self, sequence: SequenceNumber) -> bytes:
         path = self._layout.format_manifest_table_path(sequence)
-        slot = _read_from_device(path, _get_slot_offset(sequence), SLOT_BYTES)
-        return slot[_LENGTH_BYTES : _LENGTH_BYTES + int.from_bytes(slot[:_LENGTH_BYTES])]
+        return _get_slot_record(_read_from_device(path, _get_slot_offset(sequence), SLOT_BYTES))
 
     def _write_slots(self, path: str, slots: dict[SequenceNumber, bytes]) -> None:
         runs: dict[int, bytes] = {}

@@ -144,13 +144,14 @@ def _is_missing(store: ChunkStore, file: FileKey) -> bool:
 def _store_manifests(store: ChunkStore, manifests: list[Manifest]) -> dict[SequenceNumber, Exception]:
     """Return the errors of the manifests that are not durable."""
     errors: dict[SequenceNumber, Exception] = {}
-    unstored = []
+    unstored, indexed = [], store.index.summary.manifests
+    identical = store.manifests.find_identical_manifests(
+        item for item in manifests if item.sequence in indexed
+    )
     for manifest in manifests:
         sequence = manifest.sequence
         try:
-            if sequence not in store.index.summary.manifests or not (
-                store.manifests.has_identical_manifest(manifest) or get_manifest(store, sequence)
-            ):
+            if sequence not in indexed or not (sequence in identical or get_manifest(store, sequence)):
                 unstored.append(manifest)
         except (OSError, RetryableError) as error:
             errors[sequence] = error
