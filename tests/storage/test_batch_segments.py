@@ -9,6 +9,7 @@ from unittest import mock
 import pytest
 
 from polaris_relay.model.deliveries import Delivery
+from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.runtime import durable
 from polaris_relay.storage import batch_files, batch_store
 from polaris_relay.storage.batch_files import get_segment_path, list_segment_numbers
@@ -149,3 +150,9 @@ def test_audit_corrupts_one_batch_of_a_segment(tmp_path):
     config = mock.Mock(nodes=nodes, list_ledgers=lambda site: [site])
     assert corrupt_batch_file(config, "base", ["main"], random.Random(0))
     assert len(read_batches(tmp_path / "base")) == len(BATCHES) - 1
+
+
+@pytest.mark.parametrize("size_bytes", [0, 255, 1021, 1022, 100_000])
+def test_fast_record_of_any_size_is_a_valid_zstandard_frame(size_bytes):
+    value = bytes(size_bytes)
+    assert decode_record(encode_record(value, is_fast=True), bytes) == value

@@ -384,7 +384,8 @@ class SiteHoldings:
                 self._request_report(relay, now)
 
     def handle_tick(self, now: float) -> None:
-        if self._context.sets.needing_manifest_merge and self._shared.check_manifests(self.misplaced):
+        has_candidates = bool(self._context.sets.needing_manifest_merge)
+        if has_candidates and self._shared.check_manifests(self.local_receipts, lambda: self.misplaced):
             self._invalidate_sets()
         for relay in self._relays:
             if relay in self._live_peers and (relay not in self.reports or relay in self._releases):

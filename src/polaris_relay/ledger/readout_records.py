@@ -54,5 +54,7 @@ class ReadoutRecords:
             age_s = context.timeline.get_monotonic_age(key, exposure.instrument, exposure.readout_time, now)
             if age_s is not None and manifest.sequence not in finished:
                 record = _Record(manifest.sequence, key, exposure, now - age_s, offset_s)
-                context.catalog.put_state(f"{_KEY_PREFIX}{manifest.sequence}", encode_record(record))
+                context.catalog.put_state(
+                    f"{_KEY_PREFIX}{manifest.sequence}", encode_record(record, is_fast=True)
+                )
                 self._sequences = self._sequences.with_number(manifest.sequence)

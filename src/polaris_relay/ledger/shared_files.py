@@ -6,6 +6,7 @@ describes the shares of the other manifests, and their placement is checked file
 """
 
 import itertools
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
@@ -48,12 +49,16 @@ class SharedPlacementChecker:
         self.placed -= sequences
         self.duplicated -= sequences
 
-    def check_manifests(self, misplaced: SequenceSet) -> bool:
-        """Check the next of `misplaced`, which no current rule describes. Returns whether `placed` grew."""
+    def check_manifests(self, receipts: SequenceSet, find_misplaced: Callable[[], SequenceSet]) -> bool:
+        """Check the next manifests that no current rule describes. Returns whether `placed` grew."""
         candidates, previous = self._context.sets.needing_manifest_merge, self.placed
         if candidates != self._candidates:
             self._candidates, self._checked = candidates, self.placed
-        for sequence in itertools.islice((misplaced & candidates) - self._checked, _MAX_CHECKS_PER_STEP):
+        if not (unchecked := (candidates & receipts) - self._checked):
+            return False
+        misplaced = unchecked & find_misplaced()
+        self._checked |= unchecked - misplaced
+        for sequence in itertools.islice(misplaced, _MAX_CHECKS_PER_STEP):
             self._checked = self._checked.with_number(sequence)
             manifest = self._manifests.get_manifest(sequence)
             if manifest and self._manifests.list_overlapping(manifest):

@@ -12,12 +12,13 @@ from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Exposure, Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.scheduling import MAX_TRACKED_OBJECTS, ReadoutTracker
+from polaris_relay.protocol.timers import RateLimit
 
 logger = logging.getLogger(__name__)
 
 _MAX_PENDING_OBJECTS = 1024
-_LOG_INTERVAL_S = 0.2
-_LOG_BURST_COUNT = 100
+_LOG_INTERVAL_S = 2.0
+_LOG_BURST_COUNT = 200
 """Stages beyond this burst and rate are logged at DEBUG. `polaris status` has those of every object."""
 
 
@@ -32,7 +33,7 @@ class Timeline:
         self._latest_readouts: ReadoutTracker[tuple[ObjectKey, float]] = ReadoutTracker()
         self._stage_times: OrderedDict[ObjectKey, dict[Stage, float]] = OrderedDict()
         self._change_times: OrderedDict[ObjectKey, float] = OrderedDict()
-        self._log_time = -math.inf
+        self._log_limit = RateLimit(_LOG_INTERVAL_S, _LOG_BURST_COUNT)
         self.pending: dict[Stage, SequenceSet] = {"receipt": EMPTY_SEQUENCES, "saved": EMPTY_SEQUENCES}
         """The newest manifests that have not reached each stage that follows from reports and inventories."""
         self._pending_keys = {stage: OrderedDict[SequenceNumber, ObjectKey]() for stage in self.pending}
@@ -86,11 +87,9 @@ class Timeline:
         if stage not in stage_times:
             stage_times[stage] = now
             self._change_times.setdefault(key, now)
-            self._log_time = max(self._log_time, now - _LOG_BURST_COUNT * _LOG_INTERVAL_S)
-            if is_logged := self._log_time <= now:
-                self._log_time += _LOG_INTERVAL_S
-            level = logging.INFO if is_logged else logging.DEBUG
-            logger.log(level, "%s reached stage %s", key, stage, extra={"image_id": key.object_id})
+            level = logging.INFO if self._log_limit.admit_event(now) else logging.DEBUG
+            if logger.isEnabledFor(level):
+                logger.log(level, "%s reached stage %s", key, stage, extra={"image_id": key.object_id})
 
     def has_recorded_stage(self, key: ObjectKey, stage: Stage) -> bool:
         return stage in self._stage_times.get(key, ())

@@ -12,6 +12,10 @@ from polaris_relay.model.errors import CorruptDataError
 _VERSION_PREFIX = b"\x01"
 _CHECKSUM_BYTES = 16
 _HEADER_BYTES = len(_VERSION_PREFIX) + _CHECKSUM_BYTES
+_RAW_FRAME_HEADER = zstandard.FRAME_HEADER + b"\xa0"
+"""RFC 8878, section 3.1.1: a single segment with a content size of four bytes. One raw block follows."""
+_MAX_RAW_BYTES = 1024
+"""Calling the compressor releases the interpreter lock, which costs more than a small record could gain."""
 
 T = TypeVar("T")
 
@@ -38,9 +42,17 @@ def _create_header(body: bytes) -> bytes:
 
 
 def encode_record(value: object, *, is_fast: bool = False) -> bytes:
-    """`is_fast` omits the entropy coding, which gains little on a tiny or an already compressed value."""
-    compressor = _contexts.fast_compressor if is_fast else _contexts.compressor
-    body = compressor.compress(msgspec.msgpack.encode(value))
+    """`is_fast` is for a small or an already compressed value, which entropy coding hardly shrinks."""
+    data = msgspec.msgpack.encode(value)
+    if is_fast and len(data) <= _MAX_RAW_BYTES:
+        body = (
+            _RAW_FRAME_HEADER
+            + len(data).to_bytes(4, "little")
+            + (len(data) << 3 | 1).to_bytes(3, "little")
+            + data
+        )
+    else:
+        body = (_contexts.fast_compressor if is_fast else _contexts.compressor).compress(data)
     return _create_header(body) + body
 
 

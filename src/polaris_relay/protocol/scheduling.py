@@ -1,10 +1,9 @@
 """The order in which queues serve objects, the alert deadline, and the rule for slow relays. Sans-I/O."""
 
 import math
+from collections import OrderedDict
 from collections.abc import Hashable
 from typing import Generic, NamedTuple, Self, TypeVar
-
-from cachetools import FIFOCache
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.protocol.custody_messages import Urgency
@@ -43,10 +42,12 @@ class ReadoutTracker(Generic[_Key]):
     """
 
     def __init__(self) -> None:
-        self._times: FIFOCache[_Key, float] = FIFOCache(MAX_TRACKED_OBJECTS)
+        self._times: OrderedDict[_Key, float] = OrderedDict()
 
     def record_readout(self, key: _Key, readout_monotonic: float) -> float:
         """Return the first time that was recorded for `key`."""
+        if len(self._times) >= MAX_TRACKED_OBJECTS and key not in self._times:
+            self._times.popitem(last=False)
         return self._times.setdefault(key, readout_monotonic)
 
     def get_readout(self, key: _Key) -> float | None:

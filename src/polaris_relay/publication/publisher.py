@@ -30,7 +30,7 @@ from polaris_relay.protocol.publication_messages import (
     ResultProgress,
     VoterHeartbeat,
 )
-from polaris_relay.protocol.timers import Timers
+from polaris_relay.protocol.timers import RateLimit, Timers
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, encode_batch
 from polaris_relay.publication.failover import FailoverPolicy
 from polaris_relay.publication.open_image import OpenImage
@@ -52,6 +52,7 @@ _LATE_REQUEST_INTERVAL_S = 6.0
 _REFERENCE_REQUEST_INTERVAL_S = 1.0
 """Between the requests that the arrival of a reference's files brings forward."""
 _MAX_REQUEST_INTERVAL_S = 16.0
+_LOG_INTERVAL_S, _LOG_BURST_COUNT = 2.0, 20
 _TASKS_PER_REQUEST = 24
 """The messages of a request cost as much as this many tasks, so that many open images repeat no faster."""
 
@@ -100,6 +101,7 @@ class Publisher:
         self._finished_request_time = -math.inf
         """When the image that last got all its results had been requested."""
         self._events: list[PublicationEvent] = []
+        self._log_limit = RateLimit(_LOG_INTERVAL_S, _LOG_BURST_COUNT)
         self.counters: Counter[str] = self._replicator.counters
         self.counters.update(differing_results=0, conflicting_batches=0)
         self._voter: Voter | None = None
@@ -363,7 +365,10 @@ class Publisher:
             image.failover_reason = reason
             if self.replicas.is_active:
                 self.counters[f"failovers_{reason}"] += 1
-                logger.info("failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id})
+                level = logging.INFO if self._log_limit.admit_event(now) else logging.DEBUG
+                logger.log(
+                    level, "failing over: reason=%s", reason, extra={"image_id": image.manifest.object_id}
+                )
 
     def _request_results(self, image: OpenImage, now: float) -> None:
         age_s = now - image.readout_monotonic

@@ -50,7 +50,7 @@ logger = logging.getLogger(__name__)
 MAX_UNWRITTEN_BYTES = 256 * 1024**2
 _MAX_SEGMENT_BATCH_BYTES = 64 * 1024
 _MIN_SEGMENT_BATCH_COUNT = 4
-"""A commit with fewer small batches gives each its own file, which is easier to inspect and to restore."""
+"""With fewer small batches, an idle store gives each its own file, which is easier to inspect and restore."""
 _COMMIT_INTERVAL_S, _COMMIT_BURST_COUNT = 0.25, 32
 _MAX_APPENDED_BATCHES = 128
 _MAX_DEFERRED_BYTES = 1024**2
@@ -208,7 +208,7 @@ class FileBatchStore(BatchStore):
         self._entries_by_id: dict[str, _Entry | None] = {}
         """Caches, which include all unwritten and changed entries. None is an image without a row."""
         self._written = self._indexed = self._copied = EMPTY_SEQUENCES
-        self._is_dirty = False
+        self._is_dirty = self._is_deferring = False
         self._commit_limit = RateLimit(_COMMIT_INTERVAL_S, _COMMIT_BURST_COUNT)
         self.counters: Counter[str] = Counter()
         self.is_writable = True
@@ -308,7 +308,9 @@ class FileBatchStore(BatchStore):
         """Return whether to call `commit` now. A busy store defers it, so that small batches share syncs."""
         has_changes = self._unwritten or self._changed_entries or self._is_dirty or not self.is_writable
         is_large = self.is_writable and self._unwritten_bytes >= _MAX_DEFERRED_BYTES
-        return bool(has_changes) and (is_large or self._commit_limit.admit_event(now))
+        is_due = bool(has_changes) and (is_large or self._commit_limit.admit_event(now))
+        self._is_deferring |= bool(self._unwritten) and not is_due
+        return is_due
 
     def commit(self) -> None:
         """Store the new batches durably, as far as the disk allows."""
@@ -447,7 +449,8 @@ class FileBatchStore(BatchStore):
 
     def _write_files(self) -> None:
         small = [item for item in self._unwritten.values() if len(item[1].data) <= _MAX_SEGMENT_BATCH_BYTES]
-        if len(small) >= _MIN_SEGMENT_BATCH_COUNT:
+        is_busy, self._is_deferring = self._is_deferring, False
+        if is_busy or len(small) >= _MIN_SEGMENT_BATCH_COUNT:
             # A full disk fails the first append, so its retries do not encode every batch in memory.
             for start in range(0, len(small), _MAX_APPENDED_BATCHES):
                 entries, batches = zip(*small[start : start + _MAX_APPENDED_BATCHES], strict=True)

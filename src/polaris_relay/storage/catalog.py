@@ -149,7 +149,11 @@ class SqliteCatalog:
             (
                 *(sequence.epoch, sequence.counter, manifest.object_key.kind.value, manifest.object_id),
                 *(exposure.readout_time, exposure.field, exposure.band, exposure.is_calibration),
-                *(manifest.total_bytes, is_amendment, encode_record(manifest)),
+                *(
+                    manifest.total_bytes,
+                    is_amendment,
+                    encode_record(manifest, is_fast=len(manifest.entries) == 1),
+                ),
                 *(exposure.instrument, exposure.key, exposure.is_archive_only, has_detectors(manifest)),
                 *(exposure.program, exposure.program_terms and encode_record(exposure.program_terms)),
             ),
@@ -223,7 +227,7 @@ class SqliteCatalog:
 
     def put_state(self, key: str, value: bytes) -> None:
         self._database.write(
-            "INSERT OR REPLACE INTO state VALUES (?, ?)", (key, encode_record(value)), key=key
+            "INSERT OR REPLACE INTO state VALUES (?, ?)", (key, encode_record(value, is_fast=True)), key=key
         )
 
     def delete_state(self, key: str) -> None:

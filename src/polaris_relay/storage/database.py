@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import sqlite3
 from collections.abc import Callable, Hashable, Sequence
 from pathlib import Path
@@ -172,7 +173,11 @@ class Database:
 
     def check_file(self) -> None:
         """Raise DatabaseLostError if the file was deleted or replaced since it was opened."""
-        if not self._path.exists() or self._path.stat().st_ino != self._inode:
+        try:
+            inode = os.stat(self._path).st_ino
+        except (FileNotFoundError, NotADirectoryError):
+            inode = None
+        if inode != self._inode:
             raise self.discard("the file was deleted or replaced")
 
     def discard(self, reason: str) -> DatabaseLostError:

@@ -14,6 +14,7 @@ _ALLOCATION_FACTOR = 3
 
 class SpaceReserve:
     def __init__(self, directory: Path, size_bytes: int) -> None:
+        self._directory = directory
         self._path = directory / "space.reserve"
         self._size_bytes = size_bytes
 
@@ -23,8 +24,8 @@ class SpaceReserve:
         Call it periodically and after a write fails. It never raises.
         """
         try:
-            create_directory(self._path.parent)
-            usage = os.statvfs(self._path.parent)
+            create_directory(self._directory)
+            usage = os.statvfs(self._directory)
             free_bytes = usage.f_bavail * usage.f_frsize
             if free_bytes < self._size_bytes:
                 self._path.unlink(missing_ok=True)
