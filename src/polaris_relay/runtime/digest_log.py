@@ -118,6 +118,7 @@ class FileDigestLog:
         self.loss_count = 0
         self._path = path
         self._reading: Future[list[bytearray]] | None = None
+        self._size_bytes = self._unindexed_bytes = self._checksum = 0
         self._clear_state()
         try:
             self._start_reading()
