@@ -5,7 +5,7 @@ import pytest
 from polaris_relay.protocol.network import LinkEstimate, Priority
 from polaris_relay.transport.channel import NO_LINK_USAGE
 from polaris_relay.transport.frames import Frame, LinkReport, LinkRoute, Padding
-from tests.transport.harness import BACKUP, PRIMARY, create_message
+from tests.transport.harness import BACKUP, PRIMARY, create_config, create_message
 from tests.transport.test_router import deliver_frames
 from tests.transport.virtual_node import RTT_S, VirtualNode
 
@@ -106,6 +106,17 @@ def test_other_relay_sends_fast_heartbeats_only_while_the_partner_is_unresponsiv
     assert [exchange_feedback(node, peer) for peer in (partner, other)] == pytest.approx([0.35, 0.625])
     node.get_channel(partner.name, PRIMARY).monitor.silence_s = 0.4
     assert exchange_feedback(node, other) == pytest.approx(0.35)
+
+
+def test_other_relay_that_dies_with_the_partner_stalls_as_soon_as_the_partner():
+    node = VirtualNode("base-relay-0", config=create_config(3))
+    channels = node.table.by_link[PRIMARY]
+    for channel in channels:
+        exchange_feedback(node, VirtualNode(channel.spec.peer, config=create_config(3)))
+    for channel in channels[:2]:
+        channel.monitor.silence_s = 0.36
+    node.table.update_heartbeat_needs(0.36)
+    assert [channel.monitor.is_stalled for channel in channels] == [True, True, False]
 
 
 @pytest.mark.parametrize(("other_silence_s", "is_stalled"), [(0.36, True), (0.25, False)])

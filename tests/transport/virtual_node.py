@@ -41,7 +41,8 @@ class RecordingCongestionControl:
 
 class RecordingStream:
     def __init__(self, frames: list[Frame]) -> None:
-        self.is_writable = True
+        self.is_writable = self.is_idle = True
+        self.is_closed = False
         self.congestion = RecordingCongestionControl()
         self.write_frame = frames.append
 
@@ -49,7 +50,7 @@ class RecordingStream:
         pass
 
     def close(self) -> None:
-        pass
+        self.is_closed = True
 
 
 class VirtualNode:

@@ -73,11 +73,13 @@ def compute_limits(
     is_measured: bool,
     has_overflowed: bool = False,
     excess_delay_s: float = 0.0,
+    is_flapping: bool = False,
 ) -> TransferLimits:
     """Return the limits of one of the `partner_count` channels that share a link.
 
     Unless `is_measured`, the rate is only a lower bound, and the limits leave room for TCP slow start.
-    That room shrinks once the link's queue `has_overflowed`.
+    That room shrinks once the link's queue `has_overflowed`. A cut discards the incomplete chunks, so they
+    stay short on a link that `is_flapping`.
     """
     rate = rate_bytes_per_s
     if not (is_measured or has_overflowed):
@@ -88,7 +90,7 @@ def compute_limits(
     if not (is_measured or has_overflowed) and rtt_s > LONG_RTT_S:
         stream_count = max(stream_count, math.ceil(LINK_STREAM_COUNT / partner_count))
     # The streams that slow start adds do not shrink fresh chunks, so a stand-in file is still sent whole.
-    chunk_bytes = _compute_chunk_bytes(rate, stream_count)
+    chunk_bytes = _compute_chunk_bytes(rate, stream_count, is_flapping)
     if not has_overflowed and rtt_s > LONG_RTT_S:
         gain = min(rate_bytes_per_s * partner_count * rtt_s / _WINDOW_BYTES_PER_GAIN, _MAX_STARTING_GAIN)
         filled_count = int(gain * rate_bytes_per_s * rtt_s / _MIN_STREAM_WINDOW_BYTES)
@@ -97,19 +99,20 @@ def compute_limits(
     stream_rate = rate / stream_count
     window_s = _WINDOW_RTT_COUNT * rtt_s + _SCHEDULING_DELAY_S + 2 * excess_delay_s
     max_window_bytes = max(_MAX_WINDOW_BYTES, int(_WINDOW_RTT_COUNT * rate_bytes_per_s * rtt_s))
+    bulk_rate = rate if is_flapping else max(rate, window_rate / _WINDOW_TO_CHUNK_RATE)
     return TransferLimits(
         # A low rate may be that of one slow stream, so it must not confine a short channel to that stream.
         stream_count if rtt_s > LONG_RTT_S else max(stream_count, SHORT_CHANNEL_STREAM_COUNT),
         chunk_bytes,
-        bulk_chunk_bytes=_compute_chunk_bytes(max(rate, window_rate / _WINDOW_TO_CHUNK_RATE), stream_count),
+        bulk_chunk_bytes=_compute_chunk_bytes(bulk_rate, stream_count, is_flapping),
         window_bytes=min(max(int(window_rate * window_s), 2 * BLOCK_BYTES), max_window_bytes),
         unsent_bytes=int(min(max(stream_rate * _UNSENT_DURATION_S, 16 * 1024), MAX_PAYLOAD_BYTES)),
     )
 
 
-def _compute_chunk_bytes(rate: float, stream_count: int) -> int:
+def _compute_chunk_bytes(rate: float, stream_count: int, is_flapping: bool) -> int:
     duration_s = _CHUNK_DURATION_S
-    if rate >= _FAST_CHANNEL_BYTES_PER_S:
+    if rate >= _FAST_CHANNEL_BYTES_PER_S and not is_flapping:
         duration_s = min(max(duration_s, stream_count * _STREAM_WAIT_S), _MAX_CHUNK_DURATION_S)
     return max(int(min(rate / stream_count * duration_s, MAX_PAYLOAD_BYTES) / BLOCK_BYTES), 1) * BLOCK_BYTES
 

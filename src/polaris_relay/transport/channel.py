@@ -78,6 +78,10 @@ _ACTIVITY_TIMEOUT_S = 1.0
 """Feedback repeats a change, and the rate estimates see the end of a transfer, for this long."""
 IDLE_FEEDBACK_INTERVAL_S = 2.0
 """Gives ten samples to the filters of the round trip and of the clock offset."""
+_FLAP_MEMORY_S = 60.0
+"""For this long after a session has been resumed, a fast link keeps a spare stream for each one in use."""
+_WARM_UP_S = 2.0
+"""The spare streams carry chunks for this long, which opens their TCP windows."""
 _HEARTBEAT = Frame(Padding())
 
 
@@ -108,7 +112,6 @@ class Channel:
             if uses_bbr and settings.rate_control
             else RateController(self.monitor, self.estimator, spec.partner_count, uses_bbr=uses_bbr)
         )
-        self.update_limits()
         self.sent_bytes: Counter[str] = Counter()
         """Payload by class name, and under "duplicate" and "probe"."""
         self.ended_session_count = 0
@@ -119,7 +122,10 @@ class Channel:
         self._last_transfer_id = 0
         self._control_write_count = 0
         self._probe_start_time = math.inf
+        self.parked_streams: dict[Stream, None] = {}
+        """The data streams that were idle when the last session ended. They carry nothing until resumed."""
         self._clear_session()
+        self.update_limits()
 
     def _clear_session(self) -> None:
         self.session_id: int | None = None
@@ -130,6 +136,8 @@ class Channel:
         self.next_heartbeat_time = self._next_feedback_time = 0.0
         self.idle_time = 0.0
         """Until then the channel is active: each heartbeat is feedback, and ticks examine its streams."""
+        self.is_resumed = False
+        """Whether the session has streams of the previous one."""
         self._sent_state: tuple[object, ...] = ()
         self.transfers: dict[int, Transfer] = {}
         """Loading, ready and written transfers by ID, oldest first."""
@@ -202,17 +210,35 @@ class Channel:
     def mark_active(self, now: float) -> None:
         self.idle_time = now + _ACTIVITY_TIMEOUT_S
 
-    def end_session(self) -> list[Transfer]:
-        """Close every stream, and return the transfers that were not acknowledged."""
-        transfers = list(self.transfers.values())
+    def end_session(self, *, parks_streams: bool = False) -> list[Transfer]:
+        """Close every stream or park the idle ones, and return the transfers that were not acknowledged."""
+        transfers, feedback = list(self.transfers.values()), self.peer_feedback
+        self.close_parked_streams()
+        if parks_streams and self.keeps_idle_streams and feedback and feedback.accepts_resumption:
+            self.parked_streams = {
+                stream: None for stream, size in self.data_streams.items() if not size and stream.is_idle
+            }
         for stream in (*self.control_streams, *self.data_streams, *self.retirement.streams):
-            stream.close()
+            if stream not in self.parked_streams:
+                stream.close()
         self.monitor.end_session()
         self.ended_session_count += 1
         self._clear_session()
         self.rate_controller.end_session()
         self.update_limits()
         return transfers
+
+    def close_parked_streams(self) -> None:
+        while self.parked_streams:
+            self.parked_streams.popitem()[0].close()
+
+    def resume_stream(self, stream: Stream, *, is_control: bool) -> None:
+        """Take `stream` out of `parked_streams`, for the current session."""
+        del self.parked_streams[stream]
+        self.is_resumed = True
+        if is_control:
+            stream.set_unsent_limit(0)
+            stream.congestion.set_pacing_limit(math.inf)
 
     def close_stream(self, stream: Stream) -> list[Transfer]:
         """Close `stream`, and return its unacknowledged transfers."""
@@ -222,6 +248,7 @@ class Channel:
             self.control_streams.remove(stream)
             self._sent_report = None
         self.data_streams.pop(stream, None)
+        self.parked_streams.pop(stream, None)
         self.retirement.streams.discard(stream)
         stream.close()
         return transfers
@@ -252,20 +279,26 @@ class Channel:
             rate = self.downstream_capacity or math.inf
         minimum_count = count_minimum_streams(self.spec, self.rtt_s, min(rate, self.max_rate))
         stream_count = max(minimum_count, min(self.limits.stream_count, self._demand.stream_count))
-        stream_count += self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
-        stream_count += self._has_express_stream
+        message_count = self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
+        if self._has_spare_streams(_FLAP_MEMORY_S):
+            stream_count = max(stream_count, 2 * min(self.limits.stream_count, stream_count))
+        stream_count += message_count + self._has_express_stream
         return max(stream_count, len(self._overdue_streams) + 1)  # A hedge needs another stream.
+
+    def _has_spare_streams(self, max_age_s: float) -> bool:
+        is_recent = self.is_resumed and self.monitor.session_age_s < max_age_s
+        return is_recent and self.spec.is_upstream and not self.is_measured_slow
 
     def _count_message_streams(self) -> int:
         """Return the streams that a pool keeps free of chunks. A smaller pool has idle ones anyway."""
         return math.ceil(_LINK_MESSAGE_STREAM_COUNT / self.spec.partner_count)
 
-    def _count_chunk_streams(self) -> int:
+    def _count_chunk_streams(self, multiple: int = 1) -> int:
         open_count = len(self.data_streams)
         usable_count = max(
             open_count - self._count_message_streams(), min(open_count, FAST_CHANNEL_STREAM_COUNT)
         )
-        return min(self.limits.stream_count, usable_count)
+        return min(multiple * self.limits.stream_count, usable_count)
 
     def _find_chunk_streams(self) -> set[Stream]:
         """Return the streams with unacknowledged data below the class ALERT."""
@@ -275,14 +308,17 @@ class Channel:
 
     def _list_usable_streams(self, priority: Priority) -> list[Stream]:
         if priority > Priority.ALERT:
-            return [] if self._throttled_streams else list(self.data_streams)[: self._count_chunk_streams()]
+            stream_count = self._count_chunk_streams(2 if self._has_spare_streams(_WARM_UP_S) else 1)
+            return [] if self._throttled_streams else list(self.data_streams)[:stream_count]
         chunk_streams = self._find_chunk_streams() if self.rtt_s > LONG_RTT_S else set()
         return [stream for stream in self.data_streams if stream not in chunk_streams] or list(
             self.data_streams
         )
 
     def update_limits(self, sibling_rate: float = 0.0) -> None:
-        self.limits = self.rate_controller.compute_limits(sibling_rate)
+        self.limits = self.rate_controller.compute_limits(
+            sibling_rate, is_flapping=self._has_spare_streams(_FLAP_MEMORY_S)
+        )
 
     def write_control(self, frame: Frame, copy_count: int = 1) -> bool:
         """Write `frame` to up to `copy_count` control streams, in rotation. False if all are congested."""
@@ -341,6 +377,7 @@ class Channel:
             accepts_bundles=True,
             needs_fast_heartbeats=self.needs_fast_heartbeats,
             capped_bytes=usage.capped_bytes,
+            accepts_resumption=True,
         )
         state = (lowest_accepted, feedback.urgent_links, feedback.stream_count, feedback.stall_timeout_s)
         if state != self._sent_state:
@@ -371,6 +408,8 @@ class Channel:
             self.estimator.add_sample(feedback.send_time, feedback.received_bytes, self.rtt_s)
         if not self.spec.is_dialer:
             self.retirement.close_streams()
+            if self.monitor.session_age_s > self._settings.link_timeout_s:
+                self.close_parked_streams()  # The dialer has closed them.
         else:
             self.retirement.retire_surplus(self.count_required_streams(is_control=False), now)
 

@@ -91,6 +91,8 @@ class ChannelTable:
                 if channel.needs_fast_heartbeats != (is_needed := channel.spec.is_partner or not has_partner):
                     channel.needs_fast_heartbeats = is_needed
                     channel.mark_active(now)
+                    if is_needed:
+                        channel.monitor.expect_fast_heartbeats()
 
     def estimate_links(self) -> dict[str, LinkEstimate]:
         """Return this node's share of each link on which it has a live channel."""

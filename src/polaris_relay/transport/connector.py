@@ -69,13 +69,15 @@ class Connector:
         table: ChannelTable,
         generations: GenerationTable,
         on_stream: Callable[[Channel, ssl.SSLSocket, Hello], None],
+        on_session: Callable[[Channel, int], None],
     ) -> None:
+        """`on_session` gets the ID of a session that this node dials, as soon as the peer's host answers."""
         self._config = config
         self._node = config.nodes[node_name]
         self._node_name = node_name
         self._table = table
         self._generations = generations
-        self._on_stream = on_stream
+        self._on_stream, self._on_session = on_stream, on_session
         self._client_context = create_client_context(config, node_name)
         self._server_context = create_server_context(config, node_name)
         self._server_context.num_tickets = 0  # The acceptor sends no TLS record after the handshake.
@@ -236,6 +238,7 @@ class Connector:
         openings = {True: TaskSet(), False: TaskSet()}
         openings[True].start_task(self._open_stream(channel, session_id, connection, is_control=True))
         ended_count = channel.ended_session_count
+        self._on_session(channel, session_id)
         try:
             while channel.ended_session_count == ended_count and (openings[True] or channel.session_id):
                 was_up |= channel.monitor.is_up

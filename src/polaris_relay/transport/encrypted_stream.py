@@ -30,7 +30,7 @@ from polaris_relay.runtime.framing import Buffer
 from polaris_relay.transport import immediate_calls, read_selector
 from polaris_relay.transport.congestion import CongestionControl
 from polaris_relay.transport.frames import Frame, consume_bytes, encode_frame, parse_frame
-from polaris_relay.transport.sockets import enlarge_receive_buffer, set_tcp_option
+from polaris_relay.transport.sockets import count_unacknowledged_bytes, enlarge_receive_buffer, set_tcp_option
 
 MIN_THREADED_BYTES = 512 * 1024
 """For a smaller frame, passing it to a thread and back costs more than encrypting and copying it."""
@@ -92,6 +92,15 @@ class EncryptedStream:
         set_kernel_timeout(self._connection, socket.SO_RCVTIMEO, _PROGRESS_INTERVAL_S)
         self._connection.setblocking(True)
         self._watch_socket()
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether TCP has delivered all that was written, and no received frame is incomplete."""
+        return (
+            self.is_writable
+            and self._decoder.is_between_frames
+            and not count_unacknowledged_bytes(self._connection)
+        )
 
     def set_unsent_limit(self, limit_bytes: int) -> None:
         if limit_bytes != self._unsent_limit_bytes:

@@ -64,6 +64,8 @@ class Feedback(_Header, frozen=True, tag=1):
     """On a link: the sender has no other channel that would show it the link's failure as soon."""
     capped_bytes: dict[str, list[Annotated[int, msgspec.Meta(ge=0, lt=2**62)]]] = {}
     """Inside a site: the sender's `LinkCap.create_report` for each of its links that has a cap."""
+    accepts_resumption: bool = False
+    """False from release 0.6.0."""
 
 
 class LinkRoute(msgspec.Struct, frozen=True, array_like=True):
@@ -166,6 +168,13 @@ class BundleList(_Header, frozen=True, tag=8):
     is_compressed: bool
 
 
+class Resumption(_Header, frozen=True, tag=9):
+    """The dialer's first frame on a stream that it has kept from the previous session. It acts as a Hello."""
+
+    session_id: int
+    is_control: bool
+
+
 Header = (
     Hello
     | Feedback
@@ -176,6 +185,7 @@ Header = (
     | StreamEnd
     | ReplacementNotice
     | BundleList
+    | Resumption
 )
 
 _decoder: msgspec.msgpack.Decoder[Header] = msgspec.msgpack.Decoder(Header)

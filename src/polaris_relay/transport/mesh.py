@@ -43,12 +43,14 @@ from polaris_relay.transport.frames import (
     LinkReport,
     Padding,
     ReplacementNotice,
+    Resumption,
     StreamEnd,
 )
 from polaris_relay.transport.link_state import LinkStateTable
 from polaris_relay.transport.router import MessageRouter
 from polaris_relay.transport.scheduler import Scheduler
 from polaris_relay.transport.sockets import is_bbr_available
+from polaris_relay.transport.transfer import Stream
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +60,7 @@ _IDLE_TICK_INTERVAL_S = 0.25
 _ESTIMATE_INTERVAL_S = 0.5
 _ACKNOWLEDGEMENT_DELAY_S = 0.01
 """Only the window waits for an acknowledgement, and it has room for 0.15 s."""
+_RESUMED_CONTROL_STREAM_COUNT = 2
 _MIN_TIMER_S = 0.001
 """uvloop rounds a shorter delay to zero, and runs a timer up to this much early."""
 
@@ -87,7 +90,9 @@ class Mesh:
         self._link_state = LinkStateTable(config, node_name)
         self._router = MessageRouter(config, node_name, self._table, self._link_state, random.Random())
         self._scheduler = Scheduler(self._table, self._router, chunk_handler, self._start_read)
-        self._connector = Connector(config, node_name, self._table, self.generations, self._add_stream)
+        self._connector = Connector(
+            config, node_name, self._table, self.generations, self._add_stream, self._resume_session
+        )
         self._session_generations: dict[Channel, int] = {}
         """The generation in the peer's certificate, for each channel's latest session."""
         announce = functools.partial(self._write_feedback, self._table.channels)
@@ -174,11 +179,11 @@ class Mesh:
         return self._config.nodes[node_name].role is NodeRole.RELAY
 
     def _add_stream(self, channel: Channel, connection: ssl.SSLSocket, hello: Hello) -> None:
-        if channel.session_id not in (None, hello.session_id):
-            self._fail_channel(channel, ConnectionError("the peer started a new session"))
+        self._end_other_session(channel, hello.session_id)
         if channel.session_id is None:
-            channel.start_session(hello.session_id, time.monotonic())
-            self._session_generations[channel] = get_peer_generation(connection)
+            if (generation := get_peer_generation(connection)) != self._session_generations.get(channel):
+                channel.close_parked_streams()
+            self._session_generations[channel] = generation
         stream: EncryptedStream
         callbacks = StreamCallbacks(
             on_received=lambda byte_count, frames: self._handle_frames(channel, stream, byte_count, frames),
@@ -186,8 +191,27 @@ class Mesh:
             on_error=lambda error: self._handle_stream_error(channel, stream, error),
         )
         stream = EncryptedStream(connection, hello.stream_secret, callbacks, is_dialer=channel.spec.is_dialer)
+        self._join_session(channel, stream, hello)
+
+    def _resume_session(self, channel: Channel, session_id: int) -> None:
+        """Start the dialer's session on the parked streams, which need no handshake and no slow start."""
+        streams = list(channel.parked_streams)
+        for index, stream in enumerate(streams):
+            header = Resumption(session_id, is_control=index >= len(streams) - _RESUMED_CONTROL_STREAM_COUNT)
+            stream.write_frame(Frame(header))
+            self._join_session(channel, stream, header)
+
+    def _end_other_session(self, channel: Channel, session_id: int) -> None:
+        if channel.session_id not in (None, session_id):
+            self._fail_channel(channel, ConnectionError("the peer started a new session"))
+
+    def _join_session(self, channel: Channel, stream: Stream, header: Hello | Resumption) -> None:
+        if channel.session_id is None:
+            channel.start_session(header.session_id, time.monotonic())
+        if isinstance(header, Resumption):
+            channel.resume_stream(stream, is_control=header.is_control)
         self._activate_channel(channel, time.monotonic())
-        if hello.is_control:
+        if header.is_control:
             channel.control_streams.append(stream)
             self._write_feedback([channel])
         else:
@@ -195,7 +219,9 @@ class Mesh:
             self.notify_chunks(channel.spec.peer)
 
     def _handle_stream_error(self, channel: Channel, stream: EncryptedStream, error: Exception) -> None:
-        if isinstance(error, OSError) and channel.control_streams not in ([], [stream]):
+        if stream in channel.parked_streams:
+            channel.close_stream(stream)
+        elif isinstance(error, OSError) and channel.control_streams not in ([], [stream]):
             self._scheduler.close_stream(channel, stream)
             self._activate_channel(channel, time.monotonic())
             self._refresh_view()  # The stream may have lost a report.
@@ -207,7 +233,7 @@ class Mesh:
         if channel.monitor.is_up or isinstance(error, ProtocolError):
             logger.warning("channel down: peer=%s link=%s: %s", channel.spec.peer, channel.spec.link, error)
         self._link_state.remove_report(channel.spec)
-        self._scheduler.end_session(channel)
+        self._scheduler.end_session(channel, parks_streams=isinstance(error, OSError))
         self._activate_channel(channel, time.monotonic())
         self._refresh_view()
 
@@ -217,9 +243,19 @@ class Mesh:
         now = time.monotonic()
         if not self.generations.accept_generation(channel.spec.peer, self._session_generations[channel]):
             raise ProtocolError(f"the peer has been replaced: name={channel.spec.peer}")
-        if byte_count:
+        if byte_count and stream not in channel.parked_streams:
             channel.handle_bytes(byte_count, now)
         for frame in frames:
+            if isinstance(frame.header, Resumption) and not channel.spec.is_dialer:
+                self._end_other_session(channel, frame.header.session_id)
+                if stream not in channel.parked_streams:  # It was not idle at this end.
+                    self._scheduler.close_stream(channel, stream)
+                    return
+                self._join_session(channel, stream, frame.header)
+                continue
+            if stream in channel.parked_streams:
+                channel.close_stream(stream)  # The peer has used it in the previous session.
+                return
             is_accepted = self._handle_frame(channel, stream, frame, now)
             if frame.transfer_id:
                 channel.record_receipt(frame.transfer_id, is_accepted=is_accepted)

@@ -59,7 +59,7 @@ class RateController:
         """Whether the link's queue is known to have overflowed in this session."""
         return False
 
-    def compute_limits(self, sibling_rate: float) -> TransferLimits:
+    def compute_limits(self, sibling_rate: float, *, is_flapping: bool = False) -> TransferLimits:
         """`sibling_rate` is the rate of another channel on the link, assumed until this one is measured."""
         # Without BBR, loss limits each stream, so a low rate is no reason to use fewer streams.
         is_measured = self._uses_bbr and self._estimator.capacity is not None
@@ -71,6 +71,7 @@ class RateController:
             is_measured=is_measured,
             has_overflowed=self.has_overflowed,
             excess_delay_s=self._monitor.excess_delay_s,
+            is_flapping=is_flapping,
         )
 
     def get_pacing_limit(self, priority: Priority) -> float:

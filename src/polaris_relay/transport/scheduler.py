@@ -188,9 +188,9 @@ class Scheduler:
         """Close `stream`, route its fragments again, and report its chunks as lost."""
         self._return_transfers(channel.spec.peer, channel.close_stream(stream))
 
-    def end_session(self, channel: Channel) -> None:
+    def end_session(self, channel: Channel, *, parks_streams: bool = False) -> None:
         """Close `channel`, route its fragments again, and report its chunks as lost."""
-        peer, transfers = channel.spec.peer, channel.end_session()
+        peer, transfers = channel.spec.peer, channel.end_session(parks_streams=parks_streams)
         self._router.clear_routes()
         self._return_transfers(peer, transfers + self._take_queued(channel, Priority.BULK))
 

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import socket
 import ssl
 import sys
+import termios
 from collections.abc import Iterator
 
 from polaris_relay.model.errors import ConfigError
@@ -81,6 +83,13 @@ def _is_large_send_buffer_allowed() -> bool:
         connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
         return connection.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) > _SEND_BUFFER_BYTES
     return False
+
+
+def count_unacknowledged_bytes(connection: socket.socket) -> int:
+    """Return the bytes in the send buffer, or zero if the platform does not tell."""
+    with contextlib.suppress(OSError):
+        return int.from_bytes(fcntl.ioctl(connection, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+    return 0
 
 
 def create_listener(host: str, port: int) -> socket.socket:

@@ -17,6 +17,9 @@ class Stream(Protocol):
     is_writable: bool
     congestion: CongestionControl
 
+    @property
+    def is_idle(self) -> bool: ...
+
     def set_unsent_limit(self, limit_bytes: int) -> None: ...
 
     def write_frame(self, frame: Frame) -> None: ...
