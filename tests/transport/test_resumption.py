@@ -1,10 +1,11 @@
-"""The idle streams of a long link outlive a session, so that the next one needs no handshake or slow start."""
+"""The idle streams of a long link outlive a session, so the next one needs no handshake or slow start."""
 
 import pytest
 
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.network import Priority
 from polaris_relay.testbed.network.conditions import LinkChange
+from polaris_relay.transport import sockets
 from tests.polling import wait_until
 from tests.transport.harness import BACKUP, PRIMARY, create_chunk, create_message, create_payload
 from tests.transport.virtual_node import RecordingStream, VirtualNode
@@ -77,6 +78,16 @@ async def channels(stopped_cluster, monkeypatch):
     """The two ends of an idle channel on a long link, which is the only link between them."""
     for name in ("LINK_STREAM_COUNT", "FAST_CHANNEL_STREAM_COUNT"):
         monkeypatch.setattr(f"polaris_relay.transport.stream_demand.{name}", 6)
+    monkeypatch.setattr("polaris_relay.transport.mesh._RETRANSMISSION_TIMEOUT_S", 60.0)
+    connect_socket, stopped_cluster.is_cut = sockets.connect_socket, False
+
+    async def connect_unless_cut(*arguments):
+        """The proxy accepts connections even while its link drops everything."""
+        if stopped_cluster.is_cut:
+            raise ConnectionRefusedError
+        return await connect_socket(*arguments)
+
+    monkeypatch.setattr(sockets, "connect_socket", connect_unless_cut)
     await stopped_cluster.network.change_link(BACKUP, LinkChange(state="down"))
     await stopped_cluster.network.change_link(PRIMARY, LinkChange(rtt_ms=40))
     await stopped_cluster.start_nodes(DIALER, ACCEPTOR)
@@ -86,13 +97,18 @@ async def channels(stopped_cluster, monkeypatch):
 
 
 async def cut_link(cluster, channels, direction=None):
+    cluster.is_cut = True
     await cluster.network.change_link(PRIMARY, LinkChange("blackhole", direction))
     await wait_until(lambda: all(channel.parked_streams for channel in channels))
 
 
-async def assert_delivery_after_healing(cluster):
-    dialer, acceptor = cluster.nodes[DIALER], cluster.nodes[ACCEPTOR]
+async def heal_link(cluster):
     await cluster.network.change_link(PRIMARY, LinkChange(state="up"))
+    cluster.is_cut = False
+
+
+async def assert_delivery(cluster):
+    dialer, acceptor = cluster.nodes[DIALER], cluster.nodes[ACCEPTOR]
     await wait_until(lambda: dialer.mesh.view.live_peers and acceptor.mesh.view.live_peers)
     chunks = [create_chunk(index, block_count=2) for index in range(12)]
     dialer.handler.add_chunks(ACCEPTOR, chunks)
@@ -107,7 +123,8 @@ async def assert_delivery_after_healing(cluster):
 async def test_session_resumes_on_the_parked_streams(stopped_cluster, channels, direction):
     await cut_link(stopped_cluster, channels, direction)
     parked = [set(channel.parked_streams) for channel in channels]
-    await assert_delivery_after_healing(stopped_cluster)
+    await heal_link(stopped_cluster)
+    await assert_delivery(stopped_cluster)
     for channel, streams in zip(channels, parked, strict=True):
         assert streams.intersection(channel.data_streams) and streams.intersection(channel.control_streams)
 
@@ -116,7 +133,23 @@ async def test_peer_that_restarts_during_the_cut_gets_a_new_session(stopped_clus
     await cut_link(stopped_cluster, channels)
     await stopped_cluster.stop_nodes(ACCEPTOR)
     await stopped_cluster.start_nodes(ACCEPTOR)
-    await assert_delivery_after_healing(stopped_cluster)
+    await heal_link(stopped_cluster)
+    await wait_until(lambda: not channels[0].parked_streams and not channels[0].unconfirmed_streams)
+    await assert_delivery(stopped_cluster)
+
+
+async def test_streams_whose_packets_are_dropped_silently_are_replaced(
+    stopped_cluster, channels, monkeypatch
+):
+    monkeypatch.setattr("polaris_relay.transport.mesh._RETRANSMISSION_TIMEOUT_S", 0.0)
+    await cut_link(stopped_cluster, channels)
+    parked = set(channels[0].parked_streams)
+    for stream in parked:
+        monkeypatch.setattr(stream, "write_frame", lambda frame: None)
+    await heal_link(stopped_cluster)
+    await wait_until(lambda: channels[0].monitor.is_up and not channels[0].unconfirmed_streams)
+    assert parked.isdisjoint([*channels[0].data_streams, *channels[0].control_streams])
+    await assert_delivery(stopped_cluster)
 
 
 async def test_replaced_peer_cannot_resume(stopped_cluster, channels, monkeypatch):
@@ -125,7 +158,7 @@ async def test_replaced_peer_cannot_resume(stopped_cluster, channels, monkeypatc
     await cut_link(stopped_cluster, channels)
     view_count = len(stopped_cluster.nodes[ACCEPTOR].views)
     acceptor.generations.accept_generation(DIALER, 1)
-    await stopped_cluster.network.change_link(PRIMARY, LinkChange(state="up"))
+    await heal_link(stopped_cluster)
     await wait_until(lambda: not channels[1].parked_streams)
     assert not any(view.live_peers for view in stopped_cluster.nodes[ACCEPTOR].views[view_count:])
     assert channels[1].session_id is None

@@ -138,6 +138,8 @@ class Channel:
         """Until then the channel is active: each heartbeat is feedback, and ticks examine its streams."""
         self.is_resumed = False
         """Whether the session has streams of the previous one."""
+        self.unconfirmed_streams: set[Stream] = set()
+        """The streams on which the dialer has sent a Resumption, and received none."""
         self._sent_state: tuple[object, ...] = ()
         self.transfers: dict[int, Transfer] = {}
         """Loading, ready and written transfers by ID, oldest first."""
@@ -249,6 +251,7 @@ class Channel:
             self._sent_report = None
         self.data_streams.pop(stream, None)
         self.parked_streams.pop(stream, None)
+        self.unconfirmed_streams.discard(stream)
         self.retirement.streams.discard(stream)
         stream.close()
         return transfers

@@ -169,7 +169,7 @@ class BundleList(_Header, frozen=True, tag=8):
 
 
 class Resumption(_Header, frozen=True, tag=9):
-    """The dialer's first frame on a stream that it has kept from the previous session. It acts as a Hello."""
+    """The first frame of each end on a stream from the previous session. The dialer's acts as a Hello."""
 
     session_id: int
     is_control: bool

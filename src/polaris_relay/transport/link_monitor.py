@@ -60,11 +60,6 @@ class LinkMonitor:
         self.heartbeat_interval_s = interval_s if is_fast else self._base_interval_s
         self.announced_stall_timeout_s = _LINK_STALL_HEARTBEAT_COUNT * interval_s if is_fast else None
 
-    def expect_fast_heartbeats(self) -> None:
-        """Shorten the stall timeout until the peer's next feedback, which a dead peer never sends."""
-        self.set_heartbeat_rate(is_fast=True)
-        self.peer_stall_timeout_s = self.peer_stall_timeout_s or self.announced_stall_timeout_s
-
     def start_session(self, now: float) -> None:
         self._start_time = self._receive_time = self._check_time = now
         self.silence_s = 0.0
@@ -75,6 +70,11 @@ class LinkMonitor:
         self._heartbeat_arrival_time = now
         self._offset_filter: WindowedFilter[float] = WindowedFilter(min, _FILTER_WINDOW_S)
         self._clock_offset_s: float | None = None
+
+    def expect_fast_heartbeats(self) -> None:
+        """Shorten the stall timeout until the peer's next feedback, which a dead peer never sends."""
+        self.set_heartbeat_rate(is_fast=True)
+        self.peer_stall_timeout_s = self.peer_stall_timeout_s or self.announced_stall_timeout_s
 
     def end_session(self) -> None:
         if self.is_up:

@@ -61,6 +61,8 @@ _ESTIMATE_INTERVAL_S = 0.5
 _ACKNOWLEDGEMENT_DELAY_S = 0.01
 """Only the window waits for an acknowledgement, and it has room for 0.15 s."""
 _RESUMED_CONTROL_STREAM_COUNT = 2
+_RESUMPTION_TIMEOUT_RTT_COUNT, _RETRANSMISSION_TIMEOUT_S = 4, 0.2
+"""The answer to a Resumption has time for one retransmission."""
 _MIN_TIMER_S = 0.001
 """uvloop rounds a shorter delay to zero, and runs a timer up to this much early."""
 
@@ -198,8 +200,17 @@ class Mesh:
         streams = list(channel.parked_streams)
         for index, stream in enumerate(streams):
             header = Resumption(session_id, is_control=index >= len(streams) - _RESUMED_CONTROL_STREAM_COUNT)
-            stream.write_frame(Frame(header))
             self._join_session(channel, stream, header)
+        if streams:
+            channel.unconfirmed_streams.update(streams)
+            timeout_s = _RESUMPTION_TIMEOUT_RTT_COUNT * channel.rtt_s + _RETRANSMISSION_TIMEOUT_S
+            self._loop.call_later(timeout_s, self._close_unconfirmed_streams, channel, session_id)
+
+    def _close_unconfirmed_streams(self, channel: Channel, session_id: int) -> None:
+        """A firewall may have forgotten them during the outage, and drop their packets silently."""
+        while channel.session_id == session_id and channel.unconfirmed_streams:
+            error = TimeoutError("the peer has not resumed the stream")
+            self._handle_stream_error(channel, channel.unconfirmed_streams.pop(), error)
 
     def _end_other_session(self, channel: Channel, session_id: int) -> None:
         if channel.session_id not in (None, session_id):
@@ -210,6 +221,7 @@ class Mesh:
             channel.start_session(header.session_id, time.monotonic())
         if isinstance(header, Resumption):
             channel.resume_stream(stream, is_control=header.is_control)
+            stream.write_frame(Frame(header))
         self._activate_channel(channel, time.monotonic())
         if header.is_control:
             channel.control_streams.append(stream)
@@ -218,7 +230,7 @@ class Mesh:
             channel.data_streams[stream] = 0
             self.notify_chunks(channel.spec.peer)
 
-    def _handle_stream_error(self, channel: Channel, stream: EncryptedStream, error: Exception) -> None:
+    def _handle_stream_error(self, channel: Channel, stream: Stream, error: Exception) -> None:
         if stream in channel.parked_streams:
             channel.close_stream(stream)
         elif isinstance(error, OSError) and channel.control_streams not in ([], [stream]):
@@ -285,6 +297,8 @@ class Mesh:
         elif isinstance(header, StreamEnd) and not channel.spec.is_dialer:
             channel.retirement.retire_stream(stream)
             self._activate_channel(channel, now)
+        elif isinstance(header, Resumption):
+            channel.unconfirmed_streams.discard(stream)
         elif isinstance(header, ReplacementNotice):
             self._connector.handle_replacement_notice(peer, header)
         else:
