@@ -45,7 +45,7 @@ def test_reference_lists_every_exported_name_and_only_existing_parameters():
     text = (ROOT / "docs/python-api.md").read_text()
     assert [name for name in dir(client) if f"`{name}`" not in text] == []
     sections = re.findall(r"^## `(\w+)`$(.*?)(?=^## )", text, re.MULTILINE | re.DOTALL)
-    assert len(sections) == 4
+    assert len(sections) == 5
     for class_name, section in sections:
         for method_name, names in re.findall(r"^\| `(\w+)\((.*?)\)`", section, re.MULTILINE):
             parameters = inspect.signature(getattr(getattr(client, class_name), method_name)).parameters
