@@ -7,6 +7,7 @@ Usage: python benchmarks/watchlists.py [CASE...]
 
 import argparse
 import asyncio
+import gc
 import json
 import multiprocessing
 import os
@@ -20,7 +21,7 @@ import aiohttp
 import msgspec
 import numpy as np
 import uvloop
-from fanout import list_processes, measure_processes
+from fanout import list_processes, log_progress, measure_processes
 from scipy.spatial import KDTree
 
 from polaris_relay.client.alert_batch import AlertBatch
@@ -186,6 +187,7 @@ async def measure_case(
             while not all(reader.batch_count > index for reader in readers):
                 await asyncio.sleep(0.05)
         cpu_times.append(round(measure_processes(pids)[0] - start_cpu_s, 2))
+        log_progress(f"delivered: gateway_cpu_s={cpu_times[-1]}")
         async with asyncio.timeout(TIMEOUT_S):
             times, deliveries = zip(*[await reader.take_delivery() for reader in readers], strict=True)
         latencies.append(round(max(times) - commit_time, 2))
@@ -229,6 +231,7 @@ def main() -> None:
     if unknown_cases := set(options.cases).difference(CASES):
         parser.error(f"unknown cases: {', '.join(sorted(unknown_cases))}")
     raise_open_file_limit()
+    gc.disable()  # Each collection would visit millions of matches.
     with ProcessPoolExecutor(get_core_count(), multiprocessing.get_context("spawn")) as executor:
         uvloop.run(run_cases(options, executor))
 

@@ -53,6 +53,8 @@ _PREPARATION_S = 0.005
 """For one group. An encoding that takes longer is abandoned until the commit."""
 _MAX_LAGGING_GROUPS = 8
 """A larger cohort with a replay stays current, because one late batch gives every stream a replay."""
+_ENCODING_PHASE_S = 0.005
+"""Encodings that follow each other without writes in between find their code in the CPU's caches."""
 _ITERATION_S = 0.01
 """The time for which deliveries follow each other before the event loop serves its sockets."""
 
@@ -203,7 +205,7 @@ class StreamGroups:
             if self._transmissions:
                 self._write_members(now, deadline)
             elif self._deliveries:
-                self._encode_delivery(self._deliveries.popleft(), now)
+                self._encode_deliveries(now)
             elif (cohort := self._queue.take_cohort(now)) is not None:
                 self._plan_round(cohort, now)
             elif not next(self._preparation, False):
@@ -289,6 +291,13 @@ class StreamGroups:
         for group in _shuffle_groups(groups, selected[0]) if plan.is_large else groups:
             group.cohort = None
             self._deliveries.append(_Delivery(group, current_round, due_time, next_due_time, group.selector))
+
+    def _encode_deliveries(self, now: float) -> None:
+        deadline = now + _ENCODING_PHASE_S
+        while self._deliveries:
+            self._encode_delivery(self._deliveries.popleft(), now)
+            if (now := time.monotonic()) >= deadline:
+                return
 
     def _encode_delivery(self, delivery: _Delivery, now: float) -> None:
         group, encoder = delivery.group, self._worker.payloads

@@ -175,6 +175,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
     It includes batches that the stream will skip, such as those of other instruments.
     It is at least 1 while a gateway that receives new batches may not know of an earlier one.
+    With a suffix it is always 1, and the client derives the count from the last Checkpoint of the group.
     """
     deadline_monotonic: float | None = None
     """The deadline of the batch on the clock of `Heartbeat.monotonic_time`.
