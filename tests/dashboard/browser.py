@@ -8,7 +8,11 @@ import sys
 from pathlib import Path
 
 import pytest
+from playwright.async_api import async_playwright, expect
 
+expect.set_options(timeout=60_000)
+
+LAYOUT_SCRIPT = Path(__file__).with_name("layout_faults.js").read_text()
 _CLONE_NEWNET = 0x4000_0000
 
 
@@ -40,3 +44,23 @@ def isolate_network():
 async def open_dashboard(page, url):
     await page.goto(url)
     await page.wait_for_selector("#health .badge", timeout=60_000)
+
+
+async def press_by_keyboard(page, selector):
+    """Press Tab until the first match of `selector` has the focus, and then Enter."""
+    for _ in range(100):
+        await page.keyboard.press("Tab")
+        if await page.locator(selector).first.evaluate("element => element === document.activeElement"):
+            await page.keyboard.press("Enter")
+            return
+    pytest.fail(f"Tab does not reach {selector}")
+
+
+@contextlib.asynccontextmanager
+async def open_page(**options):
+    if not (chromium_path := shutil.which("chromium")):
+        pytest.skip("chromium is not on PATH")
+    async with async_playwright() as playwright:
+        browser = await playwright.chromium.launch(executable_path=chromium_path)
+        yield await browser.new_page(**options)
+        await browser.close()

@@ -1,7 +1,6 @@
 """The page in Chromium, against a live cluster."""
 
 import re
-from pathlib import Path
 
 import pytest
 from playwright.async_api import expect
@@ -10,11 +9,9 @@ from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.dashboard.server import serve_dashboard
 from polaris_relay.testbed.fault_controller import ClusterFaultController
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
-from tests.dashboard.browser import isolate_network, open_dashboard  # noqa: F401
+from tests.dashboard.browser import LAYOUT_SCRIPT, isolate_network, open_dashboard, press_by_keyboard  # noqa: F401
 
 pytestmark = pytest.mark.slow
-
-LAYOUT_SCRIPT = Path(__file__).with_name("layout_faults.js").read_text()
 
 
 async def check_layout(page):
@@ -23,16 +20,6 @@ async def check_layout(page):
         clock = page.locator("#clock")
         await expect(clock).not_to_have_text(await clock.inner_text())  # The chart adapts at the next poll.
         assert await page.evaluate(LAYOUT_SCRIPT) == [], width
-
-
-async def press_by_keyboard(page, selector):
-    """Press Tab until the first match of `selector` has the focus, and then Enter."""
-    for _ in range(100):
-        await page.keyboard.press("Tab")
-        if await page.locator(selector).first.evaluate("element => element === document.activeElement"):
-            await page.keyboard.press("Enter")
-            return
-    pytest.fail(f"Tab does not reach {selector}")
 
 
 async def test_page_follows_images_through_faults_that_its_buttons_inject(page, start_cluster, tmp_path):

@@ -15,7 +15,7 @@ class Policy(enum.Enum):
 _HANDLERS_BY_POLICY = {
     Policy.NO_IMAGE_DATA: {
         "gateway": "_handle_status _handle_schema _handle_openapi _handle_ticket _handle_upload "
-        "_handle_revocation",
+        "_handle_revocation _get_page _get_static_file",
         "node": "handle_liveness handle_readiness",
     },
     Policy.TRUSTED: {

@@ -23,6 +23,7 @@ from polaris_relay.gateway.openapi import (
     parse_count,
 )
 from polaris_relay.gateway.packets import fetch_alert_cutouts
+from polaris_relay.gateway.page import add_page_routes
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.stream_socket import StreamSocket
@@ -73,6 +74,7 @@ def create_application(worker: WorkerState) -> web.Application:
     )
     app[_WORKER] = worker
     app.add_routes(_routes)
+    add_page_routes(app)
     allow_cross_origin_requests(app)
     return app
 

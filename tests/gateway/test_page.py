@@ -1,0 +1,146 @@
+"""The live alerts of the page for scientists, in Chromium against a real gateway."""
+
+import asyncio
+import contextlib
+import json
+import os
+import re
+import sys
+from pathlib import Path
+
+import pytest
+from playwright.async_api import expect
+from yarl import URL
+
+from polaris_relay.model.batch import Batch
+from polaris_relay.model.withdrawals import Withdrawal
+from tests.dashboard.browser import isolate_network, press_by_keyboard  # noqa: F401
+from tests.gateway.page_driver import apply_filter, check_layout, open_gateway_page
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+MAX_ROW_COUNT = 100
+
+
+async def wait_for_totals(page, **totals):
+    for name, count in totals.items():
+        await expect(page.locator(f"[data-total={name}]")).to_have_text(f"{count:,}")
+
+
+class TruncatingProxy:
+    """Forwards TCP to a gateway, and closes the connection that exceeds `remaining_bytes`."""
+
+    def __init__(self, url):
+        self._url = URL(url)
+        self.remaining_bytes = None
+        self.truncation_count = 0
+
+    async def forward_connection(self, client_reader, client_writer):
+        reader, writer = await asyncio.open_connection(self._url.host, self._url.port)
+        await asyncio.gather(self._copy_bytes(client_reader, writer), self._copy_bytes(reader, client_writer))
+
+    async def _copy_bytes(self, reader, writer):
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            while data := await reader.read(4096):
+                if self.remaining_bytes is not None:
+                    self.remaining_bytes -= len(data)
+                    if self.remaining_bytes < 0:
+                        self.remaining_bytes, self.truncation_count = None, self.truncation_count + 1
+                        return
+                writer.write(data)
+                await writer.drain()
+
+
+async def test_stream_resumes_inside_a_large_batch_and_the_list_stays_bounded(gateway):
+    proxy = TruncatingProxy(gateway.url)
+    server = await asyncio.start_server(proxy.forward_connection, "127.0.0.1")
+    url = f"https://127.0.0.1:{server.sockets[0].getsockname()[1]}"
+    with contextlib.closing(server):
+        async with open_gateway_page(url, gateway.token) as page:
+            await gateway.commit_image("before", 7)
+            await wait_for_totals(page, batches=1, alerts=7)
+            proxy.remaining_bytes = 200_000
+            await gateway.commit_image("large", 40_000)
+            for index in range(44):
+                await gateway.commit_image(f"small-{index}", 10)
+            await wait_for_totals(page, batches=46, alerts=40_447)
+            await gateway.commit_image("last", 3)
+            await expect(page.locator("#alerts button").first).to_contain_text("last:")
+            await wait_for_totals(page, batches=47, alerts=40_450)
+            assert proxy.truncation_count == 1
+            assert await page.locator("#alerts button").count() == MAX_ROW_COUNT
+
+
+async def test_withdrawals_and_late_batches_are_marked_while_the_list_is_paused(gateway):
+    rows_selector, reason = "#alerts button", "<u>wrong</u> reference"
+
+    async def withdraw_image(image_id):
+        withdrawal = Withdrawal((image_id,), reason)
+        await gateway.commit_batch(Batch(image_id=f"{image_id}+supp1", results=(), withdrawal=withdrawal))
+
+    async with open_gateway_page(gateway.url, gateway.token) as page:
+        await gateway.commit_image("retracted", 3)
+        await wait_for_totals(page, batches=1)
+        await gateway.commit_image("delayed", 4, age_s=3600)
+        await expect(page.locator(f"{rows_selector}:has(.badge)")).to_have_text(
+            [re.compile("delayed:.*late")] * 4
+        )
+        await press_by_keyboard(page, rows_selector)
+        await page.keyboard.press("End")
+        await page.keyboard.press("Enter")
+        await withdraw_image("retracted")
+        await withdraw_image("overtaken")
+        await gateway.commit_image("overtaken", 2)
+        await wait_for_totals(page, batches=5, alerts=9, late=1, withdrawals=2)
+        await expect(page.locator("#pause-note")).to_contain_text("2 new alerts")
+        await expect(page.locator(f"{rows_selector}.withdrawn")).to_have_count(3)
+        await expect(page.locator(rows_selector).last).to_be_focused()
+        await expect(page.locator("#selection")).to_contain_text(f"Withdrawn: {reason}")
+        await expect(page.locator("#notices")).to_contain_text(f"retracted: {reason}")
+        await page.keyboard.press("Tab")
+        await expect(page.locator(f"{rows_selector}.withdrawn")).to_have_count(5)
+        await check_layout(page)
+
+
+async def test_filter_error_is_at_the_field_and_the_command_selects_the_same_alerts(gateway, tmp_path):
+    await gateway.commit_image("command", 60)
+    condition = "alertId LIKE 'command:%' AND snr > 10\nAND detector <> 'it''s \"$(exit)\" `x` \\ <u>é</u>!'"
+    async with open_gateway_page(gateway.url, gateway.token) as page:
+        field = page.locator("#filter")
+        await apply_filter(page, "band = '🔭' AND snrr > 5")
+        await expect(field).to_have_accessible_description(re.compile("snrr"))
+        await expect(field).to_have_attribute("aria-invalid", "true")
+        assert await page.evaluate("getSelection().toString()") == "snrr"
+        await expect(page.locator("#command")).to_be_hidden()
+        for example in await page.locator("#examples button").all():
+            await example.click()
+            await expect(page.locator("#connection .badge")).to_have_text("Live")
+        await apply_filter(page, condition, "earliest")
+        await expect(page.locator("#alerts button").first).to_be_visible()
+        await expect(field).to_have_attribute("aria-invalid", "false")
+        alert_ids = await page.locator("#alerts b").all_inner_texts()
+        await press_by_keyboard(page, "#copy")
+        await expect(page.locator("#copy")).to_have_text("Copied")
+        command = await page.evaluate("navigator.clipboard.readText()")
+        await page.get_by_role("button", name="Sign out").click()
+        await page.get_by_label("Subscriber token").fill(gateway.token[:-9])
+        await page.keyboard.press("Enter")
+        await expect(page.locator("#token")).to_have_accessible_description(re.compile("token"))
+        await check_layout(page)
+    (tmp_path / "polaris.token").write_text(gateway.token)
+    (tmp_path / "ca.pem").write_bytes(gateway.ca_path.read_bytes())
+    process = await asyncio.create_subprocess_shell(
+        f"{command} --no-follow --json",
+        cwd=tmp_path,
+        env=os.environ | {"PATH": str(Path(sys.executable).parent)},
+        stdout=asyncio.subprocess.PIPE,
+    )
+    batches = map(json.loads, (await process.communicate())[0].splitlines())
+    assert sorted(alert["alertId"] for batch in batches for alert in batch["alerts"]) == sorted(alert_ids)
+    assert 0 < len(alert_ids) < 60
+
+
+async def test_only_the_files_of_the_page_are_served(gateway):
+    for name in ("topology.js", "..%2Fpage.py"):
+        async with gateway.http.get(URL(f"/static/{name}", encoded=True)) as response:
+            assert response.status == 404
