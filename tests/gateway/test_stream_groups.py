@@ -110,8 +110,8 @@ class Gateway:
         for worker in self.workers:
             await worker.apply_update(self.state, list(batches))
 
-    async def add_batch(self, alert_count, instrument=None, *, is_pushed=True, is_fresh=True):
-        sequence = SequenceNumber(1, len(self.served))
+    async def add_batch(self, alert_count, instrument=None, *, is_pushed=True, is_fresh=True, counter=None):
+        sequence = SequenceNumber(1, len(self.served) if counter is None else counter)
         batch = self.batches[str(sequence.counter)] = create_random_batch(
             str(sequence.counter), alert_count, sequence.counter, 2
         )
@@ -443,10 +443,15 @@ async def test_group_sends_nothing_to_a_token_that_has_ended(config, cause, monk
     assert isinstance(ended.task.exception(), AuthenticationError)
 
 
-@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("seed", range(4))
 @use_virtual_time
 async def test_each_batch_arrives_once_despite_stalls_reconnections_and_replays(config, seed, monkeypatch):
-    """With an odd `seed`, the scheduler finishes every encoding, and a replay writes in many steps."""
+    """With an odd `seed`, the scheduler finishes every encoding, and a replay writes in many steps.
+
+    From a `seed` of 2, spans are short and the batches arrive out of order.
+    """
+    if seed >= 2:
+        monkeypatch.setattr(round_plans, "MAX_GROUPED_BATCHES", 4)
     monkeypatch.setattr(stream_groups, "_INLINE_ENCODING_S", 0 if seed % 2 else 0.001)
     monkeypatch.setattr(group_replay, "_WRITE_STEP_S", -1 if seed % 2 else 0.005)
     rng, gateway = random.Random(seed), Gateway(config, worker_count=2)
@@ -459,10 +464,14 @@ async def test_each_batch_arrives_once_despite_stalls_reconnections_and_replays(
 
     readers = [await open_stream(index) for index in range(len(options))]
     earlier = [[] for _ in readers]
-    for _ in range(60):
+    for counter in sorted(range(60), key=lambda index: index + (rng.uniform(0, 6) if seed >= 2 else 0)):
         count = rng.choice([0, 1, 5, 20, 40, 40, 700, 1500])
         await gateway.add_batch(
-            count, rng.choice("ab"), is_pushed=rng.random() < 0.9, is_fresh=rng.random() < 0.75
+            count,
+            rng.choice("ab"),
+            is_pushed=rng.random() < 0.9,
+            is_fresh=rng.random() < 0.75,
+            counter=counter,
         )
         await asyncio.sleep(rng.choice([0, 0.01, 0.05, 0.3, 2.5 * (rng.random() < 0.2)]))
         event = rng.choice(readers).is_reading
@@ -479,7 +488,9 @@ async def test_each_batch_arrives_once_despite_stalls_reconnections_and_replays(
     get_alerts = functools.cache(lambda image_id: list_alerts(gateway.batches[image_id]))
     for (minimum, names, _), reader, deliveries in zip(options, readers, earlier, strict=True):
         deliveries += reader.deliveries
-        selected = [key for key, item in gateway.served.items() if not names or item.instrument in names]
+        selected = sorted(
+            key for key, item in gateway.served.items() if not names or item.instrument in names
+        )
         received = [SequenceNumber(1, int(delivery.envelope.image_id)) for delivery in deliveries]
         assert sorted(received) == selected
         for count, delivery in enumerate(deliveries, 1):
