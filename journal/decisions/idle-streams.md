@@ -20,7 +20,7 @@ knows whether it has a standby. Server-sent events and clients of 0.6.0 keep one
 | Announce only if the subscriber's gateway has not reported the batch to its peers | Not built. It misses a failure of one subscriber's own path. |
 | Above one batch a second, pause the connection. The client asks when its stream has had no batch for 0.35 s. | Chosen. A busy stream is its own heartbeat. |
 
-A paused connection gets the newest eight IDs every 5 s, which reveals a gateway that delivers steadily and falls behind. That case is found later than before.
+A paused connection gets the newest eight IDs every 5 s, which reveals a gateway that delivers steadily and falls behind. The client also [asks when its lag grows](../bugs/delivery/k590-slow-to-leave-a-lagging-gateway.md).
 On a virtual clock a standby costs at most six messages in 20 s at 5, 22 and 100 batches a second, and a pause or a cut costs under 0.4 s at every rate tried
 (`tests/client/test_idle_cost.py`). The worst rates are near two a second, where each gap costs a request and an announcement.
 

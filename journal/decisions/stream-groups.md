@@ -95,3 +95,40 @@ compilation to each gateway's start, and would still miss 0.4 ms. We did not bui
 - `GatewayState.fresh` was a tuple, which has 1,320 entries at the target and was pickled for each worker at each batch. It is now a set of ranges.
 - The watch list benchmark took several heartbeats in one read for the batch, and reported 0.7 core-seconds. It now looks at blocks.
 - Two runs with 50,000 subscribers never finished connecting. We infer that their standby connections exhausted loopback's 28,232 source ports, and each load process now has its own address.
+
+## A second pass
+
+All rows were measured on the idle machine, one run each; [Benchmarks](../../docs/benchmarks.md#fan-out) has the commands. The gains below are from a shared machine whose
+speed varied threefold within minutes, so only the idle machine's figures and side-by-side runs count.
+
+| Measure | 3cb0ea36 | Now | Floor on this machine | What the floor is |
+| --- | --- | --- | --- | --- |
+| Small batches, deliveries a core-second | 50,000, falling behind | 64,000, p99 1.5 s | 110,000 to 260,000 | A write for 5.3 deliveries takes 20 µs, and 47 µs with all cores busy. On loopback it includes the receiver's TCP. |
+| 5,000 unfiltered, core-seconds | 3.5 | 2.6 | 1.25 | 250 µs for each 500 kB in `SSL_write` |
+| 5,000 Zipf | 1.4 | 1.0 | 0.25 | The writes. Half of nats-server's time would leave 0.18 for storing, filtering and encoding. |
+| 50,000 Zipf | 10.0 | 7.1 | 2.4 | The writes |
+| 50,000 distinct | | 19.9 | 5 | The writes, and 80 µs a filter in Zstandard, BLAKE3 and the gathers |
+| 50,000 idle, cores | 2.16 | 0.39 | 0.14 | 7,100 writes a second |
+| 100,000 alerts to 30,000 after a site's death, s | | 8.5 | About 3 | 18 GB through TLS at both ends of one machine |
+
+**The idle figure was the benchmark's fault.** Its configuration listed a gateway that never ran. Clients therefore had no standby and could not know that none
+exists, so they kept a heartbeat a second. That also explains about 3 core-seconds of the gain at 50,000 Zipf. A gateway that is cut off from its peers still has that cost.
+
+| Change | Gain |
+| --- | --- |
+| The kernel queues 1 MiB of a fresh large batch, instead of 64 kB. Before, nearly every unfiltered write blocked and went on in the stream's own task. | Most of 3.5 to 2.6 core-seconds. Server-sent events keep 64 kB, because their `late` cannot be corrected (K541). |
+| Rounds end at the same instant in every worker, and each interval is encoded by itself | 50,000 to 60,000, then 64,000 deliveries a core-second, together with the next row |
+| The load decodes equal reads once, and keeps equal filters in one process | The subscribers keep up: p50 10.5 s to 0.4 s. They still need 30 µs a delivery, spread evenly over TLS, aiohttp and the library. |
+| 5 ms of encodings, then their writes, instead of alternating | 6%, in two side-by-side runs |
+| Very large batches are encoded inline for up to 10 ms, in an order that workers share; the load joins a long block once | 9.5 and 10.0 s to 8.5 and 7.4 s for 100,000 alerts |
+| [Lagging streams](../bugs/delivery/k605-lagging-streams-collapse-a-gateway.md) | No collapse after a burst |
+
+**Wrong guesses.** I took 60,000 deliveries a core-second for poor sharing between saturated workers. Encoding by interval removed that possibility and gained 6%. I then blamed
+the busy machine, and 12,000 subscribers on half of it gave 69,000. The profile is flat: a quarter to a half is the write, and no other line has over 6%.
+
+**Watch lists, not solved.** Matching all radii in one pass gained under 10% side by side, and was dropped. A compiled loop might reach 0.5 ms a list, but loading numba
+took 1.0 s and 120 MB with a warm cache, which every gateway would pay at each start. A plane grid in place of HEALPix would be simpler and faster for one field, but by
+arithmetic a hundred times slower for a round whose batches are far apart.
+
+**Not built: predicted columns.** `snr` and two errors follow from other fields, and their residuals would save about a sixth of the bytes. A client whose floating-point mode
+differs would decode wrong values without noticing.
