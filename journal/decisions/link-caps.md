@@ -36,3 +36,4 @@ The cap is applied where a transfer is taken, so the channel is application-limi
   image its slow start (1.26 s above), but a link that flaps every 13 s would then carry 80 Mb/s beyond any bulk cap.
 - **Backlog travels in the class of fresh chunks** when an image was demoted unfinished, so that an overloaded link completes whole images. That would have exceeded the bulk cap and delayed the next image. Such chunks now need the bulk bucket.
 - In the simulated site of `tests/transport/test_link_caps.py`, reports that take 0.2 s make the rate of four relays swing between a quarter and 1.7 times the cap from one quarter second to the next. The mean still holds.
+- In a whole cluster with both ocean links capped at 10 Mb/s, `base` first took over only by its timeout, after 1.4 to 1.6 s, because the link stayed unmeasured. A cap that traffic has approached is now the link's rate, which gave 0.6 to 1.1 s.

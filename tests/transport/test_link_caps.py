@@ -158,6 +158,14 @@ def test_capped_sender_does_not_take_the_link_for_slow():
     assert received_bytes > 5e6 and channel.estimator.capacity is None and not channel.is_slow(node.now)
 
 
+@pytest.mark.parametrize(("peak_rate", "expected_rate"), [(1e6, None), (5e6, 12.5e6), (5e7, 12.5e6)])
+def test_cap_that_traffic_has_approached_is_the_rate_by_which_base_fails_over(peak_rate, expected_rate):
+    node = VirtualNode("base-relay-0", config=add_caps(CONFIG, max_mbps=100))
+    node.get_channel("main-relay-0", PRIMARY).estimator.peak_rate = peak_rate
+    node.receive_report("base-relay-1", PRIMARY)
+    assert node.router.view.live_links[PRIMARY].rate_bytes_per_s == expected_rate
+
+
 def test_fresh_chunks_avoid_a_cheap_link_whose_cap_is_far_below_the_rate_of_another():
     node = VirtualNode("base-relay-0", config=add_caps(CONFIG, max_mbps=10))
     backup = node.get_channel("main-relay-0", BACKUP)

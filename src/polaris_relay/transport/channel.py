@@ -194,10 +194,17 @@ class Channel:
         return not all(itertools.islice(self.data_streams.values(), self.limits.stream_count))
 
     @property
+    def capacity(self) -> float | None:
+        """The measured capacity, or the share of the link's cap once the channel has carried half of it."""
+        if self.estimator.capacity is not None:
+            return min(self.estimator.capacity, self.max_rate)
+        return self.max_rate if 2 * self.estimator.peak_rate > self.max_rate else None
+
+    @property
     def downstream_capacity(self) -> float | None:
         """Capacity in the direction in which images travel, in bytes per second."""
         if self.spec.is_upstream:
-            return self.estimator.capacity
+            return self.capacity
         return self.peer_feedback.capacity_bytes_per_s if self.peer_feedback else None
 
     def start_session(self, session_id: int, now: float) -> None:
@@ -375,7 +382,7 @@ class Channel:
             lowest_accepted=lowest_accepted,
             urgent_links=usage.urgent_links,
             stream_count=self._count_sending_streams(),
-            capacity_bytes_per_s=self.estimator.capacity,
+            capacity_bytes_per_s=self.capacity,
             stall_timeout_s=self.monitor.announced_stall_timeout_s,
             accepts_bundles=True,
             needs_fast_heartbeats=self.needs_fast_heartbeats,
