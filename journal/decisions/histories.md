@@ -32,6 +32,7 @@ million alerts would miss the target. A table of running totals for each source 
 
 The first run on the idle machine, at 401ffc3b, added 0.22 to 0.35 s in the deep field and 0.11 to 0.13 s elsewhere. Three changes together then cut the constant part
 from 0.10 to 0.05 s on the shared machine: converting the previous batch while idle, and removing the calls of `np.unique` for each batch and for each block (17 ms in the deep field).
+The second run, at 64683f1b, added 0.15 to 0.24 s and 0.04 to 0.07 s. The first light curve after a start took 0.56 and 0.53 s, probably to open the 24 files.
 
 "Earlier" compares the exposures' own times, because the readout time defaults to the time of the ingest, and a camera may send a backlog in any order.
 
