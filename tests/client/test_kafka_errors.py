@@ -53,6 +53,7 @@ def export_two_batches(kafka, failure=None, properties=None, on_first_commit=lam
     batches = [
         types.SimpleNamespace(
             matches=None,
+            withdrawn_image_id=None,
             provenance={},
             image_id=cursor,
             late=False,

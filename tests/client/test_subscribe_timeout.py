@@ -25,9 +25,8 @@ def create_subscriber():
 
 async def test_timeout_ends_a_buffered_replay_with_the_cursor_of_each_written_batch():
     subscriber, batches = create_subscriber(), []
-    await subscribe._consume_batches(
-        subscriber, lambda batch: batches.append(time.sleep(0.05)), None, 0.04, False
-    )
+    handle_batch = AsyncMock(side_effect=lambda batch: batches.append(time.sleep(0.05)))
+    await subscribe._consume_batches(subscriber, handle_batch, None, 0.04, False)
     assert subscriber.commit_cursor.await_count == len(batches) == 1
 
 
@@ -38,5 +37,6 @@ async def test_timeout_ends_the_wait_for_a_stalled_reader_without_saving_the_cur
         patch.setattr(subscribe, "_PIPE_GRACE_PERIOD_S", 0.01, raising=False)
         with pytest.raises(RetryableError, match="unread"):
             async with asyncio.timeout(10):
-                await subscribe._consume_batches(subscriber, partial(print, flush=True), None, 0.01, True)
+                handle_batch = AsyncMock(side_effect=partial(print, flush=True))
+                await subscribe._consume_batches(subscriber, handle_batch, None, 0.01, True)
     subscriber.commit_cursor.assert_not_awaited()

@@ -427,8 +427,8 @@ async def test_fetch_of_a_selection_reads_every_page_and_names_images_without_a_
     await serve_node("main-gateway-0", [web.get(stream.IMAGES_PATH, list_images)])
     gateway = GatewayOptions(None, [config.nodes["main-gateway-0"].url], "token", None, get_ca_path(config))
     options = ImageOptions(since=format_time(0), until=format_time(10))
-    image_ids, error = await asyncio.to_thread(_select_images, options, gateway, is_batch=True)
-    assert image_ids == [image.image_id for image in images[1:]]
+    selected, error = await asyncio.to_thread(_select_images, options, gateway, is_batch=True)
+    assert [image.image_id for image in selected] == [image.image_id for image in images[1:]]
     assert "no batch yet, such as image-0" in str(error)
 
 
