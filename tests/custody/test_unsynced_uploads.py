@@ -6,9 +6,11 @@ from types import SimpleNamespace
 import pytest
 
 from polaris_relay.custody.relay.core import RelayCore
+from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.shares import NO_CLAIMS
 from polaris_relay.protocol.custody_messages import (
+    Chunk,
     CustodySignal,
     FileCustody,
     FilesStored,
@@ -62,3 +64,18 @@ def test_failed_upload_is_not_sent_and_its_repetition_is(relay):
     assert (relay.take_blocks(), relay.take_reports(), relay.core.has_pending_work) == ([], [], False)
     relay.core.handle_file_ingested(FILE, *PUSH)
     assert relay.take_blocks() == [0, 1, 2, 3]
+
+
+def test_verified_file_is_processed_once_and_reported_only_after_its_sync():
+    config, outbox = plan_cluster(ClusterOptions(relays_per_site=1)).config, Outbox()
+    core = RelayCore(config, PEER, SimpleNamespace(claims=NO_CLAIMS), [], outbox, random.Random(0))
+    task = DetectorTask(FILE, FILE, "detector", "pipeline", Exposure(1.0))
+    chunk, source = Chunk(FILE, 0, 2, Urgency.FRESH, 0.0, Forwarding(0, task)), "summit-relay-0"
+    core.forward_chunk(source, chunk, FileCustody(FILE, chunk.blocks), 0.0, 0.0)
+    assert core.take_instructions(0.0) == []
+    core.handle_file_verified(chunk, 0.0)
+    assert [instruction.task for instruction in core.take_instructions(0.0)] == [task]
+    assert not any(isinstance(item.message, FilesStored | CustodySignal) for item in outbox.take_messages())
+    core.handle_chunk_stored(source, chunk, FileCustody(FILE, FILE.all_blocks), 0.0, 0.0)
+    assert core.take_instructions(1.0) == []
+    assert FilesStored([FILE]) in [item.message for item in outbox.take_messages()]

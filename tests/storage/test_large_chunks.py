@@ -5,6 +5,7 @@ import fcntl
 import os
 import subprocess
 import sys
+import threading
 from unittest.mock import Mock
 
 import pytest
@@ -19,6 +20,7 @@ from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.storage.files import chunk_cache
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.layout import StoreLayout
+from polaris_relay.storage.files.partial_file import PartialFile
 from tests.storage.samples import SampleFile, flip_bit, list_held_blocks, read_content
 from tests.storage.test_file_store_write_failures import fail_system_calls
 
@@ -130,6 +132,19 @@ async def test_failed_sync_and_bit_rot_cost_only_their_blocks(open_store, tmp_pa
     assert (await write_chunks(store, [3])).is_complete
     copy = store.take_memory_copy(SAMPLE.key)
     assert copy.path.read_bytes() == await read_content(store, SAMPLE) == SAMPLE.content
+
+
+async def test_memory_copy_is_offered_before_the_file_is_installed(open_store, monkeypatch):
+    store, copies, is_offered = await open_store(worker_count=1), [], threading.Event()
+    store.set_copy_listener(
+        lambda chunk: (copies.append(store.take_memory_copy(chunk.file)), is_offered.set())
+    )
+    await write_chunks(store, range(4))
+    assert not copies
+    remove_table = PartialFile.remove_table
+    monkeypatch.setattr(PartialFile, "remove_table", lambda file: is_offered.wait(30) and remove_table(file))
+    assert (await write_chunks(store, [4])).is_complete
+    assert [copy.path.read_bytes() for copy in copies] == [await read_content(store, SAMPLE)]
 
 
 async def test_file_of_other_content_has_no_memory_copy(open_store):

@@ -130,6 +130,7 @@ class RelayDriver:
 
     def start(self) -> None:
         self._store.set_revocation_listener(self._request_dispatch)
+        self._store.set_copy_listener(self._handle_file_verified)
         self._tasks.create_task(self._run_ticks())
 
     def is_ready(self) -> bool:
@@ -206,6 +207,11 @@ class RelayDriver:
     def _forward_chunk(self, peer: str, chunk: Chunk, sent_time: float) -> None:
         custody = FileCustody(chunk.file, chunk.blocks, is_durable=False)
         self._core.forward_chunk(peer, chunk, custody, sent_time, time.monotonic())
+        self._request_dispatch()
+
+    @exit_on_error
+    def _handle_file_verified(self, chunk: Chunk) -> None:
+        self._core.handle_file_verified(chunk, time.monotonic())
         self._request_dispatch()
 
     @exit_on_error

@@ -249,6 +249,11 @@ class FileStore:
         """Call `listener` on the event loop whenever claims have ended, whatever found the loss."""
         self._store.index.on_revocation = partial(asyncio.get_running_loop().call_soon_threadsafe, listener)
 
+    def set_copy_listener(self, listener: Callable[[Chunk], None]) -> None:
+        """Call `listener` on the event loop when `take_memory_copy` has a chunk's file, not yet durable."""
+        loop = asyncio.get_running_loop()
+        self._store.on_copy_offered = lambda chunk: loop.call_soon_threadsafe(listener, chunk)
+
     def set_forwarding(self, is_forwarding: bool) -> None:
         """While `is_forwarding`, the first read of a chunk that was pushed here is served from memory."""
         self._store.is_forwarding = is_forwarding

@@ -180,6 +180,13 @@ class RelayCore:
         ):
             self._tasks.start_task(task, order.readout_monotonic, now)
 
+    def handle_file_verified(self, chunk: Chunk, now: float) -> None:
+        """Process the file of `chunk`, which is complete in memory and not durable yet, if it is fresh."""
+        task = chunk.forwarding.task if chunk.forwarding else None
+        readout = self._urgencies.get_fresh_readout(chunk.file.object_key)
+        if task and readout is not None and self._processes_on_arrival:
+            self._tasks.start_task(task, readout, now)
+
     def handle_chunk_lost(self, peer: str, chunk: Chunk) -> None:
         if queue := self._sender.queues.get(peer):
             queue.handle_chunk_lost(chunk)

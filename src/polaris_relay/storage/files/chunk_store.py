@@ -13,7 +13,7 @@ import itertools
 import logging
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 
 from blake3 import blake3
@@ -67,6 +67,8 @@ class ChunkStore:
         stale_marker_path: Path | None = None,
     ) -> None:
         self.is_forwarding = False
+        self.on_copy_offered: Callable[[Chunk], object] = lambda chunk: None
+        """Gets a chunk of each file whose memory copy has matched its digest, before the installation."""
         self._has_workers = worker_count > 0
         self.layout = StoreLayout(directory)
         self.counters = StoreCounters()
@@ -253,7 +255,7 @@ class ChunkStore:
             written_bytes = partial.write_chunks(writes, self._cache_pushed_chunk)
             self.counters.add_written_bytes(written_bytes, is_copy=is_copy)
             self.counters.increment("duplicate_bytes", total_bytes - written_bytes)
-            return self._finalize_partial(partial) or self._get_durable_custody(file)
+            return self._finalize_partial(partial, writes[0][0]) or self._get_durable_custody(file)
         except _STORAGE_ERRORS as error:
             return replace(self._get_durable_custody(file), refusal=self._report_failure(error, file))
 
@@ -278,7 +280,7 @@ class ChunkStore:
             is_reference or (is_needed_for_alerts(chunk.urgency) and not is_calibration)
         )
 
-    def _finalize_partial(self, partial: PartialFile) -> FileCustody | None:
+    def _finalize_partial(self, partial: PartialFile, last_chunk: Chunk | None = None) -> FileCustody | None:
         """Install `partial` if it has every block. Returns None if another thread has closed it."""
         file = partial.file
         is_valid = partial.check_file_digest()
@@ -287,6 +289,10 @@ class ChunkStore:
         try:
             if not is_valid:
                 raise CorruptDataError(f"received blocks do not have the digest of file {file}")
+            if partial.memory_copy is not None:
+                self.memory_copies.offer_copy(file, partial.memory_copy)
+                if last_chunk is not None:
+                    self.on_copy_offered(last_chunk)
             partial.remove_table()
             self.complete.install_files([VerifiedFile(file, str(partial.path), bytes(partial.block_digests))])
         except _STORAGE_ERRORS:
@@ -294,8 +300,6 @@ class ChunkStore:
             self.partials.delete_partial(file)
             raise
         self.partials.delete_partial(file)
-        if partial.memory_copy is not None:
-            self.memory_copies.offer_copy(file, partial.memory_copy)
         return FileCustody(file, file.all_blocks)
 
     def _get_durable_custody(self, file: FileKey) -> FileCustody:
