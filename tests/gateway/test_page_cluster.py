@@ -5,6 +5,8 @@ import re
 from playwright.async_api import expect
 
 from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.reprocessing import withdraw_image
 from tests.dashboard.browser import isolate_network, press_by_keyboard  # noqa: F401
 from tests.gateway.page_driver import check_layout, open_gateway_page
 from tests.search.test_nights import SUPERNOVA, TRANSPARENCIES, get_position, write_frames
@@ -54,6 +56,10 @@ async def test_supernova_has_its_cutouts_and_its_light_curve(start_cluster, tmp_
         xs, ys = zip(*(map(float, point) for point in re.findall(r"M([\d.]+) ([\d.]+)m", path)), strict=True)
         assert xs[0] < xs[1] < xs[2] and ys[0] > ys[1] > ys[2], "the source rises"
         await check_layout(page)
+
+        async with AsyncOperatorClient(cluster.config) as operator:
+            await withdraw_image(operator, "night-2", reason="wrong flat")
+        await expect(page.locator("#curve")).to_contain_text("2 detections · 3 limits · 2 not searched")
 
         await page.keyboard.press("Tab")
         await submit_fields(page, "10", "95")

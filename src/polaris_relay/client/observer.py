@@ -67,13 +67,17 @@ class HealthObserver:
         return {name: expiry_time for name, expiry_time in times.items() if expiry_time is not None}
 
     async def _observe_node(self, name: str, observation: Observation) -> None:
+        node = self._client.config.nodes[name]
         try:
-            if self._client.config.nodes[name].role is NodeRole.LEDGER:
+            if node.role is NodeRole.LEDGER:
                 observation.ledger_statuses[name] = await self._client.get_ledger_status(name)
-            elif self._client.config.nodes[name].site in self._client.config.edge_sites:
+            elif node.site in self._client.config.edge_sites or node.public_certificate is not None:
                 request = Request("GET", "/healthz", timeout_s=self._client.config.settings.link_timeout_s)
-                if (await self._client.connections.request_json(name, request, Liveness)).is_cut_off:
+                liveness = await self._client.connections.request_json(name, request, Liveness)
+                if liveness.is_cut_off:
                     observation.cut_off_gateways.add(name)
+                if liveness.certificate_problem is not None:
+                    observation.public_certificate_problems[name] = liveness.certificate_problem
             else:
                 await self._client.connections.check_health(name)
         except PolarisError as error:

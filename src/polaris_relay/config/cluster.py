@@ -92,6 +92,14 @@ class SiteConfig(_Table, frozen=True):
     object_store: ObjectStoreConfig | None = None
 
 
+class PublicCertificateConfig(_Table, frozen=True):
+    """A certificate that a gateway serves to the clients that ask for the server name `name`."""
+
+    name: str
+    chain_file: str
+    key_file: str
+
+
 class NodeConfig(_Table, frozen=True):
     site: str
     role: NodeRole
@@ -118,6 +126,14 @@ class NodeConfig(_Table, frozen=True):
     """A draining relay takes no new files, and its files move to the site's other relays."""
     generation: Annotated[int, msgspec.Meta(ge=0, lt=2**31)] = 0
     """How often the node has been replaced. See `security.generations`."""
+    public_certificate: PublicCertificateConfig | None = None
+
+    @property
+    def public_url(self) -> str | None:
+        """For clients that use the system's trust store."""
+        return (
+            None if (public := self.public_certificate) is None else f"https://{public.name}:{self.http_port}"
+        )
 
     @property
     def url(self) -> str:

@@ -187,10 +187,17 @@ def _resolve_paths(config: ClusterConfig, base_directory: Path) -> ClusterConfig
         _validate_path(path, key)
         return os.path.normpath(base_directory / os.path.expanduser(path))
 
-    nodes = {
-        name: replace(node, data_directory=resolve_path(node.data_directory, f"nodes.{name}.data_directory"))
-        for name, node in config.nodes.items()
-    }
+    def resolve_node(node: NodeConfig, key: str) -> NodeConfig:
+        if (public := node.public_certificate) is not None:
+            public = replace(
+                public,
+                chain_file=resolve_path(public.chain_file, f"{key}.public_certificate.chain_file"),
+                key_file=resolve_path(public.key_file, f"{key}.public_certificate.key_file"),
+            )
+        directory = resolve_path(node.data_directory, f"{key}.data_directory")
+        return replace(node, data_directory=directory, public_certificate=public)
+
+    nodes = {name: resolve_node(node, f"nodes.{name}") for name, node in config.nodes.items()}
     directory = resolve_path(config.settings.credentials_directory, "cluster.credentials_directory")
     return replace(config, nodes=nodes, settings=replace(config.settings, credentials_directory=directory))
 
@@ -228,6 +235,23 @@ def _validate_node(config: ClusterConfig, name: str) -> None:
             )
     if node.draining and node.role is not NodeRole.RELAY:
         raise ConfigError(f"nodes.{name}.draining: only a relay can drain, and this node is a {node.role}")
+    if node.public_certificate is not None:
+        _validate_public_name(name, node, node.public_certificate.name)
+
+
+def _validate_public_name(node_name: str, node: NodeConfig, public_name: str) -> None:
+    key = f"nodes.{node_name}.public_certificate"
+    if node.role is not NodeRole.GATEWAY:
+        raise ConfigError(f"{key}: only a gateway serves one, and this node is a {node.role}")
+    if not is_valid_host(public_name) or is_ip_address(public_name) or public_name.endswith("."):
+        raise ConfigError(
+            f"{key}.name: invalid value {public_name!r}; expected a name such as alerts.example.org"
+        )
+    if public_name.lower() in (node_name.lower(), (node.public_host or node.host).lower()):
+        raise ConfigError(
+            f"{key}.name: clients that trust only the cluster's authority connect to {public_name!r}; "
+            "choose another name, or set public_host to another name or to an IP address"
+        )
 
 
 def _validate_link_addresses(config: ClusterConfig, name: str) -> None:

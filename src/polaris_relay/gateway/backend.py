@@ -13,6 +13,7 @@ from polaris_relay.gateway.cutouts import CutoutFetcher, CutoutSpans
 from polaris_relay.gateway.limits import TokenLimiter
 from polaris_relay.gateway.peer_gateways import PeerGateways
 from polaris_relay.gateway.process_metrics import ProcessTotals
+from polaris_relay.gateway.public_certificate import CertificateState, CertificateWatcher
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.gateway.state import Advertisement, ServedBatch, StoreSnapshot
 from polaris_relay.model.batch import CommittedBatch
@@ -59,6 +60,7 @@ class GatewayBackend:
         self.processes = ProcessTotals()
         self.cutouts = CutoutFetcher(config, node_name, send)
         self.queries = QueryProcess("polaris_relay.node.gateway_queries", config, node_name)
+        self.certificate = CertificateWatcher(config.nodes[node_name].public_certificate)
         self.on_preview: Callable[[ServedBatch], None] = lambda preview: None
         self._limiter = TokenLimiter()
         self._streams: dict[tuple[int, int], TokenClaims] = {}
@@ -105,6 +107,9 @@ class GatewayBackend:
 
     async def add_revocation(self, revocation: str) -> None:
         self.revocations.add_revocation(revocation)
+
+    async def get_certificate_state(self) -> CertificateState:
+        return self.certificate.state
 
     async def get_counters(self) -> dict[str, int]:
         return dict(self.counters) | await self.replica.query_store(lambda store: dict(store.counters))

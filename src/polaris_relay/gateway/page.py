@@ -5,6 +5,8 @@ from pathlib import Path
 
 from aiohttp import web
 
+from polaris_relay.gateway.subscription import get_transport
+
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
 _DASHBOARD_DIRECTORY = Path(__file__).parents[1] / "dashboard" / "static"
 _PATHS = {path.name: path for path in _STATIC_DIRECTORY.iterdir()} | {
@@ -35,7 +37,11 @@ def _create_response(body: bytes, suffix: str) -> web.Response:
 
 
 async def _get_page(request: web.Request) -> web.Response:
-    return _create_response(_read_file("index.html"), ".html")
+    """The attribute tells the page whether its `polaris subscribe` command needs --ca-certificate."""
+    page = _read_file("index.html")
+    if get_transport(request).is_public:
+        page = page.replace(b'data-authority="cluster"', b'data-authority="public"')
+    return _create_response(page, ".html")
 
 
 async def _get_static_file(request: web.Request) -> web.Response:

@@ -367,7 +367,7 @@ async def _handle_cutout_group(request: web.Request) -> web.Response:
 @_routes.get(stream.STATUS_PATH)
 async def _handle_status(request: web.Request) -> web.Response:
     worker, _, _ = await _admit_request(request, stream.STATUS_PATH)
-    return create_json_response(worker.create_status())
+    return create_json_response(worker.create_status(get_transport(request).is_public))
 
 
 @_routes.get(stream.SCHEMA_PATH)

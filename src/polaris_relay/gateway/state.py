@@ -66,6 +66,16 @@ class Advertisement(msgspec.Struct, frozen=True):
     load: int = 0
     gateway_loads: list[int | None] = []
 
+    def map_urls(self, urls: dict[str, str]) -> "Advertisement":
+        """Replace each URL with its value in `urls`, and omit the gateways that have none."""
+        loads = zip(self.gateway_urls, self.gateway_loads, strict=True)
+        return Advertisement(
+            [urls[url] for url in self.gateway_urls if url in urls],
+            [urls[url] for url in self.standby_urls if url in urls],
+            self.load,
+            [load for url, load in loads if url in urls],
+        )
+
 
 class GatewayState(msgspec.Struct, frozen=True):
     held: SequenceSet = EMPTY_SEQUENCES

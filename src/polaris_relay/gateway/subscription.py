@@ -286,6 +286,7 @@ class Subscription:
             self._reported_is_current,
             now,
             delay_s,
+            self._transport.is_public,
         )
 
     def _write_chunk(self, data: bytes) -> None:

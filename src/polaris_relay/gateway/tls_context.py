@@ -19,15 +19,21 @@ _ATTRIBUTE_NAMES = {
 _library = Binding().lib
 
 
-def create_subscriber_context(config: ClusterConfig, node_name: str) -> SSL.Context:
-    """Return a TLS 1.3 context with session tickets. A client certificate is optional, and is verified."""
+def create_server_context() -> SSL.Context:
+    """Return a TLS 1.3 context with session tickets, and without a certificate."""
     context = SSL.Context(SSL.TLS_SERVER_METHOD)
     context.set_min_proto_version(SSL.TLS1_3_VERSION)
-    context.set_verify(SSL.VERIFY_PEER)
     context.set_session_id(b"polaris-gateway")
     context.set_session_cache_mode(SSL.SESS_CACHE_OFF)
     context.set_mode(SSL.MODE_RELEASE_BUFFERS)
     context.clear_mode(_SSL_MODE_ENABLE_PARTIAL_WRITE)  # With it, a call writes only one record.
+    return context
+
+
+def create_subscriber_context(config: ClusterConfig, node_name: str) -> SSL.Context:
+    """Return a context with the node's certificate. A client certificate is optional, and is verified."""
+    context = create_server_context()
+    context.set_verify(SSL.VERIFY_PEER)
     store = context.get_cert_store()
     assert store is not None
     store.set_flags(crypto.X509StoreFlags.X509_STRICT)

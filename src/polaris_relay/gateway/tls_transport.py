@@ -42,6 +42,8 @@ class TlsTransport(asyncio.Transport):
     """The server side of one connection. The protocol is paused whenever any byte is unsent."""
 
     has_long_queue = False
+    is_public = False
+    """Whether the client has asked for the server name of the public certificate."""
 
     def __init__(
         self,
@@ -96,6 +98,7 @@ class TlsTransport(asyncio.Transport):
             self._handshakes.counters[
                 "resumed_handshakes" if is_session_reused(self._tls) else "full_handshakes"
             ] += 1
+            self.is_public = self._tls.get_context() is not self._extra_info["sslcontext"]
             self._handshake_timer.cancel()
             self.resume_reading()
             self._protocol.connection_made(self)

@@ -93,6 +93,7 @@ class WorkerState:
         self.has_started = asyncio.Event()
         self.encode_heartbeat = lru_cache(maxsize=256)(self._encode_heartbeat)
         self._node_name = node_name
+        self._public_urls = {node.url: node.public_url for node in config.nodes.values() if node.public_url}
         self._get_deadline_s = config.get_deadline_s
         self.announcer = Announcer(self.scheduler, self.check_claims)
         self.tickets = TicketIssuer(config, node_name)
@@ -213,11 +214,11 @@ class WorkerState:
         self._delivery_delays_s[-1] = max(self._delivery_delays_s[-1], delay_s)
         self.announcer.record_delivery(delay_s)
 
-    def create_status(self) -> Heartbeat:
+    def create_status(self, is_public: bool = False) -> Heartbeat:
         cursor, delay_s = self.cursors.get_latest_cursor().text, round(max(self._delivery_delays_s), 2)
         is_receiving = self.state.is_receiving
         pending_count = int(is_receiving and not self.state.is_current)
-        return self._create_heartbeat(cursor, pending_count, is_receiving, None, delay_s)
+        return self._create_heartbeat(cursor, pending_count, is_receiving, None, delay_s, is_public)
 
     def _create_heartbeat(
         self,
@@ -226,8 +227,11 @@ class WorkerState:
         is_current: bool,
         now: float | None,
         delay_s: float | None,
+        is_public: bool,
     ) -> Heartbeat:
-        advertised = msgspec.structs.asdict(self.state.advertisement)
+        """With `is_public`, it names only gateways that the system's trust store can verify."""
+        peers = self.state.advertisement
+        advertised = msgspec.structs.asdict(peers.map_urls(self._public_urls) if is_public else peers)
         return Heartbeat(
             cursor,
             pending_count,
@@ -246,9 +250,10 @@ class WorkerState:
         is_current: bool,
         now: float,
         delay_s: float | None,
+        is_public: bool,
     ) -> bytes:
         return stream_format.encode_event(
-            self._create_heartbeat(cursor, pending_count, is_current, now, delay_s)
+            self._create_heartbeat(cursor, pending_count, is_current, now, delay_s, is_public)
         )
 
     def get_remaining_s(self, batch: EncodedBatch) -> float:

@@ -11,7 +11,14 @@ EXPIRY_WARNING_DAYS = 30
 _AUTHORITY_ACTION = "Run `polaris certificates add-ca`, and follow its steps."
 
 
+def create_public_certificate_problem(gateway: str, cause: str) -> HealthProblem:
+    message = f"The public certificate of {gateway}: {cause}"
+    return create_problem(ProblemKind.PUBLIC_CERTIFICATE_FAILING, gateway, message)
+
+
 def find_certificate_problems(observation: Observation) -> Iterator[HealthProblem]:
+    for name, cause in sorted(observation.public_certificate_problems.items()):
+        yield create_public_certificate_problem(name, cause)
     for name in sorted(observation.untrusted_nodes):
         message = f"Clients refuse {name}: {observation.node_errors[name]}"
         yield create_problem(ProblemKind.CERTIFICATE_INVALID, name, message)

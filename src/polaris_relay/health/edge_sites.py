@@ -5,10 +5,11 @@ from collections.abc import Iterator
 import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.health.certificate_problems import create_public_certificate_problem
 from polaris_relay.health.node_problems import find_outage_problems
 from polaris_relay.health.problems import HealthProblem, ProblemKind, create_problem
 from polaris_relay.health.sites import Observation, SiteState
-from polaris_relay.model.api import NodeStatus
+from polaris_relay.model.api import Liveness, NodeStatus
 from polaris_relay.model.identifiers import NodeRole
 
 
@@ -36,6 +37,14 @@ def evaluate_edge_sites(config: ClusterConfig, observation: Observation) -> dict
 def create_cut_off_problem(gateway: str) -> HealthProblem:
     message = f"Edge gateway {gateway} gets no new batches: it has no contact with a current gateway"
     return create_problem(ProblemKind.EDGE_CUT_OFF, gateway, message)
+
+
+def find_gateway_problems(gateway: str, liveness: Liveness) -> Iterator[HealthProblem]:
+    """Yield the problems that only `gateway` itself can report."""
+    if liveness.is_cut_off:
+        yield create_cut_off_problem(gateway)
+    if liveness.certificate_problem is not None:
+        yield create_public_certificate_problem(gateway, liveness.certificate_problem)
 
 
 def find_edge_problems(config: ClusterConfig, observation: Observation) -> Iterator[HealthProblem]:

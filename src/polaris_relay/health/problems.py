@@ -47,6 +47,7 @@ class ProblemKind(enum.StrEnum):
     IMAGES_PARTIAL = "images_partial"
     DETECTORS_LOST = "detectors_lost"
     CERTIFICATE_EXPIRING = "certificate_expiring"
+    PUBLIC_CERTIFICATE_FAILING = "public_certificate_failing"
 
 
 class ProblemDefinition(NamedTuple):
@@ -63,6 +64,9 @@ _CERTIFICATE_ACTION = "Run `polaris certificates renew`, install the host's bund
 PROBLEM_DEFINITIONS = {
     ProblemKind.CERTIFICATE_INVALID: ProblemDefinition(Severity.CRITICAL, _CERTIFICATE_ACTION),
     ProblemKind.CERTIFICATE_EXPIRING: ProblemDefinition(Severity.WARNING, _CERTIFICATE_ACTION),
+    ProblemKind.PUBLIC_CERTIFICATE_FAILING: ProblemDefinition(
+        Severity.WARNING, "Renew the certificate or repair its files. The gateway reloads them by itself."
+    ),
     ProblemKind.BATCHES_DIFFER: ProblemDefinition(
         Severity.CRITICAL,
         "`polaris verify` names the images. Tell the subscribers, who may have received either version.",

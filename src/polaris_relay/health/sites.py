@@ -26,6 +26,8 @@ class Observation(msgspec.Struct, kw_only=True):
     """The edge gateways that answer, and get no new batches."""
     certificate_expiry_times: dict[str, float] = {}
     """By the holder's name."""
+    public_certificate_problems: dict[str, str] = {}
+    """By gateway."""
     waiting_reasons: dict[str, str] = {}
     """What each ledger that is not admitted yet waits for."""
     images: list[ObjectSummary] = []

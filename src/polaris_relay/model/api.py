@@ -308,6 +308,8 @@ class Liveness(msgspec.Struct, omit_defaults=True):
     status: str
     is_cut_off: bool = False
     """True at an edge gateway that gets no new batches. No ledger can report that."""
+    certificate_problem: str | None = None
+    """What is wrong with a gateway's public certificate."""
 
 
 class NodeStatus(msgspec.Struct):

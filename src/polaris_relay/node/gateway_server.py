@@ -58,6 +58,7 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
                 for supervisor in supervisors:
                     tasks.create_task(supervisor.supervise_worker())
                 tasks.create_task(_synchronize_revocations(backend))
+                tasks.create_task(backend.certificate.watch_files())
                 tasks.create_task(_supervise_query_process(backend))
                 catch_up_timeout_s = _CATCH_UP_LINK_TIMEOUTS * config.settings.link_timeout_s
                 with monitor_progress("batch store") as report_progress:

@@ -15,6 +15,7 @@ from OpenSSL import SSL
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.process_metrics import TotalsCollector
+from polaris_relay.gateway.public_certificate import CertificateSelector
 from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_cache import SharedCache
@@ -23,8 +24,8 @@ from polaris_relay.gateway.tls_context import create_subscriber_context
 from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH
-from polaris_relay.health.edge_sites import create_cut_off_problem
-from polaris_relay.model.api import NodeStatus
+from polaris_relay.health.edge_sites import find_gateway_problems
+from polaris_relay.model.api import Liveness, NodeStatus
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.http_server import refuse_replaced_nodes, refuse_revoked_readers
@@ -59,8 +60,13 @@ async def serve_subscribers(
         totals.metrics = await backend.call_method(GatewayBackend.collect_process_metrics)
         return NodeStatus(node_name, NodeRole.GATEWAY, is_up=True, counters=counters)
 
-    def is_cut_off() -> bool:
-        return config.nodes[node_name].site in config.edge_sites and not worker.state.is_receiving
+    node = config.nodes[node_name]
+    fetch_certificate = partial(backend.call_method, GatewayBackend.get_certificate_state)
+    certificate = CertificateSelector(node.public_certificate, context, fetch_certificate)
+
+    def get_liveness() -> Liveness:
+        is_cut_off = node.site in config.edge_sites and not worker.state.is_receiving
+        return Liveness("alive", is_cut_off, certificate.state.problem)
 
     app = create_application(worker)
     add_monitoring_routes(
@@ -68,8 +74,8 @@ async def serve_subscribers(
         admits_readers=not config.programs,
         is_ready=lambda: worker.state.is_ready,
         collect=collect_status,
-        is_cut_off=is_cut_off,
-        find_problems=lambda status: [create_cut_off_problem(node_name)] if is_cut_off() else [],
+        get_liveness=get_liveness,
+        find_problems=lambda status: list(find_gateway_problems(node_name, get_liveness())),
     )
     refuse_replaced_nodes(app, lambda: GenerationTable(config))  # The supervisor updates the records.
     refuse_revoked_readers(app, lambda: worker.state.revoked_token_ids)
@@ -85,11 +91,17 @@ async def serve_subscribers(
         max_line_size=MAX_CURSOR_LENGTH,
         max_field_size=MAX_CURSOR_LENGTH,
     )
+
+    async def serve_listener() -> None:
+        await certificate.update_state()
+        listener = socket.socket(fileno=listener_fd)
+        await asyncio.gather(
+            accept_connections(listener, context, create_handler, worker.handshakes), certificate.poll_state()
+        )
+
     start_periodic_collection()
     async with asyncio.TaskGroup() as tasks:
-        acceptor = tasks.create_task(
-            accept_connections(socket.socket(fileno=listener_fd), context, create_handler, worker.handshakes)
-        )
+        acceptor = tasks.create_task(serve_listener())
         announcer = tasks.create_task(worker.announcer.run_rounds())
         ticker = tasks.create_task(worker.run_ticks())
         scheduler = tasks.create_task(worker.scheduler.run_jobs())

@@ -24,7 +24,7 @@ def add_monitoring_routes(
     is_ready: Callable[[], bool],
     collect: Callable[[], Awaitable[Status]],
     admits_readers: bool = False,
-    is_cut_off: Callable[[], bool] = bool,
+    get_liveness: Callable[[], Liveness] = lambda: Liveness("alive"),
     list_channels: Callable[[], list[ChannelStatus]] = list,
     find_problems: Callable[[Status], list[HealthProblem]] = lambda status: [],
     find_contacts: Callable[[Status], dict[str, bool]] = lambda status: {},
@@ -36,7 +36,7 @@ def add_monitoring_routes(
     """
 
     async def handle_liveness(request: web.Request) -> web.Response:
-        return web.json_response(msgspec.to_builtins(Liveness("alive", is_cut_off())))
+        return web.json_response(msgspec.to_builtins(get_liveness()))
 
     async def handle_readiness(request: web.Request) -> web.Response:
         if not is_ready():

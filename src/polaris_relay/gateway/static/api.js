@@ -26,5 +26,8 @@ export async function sendRequest(token, path, query, { signal, headers } = {}) 
   });
   if (response.ok) return response;
   const body = await response.json().catch(() => ({}));
-  throw new GatewayError(response.status, body.error ?? `The gateway answered with status ${response.status}.`);
+  throw new GatewayError(
+    response.status,
+    body.error ?? `The gateway answered with status ${response.status}.`,
+  );
 }

@@ -19,11 +19,15 @@ export class Feed {
   addBatch({ alerts, ...envelope }) {
     this.totals.batches += 1;
     this.totals.alerts += envelope.alert_count;
-    this.entries = [...alerts.map((alert) => ({ alert, envelope })), ...this.entries].slice(0, MAX_ALERT_COUNT);
+    this.entries = [...alerts.map((alert) => ({ alert, envelope })), ...this.entries].slice(
+      0,
+      MAX_ALERT_COUNT,
+    );
     if (envelope.withdrawn_image_id) {
       this.totals.withdrawals += 1;
       this.withdrawals = [envelope, ...this.withdrawals].slice(0, MAX_NOTICE_COUNT);
-      for (const id of envelope.withdrawn_image_ids) this.withdrawalReasons.set(id, envelope.withdrawal_reason);
+      for (const id of envelope.withdrawn_image_ids)
+        this.withdrawalReasons.set(id, envelope.withdrawal_reason);
       for (const id of this.withdrawalReasons.keys()) {
         if (this.withdrawalReasons.size <= MAX_WITHDRAWN_IMAGE_COUNT) break;
         this.withdrawalReasons.delete(id);
@@ -67,7 +71,11 @@ export function renderNotices({ withdrawals, lateBatches, totals }) {
   const lateIds = lateBatches.map(({ image_id }) => image_id);
   return [
     withdrawals.map(({ withdrawn_image_ids: ids, withdrawal_reason: reason }) =>
-      renderNotice("failed", "withdrawn", `${describeIds(ids.slice(0, MAX_NOTICE_COUNT), ids.length)}: ${reason}`),
+      renderNotice(
+        "failed",
+        "withdrawn",
+        `${describeIds(ids.slice(0, MAX_NOTICE_COUNT), ids.length)}: ${reason}`,
+      ),
     ),
     totals.late > 0 && renderNotice("warning", "late", describeIds(lateIds, totals.late)),
   ];

@@ -9,7 +9,7 @@ const PLOT = { left: 46, top: 8, bottom: 208, inset: 16 };
 /** The y of the strip below the plot, which has the exposures without a magnitude. */
 const STRIP_Y = 222;
 const HEIGHT_PX = 254;
-const TIME_LABEL_WIDTH_PX = 110;
+const TIME_LABEL_WIDTH_PX = 72;
 const MAGNITUDE_TICK_COUNT = 5;
 const UNIX_EPOCH_MJD = 40587;
 const DAY_MS = 86400000;
@@ -58,7 +58,9 @@ function renderPlot(points, colors, width) {
   const tickCount = Math.max(2, Math.floor((width - left) / TIME_LABEL_WIDTH_PX));
   const time = createAxis(points.map(getMjd), 0.01, left + inset, width - 2 * inset, tickCount);
   const magnitudes = points.flatMap((point) =>
-    [-1, 1].flatMap((sign) => (getMagnitude(point) === null ? [] : getMagnitude(point) + sign * point.magnitude_err)),
+    [-1, 1].flatMap((sign) =>
+      getMagnitude(point) === null ? [] : getMagnitude(point) + sign * point.magnitude_err,
+    ),
   );
   const brightness = magnitudes.length
     ? createAxis(magnitudes, 1, top + inset, bottom - inset, MAGNITUDE_TICK_COUNT)
@@ -69,7 +71,9 @@ function renderPlot(points, colors, width) {
     const key = `${marker} ${point.band}`;
     if (!series.has(key)) series.set(key, { marker, color: colors.get(point.band), path: "" });
     const y = magnitude === null ? STRIP_Y : brightness.getPixel(magnitude);
-    const [barTop, barBottom] = [-1, 1].map((sign) => brightness.getPixel?.(magnitude + sign * point.magnitude_err));
+    const [barTop, barBottom] = [-1, 1].map((sign) =>
+      brightness.getPixel?.(magnitude + sign * point.magnitude_err),
+    );
     const errorBar = magnitude !== null && point.magnitude_err ? `M${x} ${barTop}V${barBottom}` : "";
     series.get(key).path += `M${x} ${y}${MARKERS[marker].path}${errorBar}`;
   }
@@ -102,20 +106,44 @@ function renderLegend(colors) {
     return createElement("span", {}, createElement("svg", { width: 14, height: 14 }, symbol), label);
   };
   const renderBand = ([band, color]) =>
-    createElement("span", {}, createElement("i", { class: "swatch", style: `--color: ${color}` }), band ?? "no band");
-  return createElement("div", { class: "legend" }, Object.entries(MARKERS).map(renderMarker), [...colors].map(renderBand));
+    createElement(
+      "span",
+      {},
+      createElement("i", { class: "swatch", style: `--color: ${color}` }),
+      band ?? "no band",
+    );
+  return createElement(
+    "div",
+    { class: "legend" },
+    Object.entries(MARKERS).map(renderMarker),
+    [...colors].map(renderBand),
+  );
 }
 
-function describeResult({ status, magnitude, magnitude_err, limiting_magnitude, is_negative, reason, flags }) {
+function describeResult({
+  status,
+  magnitude,
+  magnitude_err,
+  limiting_magnitude,
+  is_negative,
+  reason,
+  flags,
+}) {
   if (status === "not_searched") return `not searched: ${reason}`;
-  if (status === "limit") return limiting_magnitude === null ? "not detected" : `> ${limiting_magnitude.toFixed(2)}`;
-  const value = magnitude === null ? "detected" : `${magnitude.toFixed(2)} ± ${formatNumber(magnitude_err, 2)}`;
+  if (status === "limit")
+    return limiting_magnitude === null ? "not detected" : `> ${limiting_magnitude.toFixed(2)}`;
+  const value =
+    magnitude === null ? "detected" : `${magnitude.toFixed(2)} ± ${formatNumber(magnitude_err, 2)}`;
   return [value, is_negative && "fainter", flags].filter(Boolean).join(", ");
 }
 
 function renderTable(points) {
   const renderRow = (tag, attributes, cells) =>
-    createElement("tr", attributes, cells.map((cell) => createElement(tag, {}, cell)));
+    createElement(
+      "tr",
+      attributes,
+      cells.map((cell) => createElement(tag, {}, cell)),
+    );
   const renderPoint = (point) =>
     renderRow("td", { "data-status": point.status, title: formatReadout(point.readout_time) }, [
       formatNumber(point.midpoint_mjd_tai, 4),
@@ -131,12 +159,17 @@ function renderTable(points) {
     renderRow("th", {}, ["MJD (TAI)", "Image", "Band", "Magnitude"]),
     points.slice(-MAX_ROW_COUNT).reverse().map(renderPoint),
   );
-  return createElement("div", { class: "table", tabindex: 0, role: "group", "aria-label": "Exposures" }, table);
+  return createElement(
+    "div",
+    { class: "table", tabindex: 0, role: "group", "aria-label": "Exposures" },
+    table,
+  );
 }
 
 export function renderLightCurve({ points, warning }, width) {
   const note = warning && createElement("p", { class: "caution" }, warning);
-  if (!points.length) return [note, createElement("p", { class: "empty" }, "No exposure covers this position.")];
+  if (!points.length)
+    return [note, createElement("p", { class: "empty" }, "No exposure covers this position.")];
   const countPoints = (status) => points.filter((point) => point.status === status).length;
   const counts = [
     formatCount(countPoints("detected"), "detection"),

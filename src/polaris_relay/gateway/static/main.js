@@ -37,7 +37,8 @@ function renderPage() {
   const contents = {
     connection: connection && [renderBadge(...connection), createElement("small", {}, connection[2])],
     pause: isPaused ? "Resume" : "Pause",
-    "pause-note": newCount > 0 && `Paused${isPaused ? "" : " while in use"}: ${formatCount(newCount, "new alert")}`,
+    "pause-note":
+      newCount > 0 && `Paused${isPaused ? "" : " while in use"}: ${formatCount(newCount, "new alert")}`,
     totals: renderTotals(feed),
     notices: renderNotices(feed),
     alerts: renderAlerts(feed, shownEntries, selection?.entry),
@@ -138,7 +139,9 @@ function handleStreamMessage({ data: { batch, heartbeat, failure } }) {
 function startStream() {
   stopStream();
   const [filter, choice] = [getElement("filter").value, getElement("start").value];
-  const start = Number(choice) ? `${new Date(Date.now() - choice * HOUR_MS).toISOString().slice(0, 19)}Z` : choice;
+  const start = Number(choice)
+    ? `${new Date(Date.now() - choice * HOUR_MS).toISOString().slice(0, 19)}Z`
+    : choice;
   const query = filter.trim() ? { start, filter } : { start };
   streamWorker = new Worker(new URL("stream.js", import.meta.url), { type: "module" });
   streamWorker.onmessage = handleStreamMessage;
@@ -184,7 +187,10 @@ async function loadLightCurve(position = readPosition()) {
   renderCurve();
   try {
     const response = await sendRequest(token, "lightcurve", { ...position, allow_partial: true });
-    Object.assign(request, { points: await response.json(), warning: response.headers.get("Polaris-Warning") });
+    Object.assign(request, {
+      points: await response.json(),
+      warning: response.headers.get("Polaris-Warning"),
+    });
   } catch (error) {
     if (curve !== request) return;
     curve = null;
@@ -196,7 +202,8 @@ async function loadLightCurve(position = readPosition()) {
 async function signIn() {
   const value = getElement("token").value.trim();
   try {
-    if (!/^[!-~]+$/.test(value)) throw new GatewayError(401, "A token has only ASCII characters, and no spaces.");
+    if (!/^[!-~]+$/.test(value))
+      throw new GatewayError(401, "A token has only ASCII characters, and no spaces.");
     await sendRequest(value, "status", {});
   } catch (error) {
     setFieldError("token", convertError(error).message);

@@ -37,7 +37,11 @@ function listValues({ alert, envelope }) {
 
 export function renderSelection(selection, feed) {
   if (!selection) {
-    const hint = createElement("p", { class: "empty" }, "Select an alert to see its cutouts and light curve.");
+    const hint = createElement(
+      "p",
+      { class: "empty" },
+      "Select an alert to see its cutouts and light curve.",
+    );
     return [createElement("h2", {}, "Cutouts"), hint];
   }
   const { entry, cutoutUrls, error } = selection;
