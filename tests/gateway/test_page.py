@@ -14,6 +14,7 @@ from yarl import URL
 
 from polaris_relay.model.batch import Batch
 from polaris_relay.model.withdrawals import Withdrawal
+from polaris_relay.security.tokens import issue_token, list_tokens, revoke_token
 from tests.dashboard.browser import isolate_network, press_by_keyboard  # noqa: F401
 from tests.gateway.page_driver import apply_filter, check_layout, open_gateway_page
 
@@ -138,6 +139,18 @@ async def test_filter_error_is_at_the_field_and_the_command_selects_the_same_ale
     batches = map(json.loads, (await process.communicate())[0].splitlines())
     assert sorted(alert["alertId"] for batch in batches for alert in batch["alerts"]) == sorted(alert_ids)
     assert 0 < len(alert_ids) < 60
+
+
+async def test_revoked_token_returns_to_the_sign_in_form(gateway):
+    config = gateway.harness.config
+    async with open_gateway_page(gateway.url, issue_token(config, "visitor")) as page:
+        await gateway.commit_image("revocation", 3)
+        await wait_for_totals(page, alerts=3)
+        (token_id,) = (claims.token_id for claims in list_tokens(config) if claims.subject == "visitor")
+        (await gateway.http.post("/v1/revocations", data=revoke_token(config, token_id))).close()
+        await expect(page.locator("#token")).to_have_accessible_description(f"token {token_id} is revoked")
+        await expect(page.locator("#token")).to_be_focused()
+        await expect(page.locator("#alerts button")).to_have_count(0)
 
 
 async def test_only_the_files_of_the_page_are_served(gateway):
