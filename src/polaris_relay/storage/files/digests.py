@@ -15,7 +15,7 @@ from polaris_relay.protocol.block_digests import (
 )
 from polaris_relay.protocol.custody_messages import Chunk, ChunkData
 from polaris_relay.runtime.durable import drop_cached_pages, open_descriptor
-from polaris_relay.storage.files.direct_io import read_payload
+from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, read_payload
 
 READ_BYTES = 64 * BLOCK_BYTES
 
@@ -62,14 +62,15 @@ class FileHasher:
         return FileDigests(self.size, self._hasher.digest(), self.get_block_digests(0))
 
 
-def hash_file(path: Path, *, from_device: bool) -> FileDigests:
+def hash_file(path: Path | str, *, from_device: bool) -> FileDigests:
     hasher = FileHasher()
     with open_descriptor(path) as descriptor:
         if from_device:
             drop_cached_pages(descriptor)
         size = os.fstat(descriptor).st_size
+        read_bytes = min(size, READ_BYTES)  # A direct read pins every page of its buffer.
         while hasher.size < size and (
-            part := read_payload(descriptor, READ_BYTES, hasher.size, is_direct=from_device)
+            part := read_payload(descriptor, read_bytes, hasher.size, is_direct=from_device)
         ):
             hasher.add_part(part)
     return hasher.get_digests()
@@ -78,6 +79,7 @@ def hash_file(path: Path, *, from_device: bool) -> FileDigests:
 def read_chunk_data(descriptor: int, chunk: Chunk, block_digests: Buffer) -> ChunkData | None:
     """Read `chunk` from a file whose blocks have `block_digests`. Returns None if the file is too short."""
     # A requested file may have just been hashed through the page cache, whereas a pushed one bypassed it.
-    payload = read_payload(descriptor, chunk.size, chunk.offset, is_direct=chunk.forwarding is not None)
+    is_direct = chunk.forwarding is not None and chunk.size >= MIN_DIRECT_BYTES
+    payload = read_payload(descriptor, chunk.size, chunk.offset, is_direct=is_direct)
     digests = bytes(block_digests[get_digest_slice(chunk.start_block, chunk.stop_block)])
     return ChunkData(digests, payload) if len(payload) == chunk.size else None

@@ -1,7 +1,7 @@
 """Reads and writes of large payloads that bypass the page cache, where the file system allows it.
 
 Filling the page cache costs more processor time than all other work of a hop. Direct I/O is no substitute
-for a sync. A small or unaligned transfer, and one that the file system rejects, uses the page cache.
+for a sync. A small write, an unaligned transfer, and one that the file system rejects use the page cache.
 """
 
 import errno
@@ -22,7 +22,7 @@ _O_DIRECT = getattr(os, "O_DIRECT", 0)
 def write_payload(descriptor: int, payload: Buffer, offset: int, *, is_direct: bool) -> None:
     """Write all of `payload`, without syncing it. No other thread may use `descriptor`."""
     view, written_bytes = memoryview(payload), 0
-    if is_direct and _is_eligible(len(view), offset) and is_page_aligned(view):
+    if is_direct and len(view) >= MIN_DIRECT_BYTES and _is_eligible(offset) and is_page_aligned(view):
         with _try_direct_io(descriptor):
             pages = view[: len(view) - len(view) % PAGE_BYTES]
             write_at_offset(descriptor, pages, offset)
@@ -32,17 +32,17 @@ def write_payload(descriptor: int, payload: Buffer, offset: int, *, is_direct: b
 
 def read_payload(descriptor: int, size: int, offset: int, *, is_direct: bool) -> Buffer:
     """Return `size` bytes, or fewer at the end of the file. No other thread may use `descriptor`."""
-    if size < MIN_DIRECT_BYTES:
+    if size < MIN_DIRECT_BYTES and not is_direct:
         return os.pread(descriptor, size, offset)
     buffer = allocate_buffer(size + -size % PAGE_BYTES)
-    if is_direct and _is_eligible(size, offset):
+    if is_direct and _is_eligible(offset):
         with _try_direct_io(descriptor):
             return buffer[: min(os.preadv(descriptor, [buffer], offset), size)]
     return buffer[: os.preadv(descriptor, [buffer[:size]], offset)]
 
 
-def _is_eligible(size: int, offset: int) -> bool:
-    return bool(_O_DIRECT) and size >= MIN_DIRECT_BYTES and offset % PAGE_BYTES == 0
+def _is_eligible(offset: int) -> bool:
+    return bool(_O_DIRECT) and offset % PAGE_BYTES == 0
 
 
 @contextmanager

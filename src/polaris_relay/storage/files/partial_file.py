@@ -29,7 +29,7 @@ from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustod
 from polaris_relay.runtime.durable import drop_cached_pages, open_descriptor, sync_file, write_at_offset
 from polaris_relay.storage.files import digests
 from polaris_relay.storage.files.chunk_cache import ChunkCache
-from polaris_relay.storage.files.direct_io import read_payload, write_payload
+from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, read_payload, write_payload
 from polaris_relay.storage.files.locks import FileLock
 from polaris_relay.storage.files.memory_copies import MemoryCopy
 
@@ -204,7 +204,8 @@ class PartialFile:
                     continue
                 size = min(remaining_bytes, digests.READ_BYTES)
                 with open_descriptor(self.path) as descriptor, self.lock.release_temporarily():
-                    payload = read_payload(descriptor, size, self._hashed_bytes, is_direct=self.is_direct)
+                    is_direct = self.is_direct and size >= MIN_DIRECT_BYTES
+                    payload = read_payload(descriptor, size, self._hashed_bytes, is_direct=is_direct)
                     self._hash_payload(payload, size)
         finally:
             self._is_hashing = False

@@ -12,6 +12,8 @@ from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareRule, StorageFault
 from polaris_relay.storage.files.chunk_store import ChunkStore
+from polaris_relay.storage.files.digests import hash_file
+from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
 from polaris_relay.storage.files.file_index import Confirmation, IndexEntry, ObjectRow
 from polaris_relay.storage.files.layout import list_directory
 
@@ -63,7 +65,11 @@ def confirm_shares(
     presence = store.presence.check_files(entry.file for manifest in manifests for entry in manifest.entries)
     known_files = presence.absent | presence.held
     missing = [_list_missing_indexes(store, item, known_files) if verify else () for item in manifests]
-    settled_files = presence.absent if verify else known_files
+    settled_files = known_files
+    if verify:
+        settled_files = presence.absent | {
+            file for file in presence.held if _is_small_and_intact(store, file)
+        }
     checks = [_check_files(store, manifest, settled_files, verify) for manifest in manifests]
     with contextlib.suppress(OSError, RetryableError):
         entries = store.index.copy_entries({manifest.object_key for manifest in manifests})
@@ -95,6 +101,15 @@ def confirm_shares(
         shares.append(Share(held, corrupt, tuple(faults), absent, tuple(sorted(lost))))
     store.index.commit()
     return shares
+
+
+def _is_small_and_intact(store: ChunkStore, file: FileKey) -> bool:
+    """Verify a held file without its lock and look-ups, which cost more than the read of a small one."""
+    if file.size < MIN_DIRECT_BYTES:
+        with contextlib.suppress(OSError):  # `_check_file` repeats the read, and reports its error.
+            path = f"{store.layout.format_object_directory(file.object_key)}/{file.name}"
+            return hash_file(path, from_device=True).matches_file(file)
+    return False
 
 
 def _check_files(
