@@ -70,7 +70,8 @@ A summit relay pushes a whole upload once its digest has matched, and the parts 
   before it can only make the next relay's file digest fail, after which it fetches the file again.
 - A read that neither the forwarding cache nor one running write can serve waits for the writes. For an upload it reads the staged file instead, because a slow camera would otherwise occupy the link's read-ahead.
 - Files of one block still wait for their sync, which is what groups them into frames.
-- A run of the pipeline on a file of several chunks still follows the last sync. Starting earlier would gain two syncs, against about 100 ms of processing, for another hand-off between threads.
+- A file of several chunks that has a copy in memory is processed once its digest has matched, ahead of the two syncs that install it. The gain was not timed.
+  We also left out the sync of the last chunks, which those two cover. A failed installation then discarded the earlier chunks too, so the transit cache could not complete the file, and we restored it.
 
 A fresh frame of 189 files of 315 kB, stand-in profile, median of four frames. The second row has every change of that hour, also those to the client and the transport:
 
@@ -96,6 +97,44 @@ first files without a query would gain one round trip, and was not built.
 a site it was 17, 27 and 28, but three cores stretch it over 4 s, and the transport's timers run all that time. By `perf`, the interpreter took 30 to 42%, the kernel 31 to 40%, AES-GCM 10 to 17% and the
 digests 7 to 12%. Only the first can shrink much, and the transport has over half of its calls. We removed the second check of a forwarded part, the second copy in the forwarding cache and the
 repeated routing of each chunk, and could not measure their gain. A science file that finds no memory for its copy still goes through the page cache, which took 1.4 s a GB on pages that the machine had not touched.
+
+## Why 6 GB costs more on the idle machine
+
+`full-size` cost the relays 149 core-seconds against a limit of 20. We suspected the first touch of memory, and spinning. One run with `perf` by symbol (just before 41f726a5, 172 core-seconds, 16.7 s) showed neither:
+page faults had 1, and `futex` 7. **The limit was wrong.** It used the rates of a lone core with AVX-512. This machine has AVX2, and its 32 cores together copy only 44 GB/s.
+
+Core-seconds for one pass over 6 GB, in buffers of 4 MiB. The first two columns are a bare loop in 1 and in 32 processes, on the same machine straight after the run:
+
+| Work | Alone | All cores busy | Passes in four sites | The relays' total | For each pass |
+| --- | --- | --- | --- | --- | --- |
+| Write to the RAM disk, or to a worker's copy | 2.7 | 8.5 | 4, and up to 2 | 49 | 8 or more |
+| AES-GCM | 1.6 | 4.7 | 7 | 21 | 3.0 |
+| `recv` and `send` (the loop is a plain copy) | 0.65 | 4.4 | 7 | 21 | 3.0 |
+| BLAKE3 | 1.7 | 2.8 | 4 | 11 | 2.8 |
+| XXH3 | 0.35 | 1.7 | 4 | 3 | 0.7 |
+| The interpreter | 1 | 1.7 times | | 31 | |
+| The rest | | | | 36 | |
+
+No pass is slower than the bare loop's, and each is needed: a byte is received, decrypted, hashed for its block and its file, written, encrypted and sent once. Those passes take 105 core-seconds, so the relays are
+1.6 times from this machine's floor, and with the workers' 172 the image cannot take much under 9 s. A disk with direct I/O saves most of the largest item. Of the interpreter's time, most is the transport's, and follows
+the duration (ticks, feedback, padding) or the number of streams (TLS handshakes, about 1 core-second a site).
+
+On three cores of the shared machine, with ext4, one relay a site and a frame of 768 MB, a second frame cost 13, 17 and 20 core-seconds for 6 GB at `summit`, `base` and `main`. The first cost 17, 22 and 29.
+The targets of 9, 10 and 10 remain missed.
+
+| Idea | Result |
+| --- | --- |
+| Decrypt in place, which saves a buffer | `cryptography` refuses overlapping buffers. |
+| Huge pages for the buffer pool | The first touch of 6 GB took 16 to 17 core-seconds in place of 3.5 to 5.4, probably because the guest returns free huge pages to its host. The passes were no faster. |
+| Encrypt and decrypt in pieces that fit the L2 cache | Not built. A reused output buffer took AES-GCM from 4.7 to 3.3, but pieces of 256 KiB need 16 times the hand-offs of the interpreter lock. |
+| More memory for the workers' copies | Not built. A file without one costs the store twice the CPU time and the worker two hashes, but the copies would displace received chunks. |
+
+## Scrubbing small files
+
+While 10,000 files of 10 kB drained, an eighth of the cluster's CPU time was the scrubbers', at their limit of 250 files a second and site. Each file was read into a buffer of 4 MiB, all of whose pages a direct read pins,
+after three look-ups of its path. Reading only the file's size took a verification from 261 to 218 µs, and leaving out the look-ups for a file that is known to be held, to 143 (medians of 15 calls with 189 files, shared machine).
+
+The rest of that profile is flat. Of a relay's time for a small image, over half is the mesh's, and the store's largest items are its syncs. `polaris ingest` likewise imports 348 modules, of which the largest package takes 20 of 238 ms.
 
 ## Races with the maintenance cycle
 

@@ -48,7 +48,7 @@ The median run until 90% of the subscribers had the batch, 15.2 s. The first fou
 The shares are measured, and the last column is inferred from the phases. With the scenario runner, that is 28 of 32 cores. The relays of one site also had 6 to 12 threads that
 could run and had no core. No single process was at its limit: the busiest used 0.7 cores.
 
-**The limit is about 3 s.** On one machine it is set by CPU time. At 6.0 GB/s for BLAKE3, 12.3 for AES-GCM, 12.5 for a copy, 3.45 for `send`, 7.8 for `recv` and 2.0 for Rice decoding, all measured
+**The limit is about 3 s** at the rates of a lone core. ([They do not hold](relay-cost.md#why-6-gb-costs-more-on-the-idle-machine) when all cores are busy.) On one machine it is set by CPU time. At 6.0 GB/s for BLAKE3, 12.3 for AES-GCM, 12.5 for a copy, 3.45 for `send`, 7.8 for `recv` and 2.0 for Rice decoding, all measured
 earlier on a similar core, the camera needs 3.7 core-seconds, the relays about 5 a site, the workers 11 at each of two sites, and the fan-out 0.4. That is 46 core-seconds, or 1.45 s of 32 cores.
 The emulator's measured 35 add 1.1 s, and the ocean 0.23 s. The links' rate, 0.48 s, overlaps. The run used 425 core-seconds: workers 160, relays 147, the emulator 35, ledgers 26,
 subscribers 21, gateways 17 and the camera 12. Most of the time of ledgers, gateways and subscribers is probably what they also use when idle.
