@@ -8,6 +8,7 @@
 
 - [Adding alert fields without breaking 0.3.0](decisions/alert-schema-versions.md)
 - [Searching alerts](decisions/alert-search.md)
+- [The arrivals feed](decisions/arrivals-feed.md)
 - [A backlog on a host that is short of CPU time](decisions/backlog-overload.md)
 - [Baseline](decisions/baseline.md)
 - [Restoring a batch that rots at both ledgers](decisions/batch-restoration.md)
@@ -32,6 +33,7 @@
 - [Encrypted data streams in threads](decisions/encrypted-streams.md)
 - [The watcher takes each file's exposure from the file](decisions/exposure-keys.md)
 - [Which HDUs are searched, how they are numbered, and what a crash costs](decisions/extension-selection.md)
+- [External pipelines](decisions/external-pipelines.md)
 - [Extra faults in the simulator and the audit](decisions/extra-faults.md)
 - [A plug-in's own fields](decisions/extra-fields.md)
 - [Why the standby published every image on a small host](decisions/failover-threshold.md)
@@ -51,6 +53,7 @@
 - [Exposure times from headers](decisions/header-times.md)
 - [Where the alert latency goes](decisions/headline-latency.md)
 - [One health model](decisions/health-model.md)
+- [Light curves, coverage and histories](decisions/histories.md)
 - [Keeping a replaced host out](decisions/host-replacement.md)
 - [Idle channels](decisions/idle-channels.md)
 - [Idle streams and announcements at a high batch rate](decisions/idle-streams.md)
@@ -64,12 +67,14 @@
 - [Moving clients between ledger replicas](decisions/ledger-failover-in-clients.md)
 - [Memory and descriptors of ledgers and gateways](decisions/ledger-memory.md)
 - [The ledger's step, and the cost of an image](decisions/ledger-step.md)
+- [Caps on a link](decisions/link-caps.md)
 - [Link emulator](decisions/link-emulator.md)
 - [Input that lossy compression has made ambiguous (K95, K239, K322, K375)](decisions/lossy-input.md)
 - [Five kinds of manifest, and a ledger without a shared state object](decisions/manifest-kinds.md)
 - [Memory growth through a night](decisions/memory-growth.md)
 - [Bundles of messages](decisions/message-bundles.md)
 - [Requests name a submission, and "saved" lists bytes](decisions/named-submissions.md)
+- [`subscribe --exec` and `fetch --packets`](decisions/notifications-and-packet-downloads.md)
 - [A bucket as a site's copy](decisions/object-store.md)
 - [Removing OpenCV](decisions/opencv.md)
 - [Trying the pipeline on files that it was not tuned on](decisions/other-real-files.md)
@@ -82,9 +87,11 @@
 - [Pixels and extensions that are not sky](decisions/pixels-that-are-not-sky.md)
 - [Placement of detectors on relays](decisions/placement.md)
 - [Power loss and a destroyed site, on separate machines](decisions/power-loss.md)
+- [Programs, embargo and private alerts](decisions/programs.md)
 - [The promise audit of release 0.4](decisions/promise-audit-0.4.md)
 - [The promise audit of release 0.5](decisions/promise-audit-0.5.md)
 - [The promise audit](decisions/promise-audit.md)
+- [A publicly trusted certificate at a gateway](decisions/public-certificate.md)
 - [The cost of publication](decisions/publication-cost.md)
 - [Keeping queries away from commits and live batches](decisions/query-isolation.md)
 - [Batches on a link that is slow but alive](decisions/racing-messages.md)
@@ -106,6 +113,7 @@
 - [Upgrading from 724a9bb](decisions/rolling-upgrade.md)
 - [The four link-failure scenarios and their contrasts](decisions/scenarios.md)
 - [One scheduling key, and bytes that were sent twice](decisions/scheduling-key.md)
+- [The page for scientists](decisions/scientist-page.md)
 - [Sealing from the relays' reports](decisions/sealing-from-reports.md)
 - [One second copy, and repair by risk](decisions/second-copy.md)
 - [The deterministic simulator](decisions/simulator.md)
@@ -143,6 +151,8 @@
 - [Watch lists that need no replication](decisions/watchlists.md)
 - [Where the time goes](decisions/where-the-time-goes.md)
 - [A whole night on separate machines](decisions/whole-night.md)
+- [The whole target on separate machines](decisions/whole-target.md)
+- [Withdrawals and superseding images](decisions/withdrawals.md)
 - [The workers' cost: shared calls, fixed costs and prepared references](decisions/worker-cost.md)
 
 ## bugs
@@ -213,9 +223,13 @@
 - [K437: An `ImportError` on one detector withheld the whole batch](bugs/delivery/k437-import-error-on-one-detector.md)
 - [K506: the instruments with the shortest deadline were served last](bugs/delivery/k506-short-deadlines-served-last.md)
 - [K507: wrong late flags under overload](bugs/delivery/k507-late-flags-under-overload.md)
+- [K526: a summit ledger read its whole vote log before it started](bugs/delivery/k526-vote-log-read-at-start.md)
+- [K540: an overloaded site committed nothing for up to 40 s after a ledger's restart or death](bugs/delivery/k540-ballots-in-lockstep.md)
 - [K545: a stream that was one deadline behind never caught up](bugs/delivery/k545-expired-rounds-starve-a-stream.md)
 - [K546: a group's replay waited for another token's bulk slot](bugs/delivery/k546-replay-waits-for-another-token.md)
 - [K547: `late` stayed false after a stall while connecting](bugs/delivery/k547-first-heartbeat-waits-in-the-socket.md)
+- [K590: a subscriber needed 5 s to leave a gateway that fell behind](bugs/delivery/k590-slow-to-leave-a-lagging-gateway.md)
+- [K605: lagging streams collapsed a gateway](bugs/delivery/k605-lagging-streams-collapse-a-gateway.md)
 
 ## bugs/ingest
 
@@ -425,6 +439,9 @@
 - [K497: Claims grew with the history when small and large images alternated](bugs/storage/k497-claims-grow-with-history.md)
 - [K498: A steady stream of images paused bulk for good](bugs/storage/k498-steady-images-starve-bulk.md)
 - [K505: after a burst and a fault, images were saved at 1.5 a second](bugs/storage/k505-saving-collapses.md)
+- [K560: a backlog drained slowly while fresh images kept arriving](bugs/storage/k560-backlog-under-a-steady-stream.md)
+- [K600: small images waited for a mosaic at the receiver's disk](bugs/storage/k600-small-images-wait-for-a-mosaic.md)
+- [K606: small images waited behind a mosaic in every channel](bugs/storage/k606-small-images-wait-in-the-channel.md)
 - [L14 and L15: copies that seemed to be missing](bugs/storage/l14-l15-copies-that-seemed-missing.md)
 
 ## bugs/subtraction
@@ -505,7 +522,7 @@
 - [K23: An exposure that was compressed while unsaved lost its alerts](bugs/watcher/k23-compressed-before-loss.md)
 - [K24: A header edit of floating-point tiles published twice](bugs/watcher/k24-quantized-header-edit.md)
 - [K25: Two watchers with one journal published twice](bugs/watcher/k25-two-watchers.md)
-- [K26: A watcher without its journal published changed files again (fixed; the rest is outside the fault model)](bugs/watcher/k26-lost-journal.md)
+- [K26: A watcher without its journal published changed files again (fixed, except K561 and a new quantization)](bugs/watcher/k26-lost-journal.md)
 - [K27: A notice named only paths](bugs/watcher/k27-notice-contents.md)
 - [K28: Short images lowered the expected count](bugs/watcher/k28-unnamed-absent-detectors.md)
 - [K29: A late file whose name was taken got no alerts (partly open)](bugs/watcher/k29-late-file-with-taken-name.md)
@@ -586,8 +603,8 @@
 - [K376: An undated dead detector is split from its image if the reference has another suffix (open)](bugs/watcher/k376-undated-dead-detector-with-another-suffix.md)
 - [K380, K383, K384: preallocated files, silent watchers and touched files](bugs/watcher/k380-k383-k384-completion-and-silence.md)
 - [K475: Two exposures with one key mix if the first lacks a detector (outside the fault model)](bugs/watcher/k475-equal-keys-and-a-missing-detector.md)
-- [K555, K556: A backlog published a stale frame and withheld its original (K555 fixed, K556 open)](bugs/watcher/k555-stale-frame-in-a-backlog.md)
-- [K557, K558: A restored and isolated summit classifies a file without the history (open)](bugs/watcher/k557-k558-restored-summit.md)
+- [K555, K556, K559: A backlog published a stale frame or a preview, and withheld its original](bugs/watcher/k555-stale-frame-in-a-backlog.md)
+- [K550, K557, K558: A restored and isolated summit classified files without the history](bugs/watcher/k557-k558-restored-summit.md)
 
 ## bugs/watchlists
 
