@@ -136,8 +136,8 @@ def _repeat_border(cells: NDArray[np.float64]) -> NDArray[np.float64]:
     return cells.take(rows, 0, mode="clip").take(columns, 1, mode="clip")
 
 
-def _estimate_levels(samples: NDArray[np.float64]) -> NDArray[np.float64]:
-    """Return the level at each cell center, with one more cell extrapolated on every side."""
+def _estimate_levels(samples: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+    """Return the level of each cell and of one more on every side, and the range of its 3 x 3 cells."""
     size = _CELL_SAMPLES_PER_AXIS
     # The overall gradient is taken out first: a median filter would flatten it at the edges.
     ramps = []
@@ -148,14 +148,15 @@ def _estimate_levels(samples: NDArray[np.float64]) -> NDArray[np.float64]:
         slope = compute_median(rises) / half if rises.size >= _MIN_CELL_SAMPLES else 0.0
         ramps.append(slope * np.arange(-size, len(lines) + size))
     flattened = samples - ramps[0][size:-size, None] - ramps[1][size:-size]
-    levels = _reject_outlier_cells(_compute_cell_medians(flattened))
+    levels = _reject_outlier_cells(medians := _compute_cell_medians(flattened))
     ramp_y, ramp_x = (ramp.reshape(-1, size).mean(axis=1) for ramp in ramps)
-    return np.asarray(_repeat_border(levels) + ramp_y[:, None] + ramp_x, np.float64)
+    ranges = filter_maximum(cells := medians.astype(np.float64)) + filter_maximum(-cells)
+    return np.asarray(_repeat_border(levels) + ramp_y[:, None] + ramp_x, np.float64), ranges
 
 
 @compile_loop
 def _subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
-    """Subtract the bilinear interpolation of the result of `_estimate_levels`, without a temporary image."""
+    """Subtract the bilinear interpolation of the levels of `_estimate_levels`, without a temporary image."""
     height, width = pixels.shape
     lines = np.empty((len(levels), width), np.float32)
     for column in range(width):
@@ -225,11 +226,13 @@ def sample_undefined(is_undefined: NDArray[np.bool_] | None) -> NDArray[np.float
     return np.where(is_undefined is not None and sample_cells(is_undefined), np.nan, 0.0)
 
 
-def subtract_background(pixels: Pixels, undefined_samples: NDArray[np.float64]) -> float:
-    """Subtract a smooth background from the finite `pixels` in place. Return the range of its levels."""
-    levels = _estimate_levels(sample_cells(pixels) + undefined_samples)
+def subtract_background(
+    pixels: Pixels, undefined_samples: NDArray[np.float64]
+) -> tuple[float, NDArray[np.float64]]:
+    """Subtract a smooth background in place. Return its range, and the local ranges without the gradient."""
+    levels, ranges = _estimate_levels(sample_cells(pixels) + undefined_samples)
     _subtract_levels(pixels, levels)
-    return float(np.ptp(levels[1:-1, 1:-1]))
+    return float(np.ptp(levels[1:-1, 1:-1])), ranges
 
 
 def flatten_image(pixels: Pixels, is_undefined: NDArray[np.bool_]) -> NDArray[np.float64]:
@@ -241,4 +244,4 @@ def flatten_image(pixels: Pixels, is_undefined: NDArray[np.bool_]) -> NDArray[np
 def match_background(science: Pixels, reference: Pixels, flux_scale: float) -> None:
     """Give `science` the smooth background of the scaled `reference`, measured where both are finite."""
     samples = sample_cells(science) - flux_scale * sample_cells(reference).astype(np.float64)
-    _subtract_levels(science, _estimate_levels(np.where(np.isfinite(samples), samples, np.nan)))
+    _subtract_levels(science, _estimate_levels(np.where(np.isfinite(samples), samples, np.nan))[0])

@@ -83,9 +83,7 @@ def _measure_changes(
     )
 
 
-def _relate_to_reference(
-    detections: Detections, match: Match, shape: Shape, scale: float, scale_errors: Column
-) -> Detections:
+def _relate_to_reference(detections: Detections, match: Match, shape: Shape, scale: float) -> Detections:
     """Add the positions in the stored reference, and the flux scale, which is `scale` times the match's."""
     points = get_points(np.array([detections.x, detections.y], np.float32).T.astype(np.float64))
     # Resampling keeps the value of a pixel, so it divides the counts of a source by the area ratio.
@@ -101,7 +99,6 @@ def _relate_to_reference(
         reference_y=points[4:].imag,
         reference_corners=get_positions(points[:4]),
         flux_scale=flux_scales,
-        flux_scale_error=scale_errors,
         typical_flux_scale=scale,
     )
 
@@ -123,9 +120,11 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     difference = subtract_images(science, reference, match)
     science_shapes, reference_shapes = measure_constant_stars(difference, match)
     refinement = refine_difference(difference, StarGrid(difference, match), match.is_measured)
-    level_range = subtract_background(difference.score, difference.undefined_samples)
+    level_range, sky_ranges = subtract_background(difference.score, difference.undefined_samples)
     stars, (probe_x, probe_y) = StarGrid(difference, match), probes.locate_probes(difference)
-    model = VarianceModel(difference, match, refinement, stars, (probe_x, probe_y), gains, threshold)
+    model = VarianceModel(
+        difference, match, refinement, sky_ranges, stars, (probe_x, probe_y), gains, threshold
+    )
 
     area = _EXTENDED_AREA_RATIO * math.log(2) * 2 * math.pi * difference.source_sigma**2
     noise = np.hypot(model.sky_noise, difference.step_score)
@@ -147,7 +146,8 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     scale, error = measure_total_scale(science_shapes, reference_shapes, refinement)
     error = math.hypot(error, stars.scale_doubt * (changes.flags & AlertFlag.SCALE_UNMEASURED.value).any())
     errors = np.maximum(error, changes.scale_errors)
-    return _relate_to_reference(detections, match, science.pixels.shape, scale, errors)
+    detections = replace(detections, flux_scale_error=errors, typical_flux_scale_error=error)
+    return _relate_to_reference(detections, match, science.pixels.shape, scale)
 
 
 vars(detect_changes)["validate_parameters"] = _parse_settings  # A worker calls it after the import.

@@ -27,7 +27,7 @@ _MAX_MEDIAN_RATIO = 3.0
 """If the third largest residual of the neighbors exceeds their median by more, three of them are variable."""
 _MAX_STEP, _MAX_MEDIANS = 0.25, 8.0
 """A larger residual is a real change, unless within that multiple of the five most precise stars' median."""
-_MAX_STEP_NOISE = 0.05
+_MAX_STEP_NOISE = 0.025
 _STEP_SIGMA = 4.0
 _STEP_TOLERANCE = 0.15
 _MAX_SOURCE_COUNT = 2000
@@ -98,31 +98,30 @@ def estimate_scatter(stars: Residuals, x: Column, y: Column, radius: float) -> N
 
 
 @compile_loop
-def _measure_steps(sources: Residuals, x: Column, y: Column, radius: float) -> Column:
-    shared, steps = np.zeros(sources.shape[1]), np.zeros(x.size)
-    has_step = False
-    for index in range(sources.shape[1]):
-        residual, votes = sources[HEIGHT, index], 0
-        if not _STEP_SIGMA * sources[NOISE, index] < abs(residual) < _MAX_STEP:
-            continue
-        neighbors = _find_neighbors(sources, sources[X, index], sources[Y, index], radius)
-        for rank in range(len(neighbors)):
-            noise = math.hypot(sources[NOISE, index], sources[NOISE, neighbors[rank]])
-            tolerance = min(_STEP_TOLERANCE * abs(residual) + 2 * noise, abs(residual) / 3)
-            votes += (abs(sources[HEIGHT, neighbors[rank]] - residual) < tolerance) * (2 if rank == 0 else 1)
-        if votes >= 2:
-            shared[index], has_step = abs(residual), True
-    for index in range(x.size if has_step else 0):
-        steps[index] = _select_largest(shared, _find_neighbors(sources, x[index], y[index], 0.0)[:3], 1)
-    return steps
+def measure_scale_steps(residuals: Residuals, count: int, radius: float) -> NDArray[np.float64]:
+    """Return two rows for the first `count` columns: the step nearby or 0, and 1 if HEIGHT may be a step.
 
-
-def measure_scale_steps(residuals: Residuals, x: Column, y: Column, radius: float) -> Column:
-    """Return the largest step among the three sources nearest to each position, or 0.
-
-    A step is a residual that the source's nearest neighbor or two other neighbors share. The stars of one
-    amplifier do so, and their peaks show it however few of them the match has measured.
+    An amplifier is a rectangle, so it includes one quadrant around each of its positions. A small change is
+    therefore confirmed only if the nearest precise source of every quadrant is constant. A step is a residual
+    that two of these five share. Peaks count as sources, however few stars the match has measured.
     """
-    indexes = np.flatnonzero(residuals[NOISE] < _MAX_STEP_NOISE)
-    sources = residuals.take(indexes[:: len(indexes) // _MAX_SOURCE_COUNT + 1], axis=1)
-    return _measure_steps(sources, x, y, radius)
+    heights, noises, results = residuals[HEIGHT], residuals[NOISE], np.zeros((2, count))
+    sources = np.flatnonzero((noises < _MAX_STEP_NOISE) & (np.abs(heights) < _MAX_STEP))
+    sources = sources[:: len(sources) // _MAX_SOURCE_COUNT + 1]
+    nearest, distances = np.empty(5, np.int64), np.empty(4)
+    for index in range(count):
+        nearest[:], distances[:] = index, math.inf
+        for source in sources:
+            dx, dy = residuals[X, source] - residuals[X, index], residuals[Y, source] - residuals[Y, index]
+            quadrant, distance = (dx > 0) + 2 * (dy > 0), dx * dx + dy * dy
+            if radius**2 < distance < distances[quadrant]:
+                nearest[quadrant], distances[quadrant] = source, distance
+        for first in nearest[:4]:  # An empty quadrant has `index`, which confirms nothing.
+            size = abs(heights[first])
+            if abs(heights[index]) < _MAX_STEP and heights[first] * heights[index] > heights[index] ** 2 / 2:
+                results[1, index] = 1
+            for second in nearest[: 5 * (_STEP_SIGMA * noises[first] < size < _MAX_STEP)]:
+                tolerance = _STEP_TOLERANCE * size + 2 * math.hypot(noises[first], noises[second])
+                if second != first and abs(heights[second] - heights[first]) < min(tolerance, size / 3):
+                    results[0, index] = max(results[0, index], size)
+    return results

@@ -82,8 +82,9 @@ def assess_peaks(
     scale += ((edges + aliasing) / _BOUND_SIGMA) ** 2 + (doubt * hosts) ** 2
     scale = np.maximum(scale, (terms.scale_step * hosts) ** 2)
     is_unmeasured = hosts > 0 if doubt else heights < 2 * _BOUND_SIGMA * model.stars.scale_error * hosts
-    is_unmeasured |= heights < 2 * terms.scale_step * hosts
-    flags = AlertFlag.SCALE_UNMEASURED.value * is_unmeasured + AlertFlag.NOISE_UNCERTAIN.value * (raised > 0)
+    is_unmeasured |= (heights < 2 * terms.scale_step * hosts) | terms.is_unconfirmed
+    is_noisy = (raised > 0) | (heights < noise_limits + terms.sky_step)
+    flags = AlertFlag.SCALE_UNMEASURED.value * is_unmeasured + AlertFlag.NOISE_UNCERTAIN.value * is_noisy
     flags += AlertFlag.NEAR_MASK.value * ((edges > heights / 10) | ((edges >= bounds) & (edges > 0)))
     # The mismatch has long tails, and extended sources do not show that of a star.
     doubts = np.maximum(2 * _BOUND_SIGMA * mismatch, 0.2 * terms.sharpness * (match.point_source_count < 3))

@@ -60,6 +60,10 @@ class Variances(NamedTuple):
     """That of their fluxes, to which a free width adds the error of the profile."""
     scale_step: Column
     """The fraction by which adjacent sources have all changed, or 0. It may be real, so `scale` omits it."""
+    sky_step: Column
+    """The range of the difference's background nearby, or 0. It bounds the error of the subtracted levels."""
+    is_unconfirmed: NDArray[np.bool_]
+    """Whether the change is small, and the surrounding stars do not exclude a step of that size."""
 
 
 @compile_loop
@@ -134,6 +138,7 @@ class VarianceModel:
         difference: Difference,
         match: Match,
         refinement: Refinement,
+        sky_ranges: NDArray[np.float64],
         stars: StarGrid,
         probes: tuple[Column, Column],
         gains: tuple[float | None, float | None],
@@ -159,6 +164,12 @@ class VarianceModel:
         scores = sample_cells(difference.score) / np.sqrt(1 + photons) + difference.undefined_samples
         self.sky_noise = _bound_noise(measure_noise(scores), difference, match, threshold)
         """Standard deviation of the score without sources, in each cell of a regular grid."""
+        self._sky_steps = sky_ranges * (sky_ranges > self.sky_noise.min())
+        # A gain multiplies the sky too, unless that has been subtracted.
+        sky = match.science_sky
+        self._scale_per_sky_step = (
+            1 / sky.level if sky.level > _MIN_SKY_SIGMA / 2 * sky.threshold_noise else 0
+        )
 
     def _fit_residuals(
         self, stars: StarGrid, probes: tuple[Column, Column], is_gain_stated: bool
@@ -219,7 +230,9 @@ class VarianceModel:
         if self._variation_error:
             points = x + 1j * y + complex(*self._difference.origin)
             scatter[0] = np.maximum(scatter[0], self._variation_error(points))
-        steps = measure_scale_steps(residuals, x, y, radius)
+        steps, is_unconfirmed = measure_scale_steps(residuals, count, radius)
+        sky_steps = self._sky_steps[cells][:count]
+        steps = np.maximum(steps, sky_steps * self._scale_per_sky_step)
         mismatch = self._mismatch[:, None] * _list_mismatch_terms(samples, sharpness)
         mismatch[0] = np.maximum(mismatch[0], (scatter[0] * samples[rows.LEVEL]) ** 2)
         if self._is_undersampled:  # The stars' residuals are then aliasing, which a galaxy does not have.
@@ -230,4 +243,6 @@ class VarianceModel:
         shape = 0.75 * mismatch[2]
         scale, level = common + mismatch.sum(axis=0) - shape, samples[rows.LEVEL]
         template = level, compute_sharpness(samples), brightness, sharpness
-        return Variances(noise, scale, shape, *template, scatter[0], scatter[1], steps)
+        return Variances(
+            noise, scale, shape, *template, scatter[0], scatter[1], steps, sky_steps, is_unconfirmed > 0
+        )

@@ -95,34 +95,85 @@ def test_constant_stars_under_cloud_give_no_unflagged_alert(tmp_path, cloud_rms)
     assert false_count == 0
 
 
-@pytest.mark.parametrize(
-    "step",
-    [0.0, pytest.param(0.1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K480"))],
-)
-def test_gain_step_of_a_small_amplifier_gives_no_unflagged_alert(tmp_path, step):
-    gains = np.ones((SIDE, SIDE))
+def create_gains(step):
+    gains = np.ones((SIDE, SIDE), np.float32)
     gains[: SIDE // 2, : SIDE // 4] += step
-    false_count = 0
+    return gains
+
+
+@pytest.mark.parametrize(("step", "scales_sky"), [(0.0, False), (0.1, False), (0.1, True), (-0.1, True)])
+def test_gain_step_of_a_small_amplifier_gives_no_unflagged_alert(tmp_path, step, scales_sky):
+    gains, false_count = create_gains(step), 0
     for seed in range(20):
         rng = np.random.default_rng([1, seed])
         stars = draw_stars(rng, 60, 1000)
-        science = add_noise(rng, gains * render_sources(stars))
+        electrons = render_sources(stars)
+        science = gains * add_noise(rng, electrons) if scales_sky else add_noise(rng, gains * electrons)
         batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
         false_count += count_false_alerts(batch, [])
     assert false_count == 0
+
+
+def test_calibrated_errors_cover_the_gain_step_of_a_small_amplifier(tmp_path):
+    pulls, changes = [], [(30, 40, 1e5), (70, 150, 1e5)]
+    for seed in range(8):
+        rng = np.random.default_rng([2, seed])
+        stars = draw_stars(rng, 60, 1000)
+        science = create_gains(0.1) * observe_sources(rng, stars + changes)
+        batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
+        for change in changes:
+            alert = find_alert(batch, change)
+            pulls.append((alert.magnitude - compute_magnitude(change[2])) / alert.magnitude_err)
+    assert 0.5 < np.sqrt(np.mean(np.square(pulls))) < 2
+
+
+def test_small_change_is_unflagged_only_between_constant_stars(tmp_path):
+    rng = np.random.default_rng(0)
+    stars = [
+        (x + rng.uniform(-9, 9), y + rng.uniform(-9, 9), 1e5)
+        for x, y in 50 + 70 * np.argwhere(np.ones((5, 5)))
+    ]
+    changes = [(*stars[index][:2], 1.5e4) for index in (0, 12)]
+    batch = process_pair(tmp_path, observe_sources(rng, stars + changes), observe_sources(rng, stars, 4))
+    assert [bool(find_alert(batch, change).flags) for change in changes] == [True, False]
+
+
+def compress_and_decompress(directory, pixels, quantize_level, is_dithered=True):
+    fits.CompImageHDU(
+        pixels, quantize_level=quantize_level, quantize_method=1 if is_dithered else -1, dither_seed=1
+    ).writeto(directory / "packed.fits", overwrite=True)
+    return fits.getdata(directory / "packed.fits")
+
+
+@pytest.mark.parametrize(
+    ("radius", "quantize_level"), [(0, 0.25), (6, None), (6, 1), (9, 0.25), (13, 0.5), (13, 0.25)]
+)
+def test_stars_behind_small_patches_give_no_unflagged_alert(tmp_path, radius, quantize_level):
+    rows, columns = np.indices((SIDE, SIDE))
+    changes = [(180 + 45 * index, 60 + 80 * index, flux) for index, flux in enumerate((2500, 5000, 2e4, 1e5))]
+    unflagged_count = 0
+    for seed in range(3):
+        rng = np.random.default_rng(seed)
+        stars = draw_stars(rng, 150, 2000)
+        images = np.array([observe_sources(rng, stars + changes), observe_sources(rng, stars, 4)])
+        images -= SKY_ELECTRONS / GAIN
+        for x, y, _ in sorted(stars, key=lambda star: -star[2])[:5]:
+            images[0, np.hypot(columns - x, rows - y) < radius] = 0
+        if quantize_level:
+            images = [compress_and_decompress(tmp_path, pixels, quantize_level) for pixels in images]
+        batch = process_pair(tmp_path, *images)
+        alerts = [find_alert(batch, change) for change in changes]
+        assert all(alert in alerts for alert in list_alerts(batch) if not alert.flags)
+        unflagged_count += sum(not alert.flags for alert in alerts if alert)
+    assert unflagged_count >= 11
 
 
 @pytest.mark.parametrize("is_dithered", [False, True])
 @pytest.mark.parametrize("is_coarse", [False, True])
 def test_stars_behind_funpacked_padding_give_no_unflagged_alert(tmp_path, is_coarse, is_dithered):
     def quantize_pixels(pixels):
-        fits.CompImageHDU(
-            pixels,
-            quantize_level=(0.25 if is_dithered else 0.5) if is_coarse else 4,
-            quantize_method=1 if is_dithered else -1,
-            dither_seed=1,
-        ).writeto(tmp_path / "packed.fits", overwrite=True)
-        return fits.getdata(tmp_path / "packed.fits")
+        level = (0.25 if is_dithered else 0.5) if is_coarse else 4
+        return compress_and_decompress(tmp_path, pixels, level, is_dithered)
 
     rows, columns = np.indices((SIDE, SIDE))
     subtracted_sky = 0 if is_dithered else SKY_ELECTRONS / GAIN

@@ -16,6 +16,7 @@ _IMAGE_SHAPES = {
     "limiting_flux": (),
     "limiting_host_fraction": (),
     "typical_flux_scale": (),
+    "typical_flux_scale_error": (),
     "reference_corners": (4, 2),
 }
 """The fields that describe the image, and are no columns."""
@@ -23,7 +24,12 @@ _MAX_UNSEARCHED_BOXES = 16
 _ALL_FLAGS = sum(AlertFlag)
 _NULLABLE_NAMES = ("reference_distance", "reference_flux", "limiting_flux")
 _POSITIVE_NAMES = ("flux_scale", "typical_flux_scale", "limiting_flux")
-_NON_NEGATIVE_NAMES = ("flux_scale_error", "reference_distance", "limiting_host_fraction")
+_NON_NEGATIVE_NAMES = (
+    "flux_scale_error",
+    "typical_flux_scale_error",
+    "reference_distance",
+    "limiting_host_fraction",
+)
 
 
 class ValidDetections(NamedTuple):

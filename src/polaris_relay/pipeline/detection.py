@@ -55,6 +55,7 @@ _REFERENCE_FIELDS = (
     "flux_scale",
     "flux_scale_error",
     "typical_flux_scale",
+    "typical_flux_scale_error",
 )
 
 Rows = NDArray[np.void]
@@ -106,6 +107,7 @@ def _calibrate_detections(
         flux_scales=columns.get("flux_scale"),
         flux_scale_errors=columns.get("flux_scale_error"),
         typical_flux_scale=image_values.get("typical_flux_scale"),
+        typical_flux_scale_error=image_values.get("typical_flux_scale_error"),
     )
     rows["ra"], rows["dec"] = calibration.ra, calibration.dec
     rows["magnitude"], rows["magnitudeErr"] = calibration.magnitude, calibration.magnitude_error

@@ -7,6 +7,7 @@ See journal/decisions/lossy-input.md.
 
 import copy
 import itertools
+import math
 from collections.abc import Callable, Iterable
 
 import numpy as np
@@ -27,8 +28,16 @@ The default dither of fpack spans 0.25 sigma.
 _MAX_COARSE_SIGMA = 3.4
 """A step above the noise raises that noise, so no dither spans more than 3.46 sigma."""
 _COARSE_WINDOW = (16, 16, _MAX_COARSE_SIGMA)
-_ALERT_WINDOW_PIXELS = 11
-"""Padding that is too small for _COARSE_WINDOW is looked for in this window around each alert."""
+_DISC_OFFSETS = np.array(sorted(itertools.product(range(-8, 9), repeat=2), key=np.linalg.norm)[:225])
+_DISC_CENTERS = np.array([(0, 0), (0, 6), (0, -6), (6, 0), (-6, 0), (3, 3), (3, -3), (-3, 3), (-3, -3)])
+"""Padding too small for the windows is looked for in growing discs at these offsets from an alert."""
+_MIN_DISC_PIXELS = 21
+_MAX_LOG_CHANCE = math.log(1e-6)
+"""That the values of a disc of sky span as little as they do."""
+_PROBES = (np.argwhere(np.ones((24, 24))) + 0.5) / 24
+_MAX_PROBE_SHARE = 0.035
+"""If more of _PROBES pass for padding, some sky is quieter than measured, as in a nebula."""
+_NOISE_FACTORS = 0.9 ** np.arange(40)
 _MAX_COARSE_KURTOSIS = 2.1
 """Quieter sky stays within those ranges too, so each window must itself be uniform."""
 _MAX_DITHER_KURTOSIS = 2.3
@@ -41,7 +50,7 @@ _CHUNK_PIXELS = 32
 _MIN_SKY_DISTANCE_SIGMA = 5
 _SAMPLE_ROW_COUNT = 32
 _SEGMENT_PIXELS = 128
-_SKY_PERCENTILE = 90
+_SKY_QUANTILE = 0.9
 """Of the noise of the sampled segments, most of which may be padding."""
 
 
@@ -70,18 +79,54 @@ def _flag_quiet_windows(pixels: Pixels, height: int, width: int, max_range: floa
 
 
 @compile_loop
-def _flag_coarse_dither(
-    pixels: Pixels, corners: NDArray[np.intp], height: int, width: int, max_range: float
-) -> Mask:
-    """Return whether the window at each (top, left) of `corners` has uniform noise within `max_range`."""
-    is_dither = np.zeros(len(corners), np.bool_)
-    for index in range(len(corners)):
-        top, left = corners[index]
-        window = pixels[max(top, 0) : max(top, 0) + height, max(left, 0) : max(left, 0) + width]
-        if window.size == height * width and window.max() - window.min() < max_range:
-            squares = (window - window.astype(np.float64).mean()) ** 2
-            is_dither[index] = (squares**2).mean() < _MAX_COARSE_KURTOSIS * squares.mean() ** 2
-    return is_dither
+def _is_padding_disc(values: Pixels, noise: float) -> bool:
+    """Return whether some prefix of `values` is too quiet for the sky, and is uniform or far quieter."""
+    low, high, best_count, best_chance = values[0], values[0], 0, _MAX_LOG_CHANCE
+    for count in range(1, len(values) + 1):
+        value = values[count] if count < len(values) else np.float32(math.nan)
+        if count >= _MIN_DISC_PIXELS and not low <= value <= high:
+            if low == high:
+                return value > low  # A plateau above all its neighbors is a saturated star.
+            chance = math.log(count) + (count - 1) * math.log(math.erf((high - low) / (8**0.5 * noise)))
+            if chance < best_chance:
+                best_count, best_chance = count, chance
+        if low < high and value in (low, high):  # Dither does not repeat a value, unlike a few counts.
+            break
+        low, high = min(low, value), max(high, value)
+        if math.isnan(value) or not high - low < _MAX_COARSE_SIGMA * noise:
+            break
+    if best_count == 0 or np.ptp(values[:best_count]) < _MAX_DITHER_SIGMA * noise:
+        return best_count > 0
+    squares = (values[:best_count] - values[:best_count].astype(np.float64).mean()) ** 2
+    return bool((squares**2).mean() < _MAX_DITHER_KURTOSIS * squares.mean() ** 2)
+
+
+@compile_loop
+def _flag_padding_discs(pixels: Pixels, positions: NDArray[np.intp], noise: float) -> Mask:
+    """Return whether a disc at one of _DISC_CENTERS from each (row, column) is padding."""
+    is_flagged, values = np.zeros(len(positions), np.bool_), np.empty(len(_DISC_OFFSETS), np.float32)
+    for index, center in np.ndindex(len(positions), len(_DISC_CENTERS)):
+        low, high, count = np.float32(math.inf), np.float32(-math.inf), 0
+        while count < len(values) and not high - low > _MAX_COARSE_SIGMA * noise:
+            y = positions[index, 0] + _DISC_CENTERS[center, 0] + _DISC_OFFSETS[count, 0]
+            x = positions[index, 1] + _DISC_CENTERS[center, 1] + _DISC_OFFSETS[count, 1]
+            is_inside = 0 <= y < pixels.shape[0] and 0 <= x < pixels.shape[1]
+            values[count] = value = pixels[np.uint64(y), np.uint64(x)] if is_inside else np.float32(math.inf)
+            low, high, count = min(low, value), max(high, value), count + 1
+        is_flagged[index] |= count > _MIN_DISC_PIXELS and _is_padding_disc(values[:count], noise)
+    return is_flagged
+
+
+def _flag_small_padding(pixels: Pixels, positions: NDArray[np.intp], noise: float) -> Mask:
+    is_flagged = _flag_padding_discs(pixels, positions, noise)
+    if is_flagged.any():
+        probes = (_PROBES * pixels.shape).astype(np.intp)
+        for factor in _NOISE_FACTORS:
+            probes = probes[_flag_padding_discs(pixels, probes, factor * noise)]
+            if len(probes) <= _MAX_PROBE_SHARE * len(_PROBES):
+                break
+        is_flagged[is_flagged.copy()] = _flag_padding_discs(pixels, positions[is_flagged], factor * noise)
+    return is_flagged
 
 
 def _sample_rows(pixels: Pixels) -> Pixels:
@@ -96,7 +141,8 @@ def _measure_sky_noise(pixels: Pixels) -> float:
     steps = np.abs(np.diff(_sample_rows(pixels)))
     segments = np.sort(_split_chunks(steps[np.isfinite(steps)], _SEGMENT_PIXELS))
     # The median difference of two Gaussian pixels is 0.95 sigma.
-    return float(np.percentile(segments[:, _SEGMENT_PIXELS // 2], _SKY_PERCENTILE)) if segments.size else 0
+    medians = np.sort(segments[:, _SEGMENT_PIXELS // 2])
+    return float(medians[round(_SKY_QUANTILE * (len(medians) - 1))]) if len(medians) else 0
 
 
 def _measure_kurtosis(rows: Pixels) -> Pixels:
@@ -139,10 +185,8 @@ def _flag_dither(pixels: Pixels, noise: float, errors: Pixels | None, coarse_mar
         if not is_dither.any():
             continue
         if max_sigma == _MAX_COARSE_SIGMA:
-            corners = np.argwhere(is_dither) * (height, width)
-            is_dither[is_dither.copy()] = _flag_coarse_dither(
-                pixels, corners, height, width, max_sigma * noise
-            )
+            kurtosis = _measure_kurtosis(_take_windows(pixels, is_dither, height, width))
+            is_dither[is_dither.copy()] = kurtosis < _MAX_COARSE_KURTOSIS
             is_dither = dilate_mask(is_dither, coarse_margin)
         elif errors is None:
             # The same limit would select those windows of quiet sky that happen to look uniform.
@@ -188,17 +232,19 @@ def _create_cells(shape: tuple[int, ...]) -> Mask:
 class LossyRegions:
     """The doubtful pixels of one image, in cells of _CELL_PIXELS a side."""
 
-    def __init__(self, shape: tuple[int, ...]) -> None:
-        self._cells = _create_cells(shape)
-        self._decompressed: tuple[Pixels, float, Callable[[Pixels], bool]] | None = None
-        """Pixels with an unknown step, their noise and `has_noise`. A pipeline may overwrite the pixels."""
+    def __init__(self, pixels: Pixels, has_noise: Callable[[Pixels], bool]) -> None:
+        """`has_noise` tells noise from the gradients of a simulated image, and is called only if needed.
+
+        `flag_positions` reads `pixels`, which a pipeline may have overwritten by then.
+        """
+        self._cells = _create_cells(pixels.shape)
+        self._pixels, self._has_noise = pixels, has_noise
+        self._noise = 0.0
 
     def bind_pixels(self, pixels: Pixels) -> "LossyRegions":
         """Return these regions for `pixels`, which is a copy of their image."""
-        if self._decompressed is None:
-            return self
         regions = copy.copy(self)
-        regions._decompressed = pixels, *self._decompressed[1:]
+        regions._pixels = pixels
         return regions
 
     def add_pixels(self, is_doubtful: Mask) -> None:
@@ -213,17 +259,14 @@ class LossyRegions:
     def __bool__(self) -> bool:
         return bool(self._cells.any())
 
-    def add_dithered_regions(
-        self, pixels: Pixels, errors: Pixels | None, has_noise: Callable[[Pixels], bool]
-    ) -> None:
-        """Add the unmasked pixels that may be padding, and mask those that are.
-
-        `has_noise` tells noise from the gradients of a simulated image, and is called only if needed.
-        """
-        noise = _measure_sky_noise(pixels)
-        self._decompressed = (pixels, noise, has_noise) if errors is None else None
+    def add_dithered_regions(self, errors: Pixels | None, is_floating_point: bool) -> None:
+        """Add the unmasked pixels that may be padding, and mask those that are. Integers have no dither."""
+        pixels = self._pixels
+        self._noise = noise = _measure_sky_noise(pixels)
+        if not (noise and is_floating_point):
+            return
         with np.errstate(all="ignore"):
-            if noise and (cells := _flag_dither(pixels, noise, errors)).any() and has_noise(pixels):
+            if (cells := _flag_dither(pixels, noise, errors)).any() and self._has_noise(pixels):
                 if errors is None:
                     _mask_dither(pixels, noise, cells)
                     cells = _flag_dither(pixels, noise, errors, coarse_margin=1)
@@ -232,11 +275,10 @@ class LossyRegions:
     def flag_positions(self, x: NDArray[np.float64], y: NDArray[np.float64]) -> Mask:
         """Return whether a source at each position overlaps a doubtful pixel."""
         is_flagged = np.zeros(len(x), np.bool_)
-        if len(x) and self._decompressed:
-            (pixels, noise, has_noise), side = self._decompressed, _ALERT_WINDOW_PIXELS
-            corners = np.column_stack([y, x]).clip(0, pixels.shape).round().astype(np.intp) - side // 2
-            is_flagged = _flag_coarse_dither(pixels, corners, side, side, _MAX_COARSE_SIGMA * noise)
-            is_flagged &= is_flagged.any() and has_noise(pixels)
+        if len(x) and self._noise:
+            positions = np.column_stack([y, x]).clip(0, self._pixels.shape).round().astype(np.intp)
+            is_flagged = _flag_small_padding(self._pixels, positions, self._noise)
+            is_flagged &= is_flagged.any() and self._has_noise(self._pixels)
         if not (len(x) and self):
             return is_flagged
         rows, columns = (

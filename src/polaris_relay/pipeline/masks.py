@@ -271,14 +271,13 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
     # HCOMPRESS with a scale removes the outliers by which dithered sky differs from padding.
     is_dithered = "SUBTRACTIVE" in (header.get_text("ZQUANTIZ") or "") and not is_smoothed
     quantized = QuantizedImage(pixels, errors, is_dithered) if errors.any() else None
-    regions = LossyRegions(pixels.shape)
+    regions = LossyRegions(pixels, _has_noise)
     has_fill_value = _mask_padding(pixels, errors, quantized, regions)
     masked, searched = (quantized.masked_boxes, quantized.searched_boxes) if quantized else ([], [])
     if is_smoothed:
         searched = [(0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1)]
         masked = searched if has_fill_value and not quantized else masked
     regions.add_boxes(searched)
-    # Only floating-point pixels are ever quantized.
-    if (header.get_number("ZBITPIX") or header.get_number("BITPIX") or -32) < 0:
-        regions.add_dithered_regions(pixels, quantization_errors, _has_noise)
+    bits_per_pixel = header.get_number("ZBITPIX") or header.get_number("BITPIX") or -32
+    regions.add_dithered_regions(quantization_errors, is_floating_point=bits_per_pixel < 0)
     return MaskDoubts(describe_masked_boxes(masked) if masked else None, regions)

@@ -167,12 +167,10 @@ class WorkerPool:
 
         On a virtual machine, the first use of that memory takes longer than the subtraction itself.
         """
-        size_bytes = min(int(_MEMORY_PER_FILE_BYTE * file_size), _MAX_PREFAULT_BYTES)
-        if size_bytes < _MIN_PREFAULT_BYTES:
-            return
-        for worker in reversed(self._idle_workers):
-            if worker.request_prefault(size_bytes):
-                return
+        if size_bytes := _compute_prefault_bytes(file_size):
+            for worker in reversed(self._idle_workers):
+                if worker.request_prefault(size_bytes):
+                    return
 
     def prepare_reference(self, reference: FileKey, path: Path, instrument: str | None) -> None:
         """Have an idle worker verify, decode and mask `reference`, which a job is expected to need."""
@@ -329,6 +327,8 @@ class WorkerPool:
         reply = (await worker.run_jobs([job], self._get_timeout_s(job), 0))[0]
         if reply.is_reference_cached:
             self.counters["prepared_references"] += 1
+            if size_bytes := _compute_prefault_bytes(job.task.reference.size):
+                worker.request_prefault(size_bytes, is_forced=True)  # The reference took the free heap.
         elif self._holders.pop(digest, None) and not (reply.failure or reply.corrupt_file):
             self._full_workers[worker] = True
             self._queue_preparation(job, attempt_count + 1)
@@ -445,6 +445,12 @@ class WorkerPool:
                 job = msgspec.structs.replace(job, failed_extensions=failed_extensions)
             reply = (await worker.run_jobs([job], timeout_s, timeout_s / 2))[0]
         return reply
+
+
+def _compute_prefault_bytes(file_size: int) -> int:
+    """Return the memory of a job on a file of `file_size`, or 0 if it is too small to fault in ahead."""
+    size_bytes = min(int(_MEMORY_PER_FILE_BYTE * file_size), _MAX_PREFAULT_BYTES)
+    return size_bytes if size_bytes >= _MIN_PREFAULT_BYTES else 0
 
 
 async def _add_footprints(worker: WorkerProcess, job: Job, reply: Reply) -> Reply:

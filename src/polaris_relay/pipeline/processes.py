@@ -123,10 +123,10 @@ class WorkerProcess:
         self._imported_ids.clear()
         self._next_prefault_time = 0.0
 
-    def request_prefault(self, size_bytes: int) -> bool:
-        """Have the idle worker fault in `size_bytes`. Returns False if it did so recently or has died."""
-        now = time.monotonic()
-        if now < self._next_prefault_time or self._streams is None or self._streams[1].is_closing():
+    def request_prefault(self, size_bytes: int, is_forced: bool = False) -> bool:
+        """Have the idle worker fault in `size_bytes`. Returns False if it has died, or just did so."""
+        is_recent = (now := time.monotonic()) < self._next_prefault_time and not is_forced
+        if is_recent or self._streams is None or self._streams[1].is_closing():
             return False
         self._next_prefault_time = now + _PREFAULT_INTERVAL_S
         self._streams[1].write(encode_frame(size_bytes))

@@ -81,6 +81,8 @@ class Detections:
     """The standard deviation of `flux_scale` over its value. It adds to the errors of calibrated values."""
     typical_flux_scale: float | None = None
     """`flux_scale` for the image as a whole, which calibrates `limiting_flux`. None unless measured."""
+    typical_flux_scale_error: float | None = None
+    """The part of `flux_scale_error` that all positions have. The rest also affects a stated zero point."""
     reference_corners: ArrayLike | None = None
     """The science image's outer corners as four (x, y) rows in the reference, if sources confirm them.
 

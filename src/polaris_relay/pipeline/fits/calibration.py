@@ -167,12 +167,14 @@ def calibrate_sources(
     flux_scales: Column | None = None,
     flux_scale_errors: Column | None = None,
     typical_flux_scale: Column | None = None,
+    typical_flux_scale_error: Column | None = None,
 ) -> Calibration:
     """Calibrate the detections at the science pixels `positions`.
 
     `reference_positions` are the same points in the reference's pixels, if sources confirm the registration.
     `flux_scales` are the science counts for one reference count at each point, if stars measured them.
     `flux_scale_errors` are relative. `typical_flux_scale` is that of the image as a whole.
+    A stated zero point lacks `typical_flux_scale_error`, but not the local errors beyond it.
     """
     if len(positions) == 0:
         return Calibration(flux, flux, flux, flux, flux, flux, flux, ())
@@ -180,6 +182,9 @@ def calibrate_sources(
     zero_points, magnitude_problems = _find_zero_points(science, reference, flux_scales, typical_flux_scale)
     if flux_scale_errors is not None and isinstance(zero_points, np.ndarray):
         flux_error = np.hypot(flux_error, flux * flux_scale_errors)
+    elif flux_scale_errors is not None and typical_flux_scale_error is not None:
+        local_variances = np.maximum(flux_scale_errors**2 - typical_flux_scale_error**2, 0)
+        flux_error = np.hypot(flux_error, flux * np.sqrt(local_variances))
     zero_points = np.broadcast_to(zero_points, len(positions))
     njy_per_count = 10 ** (0.4 * (_AB_MAGNITUDE_OF_NANOJANSKY - zero_points))
     absolute_flux = np.where(flux == 0, np.nan, np.abs(flux)).astype(np.float64)

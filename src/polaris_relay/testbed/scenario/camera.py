@@ -12,6 +12,7 @@ from pathlib import Path
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Milestone
+from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.runtime.rpc import RpcChannel
@@ -52,6 +53,18 @@ class Camera:
             *(worker.channel.call_method(AsyncIngestClient.open_connections) for worker in self.workers)
         )
 
+    async def _announce_fields(self, lead_s: float, clock: RunClock) -> None:
+        table, frames = self.table, list(self._frames.values())
+        for index in range(table.exposure_count):
+            await asyncio.sleep(table.compute_readout_s(index) - lead_s - clock.elapsed_s)
+            if not (frame := frames[index % len(frames)]).is_calibration:
+                with contextlib.suppress(RetryableError):  # Only the speed depends on an announcement.
+                    await self.workers[0].channel.call_method(
+                        AsyncIngestClient.announce_field,
+                        instrument=table.get_instrument_name(index % table.instrument_count),
+                        reference_id=frame.reference_id,
+                    )
+
     async def take_exposures(self, record: RunRecord, monitor: DiskMonitor, clock: RunClock) -> None:
         """Return when every image is saved."""
         table, frame_indexes = self.table, list(self._frames)
@@ -75,6 +88,8 @@ class Camera:
             await asyncio.to_thread(monitor.inspect_image, image, image.saved_s)
 
         async with asyncio.TaskGroup() as submissions:
+            if table.announcement_lead_s:
+                submissions.create_task(self._announce_fields(table.announcement_lead_s, clock))
             for index in range(table.exposure_count):
                 await asyncio.sleep(table.compute_readout_s(index) - clock.elapsed_s)
                 instrument_index = index % table.instrument_count

@@ -68,6 +68,8 @@ class CameraTable(_Table, frozen=True):
     detector_count: PositiveInt | None = None
     has_sidecars: bool = False
     process_count: PositiveInt = 1
+    announcement_lead_s: PositiveFloat | None = None
+    """The field of each exposure is announced this long before its readout, or at the start of the run."""
 
     def __post_init__(self) -> None:
         if self.name is None and (self.deadline_s or self.weight or self.instrument_count > 1):

@@ -29,6 +29,7 @@ class Frame(NamedTuple):
     exposure: SyntheticExposure
     files: dict[str, FileDigests]
     is_calibration: bool
+    reference_id: str
 
 
 class GeneratedFrames(NamedTuple):
@@ -69,7 +70,9 @@ async def generate_frames(scenario: Scenario, directory: Path) -> GeneratedFrame
             if camera.has_sidecars:
                 exposure.paths.extend([write_sidecar(path, exposure) for path in exposure.paths])
             files = await _finish_in_thread(hash_files, exposure.paths)
-            frames[camera_index].append(Frame(exposure, files, table.is_calibration))
+            frames[camera_index].append(
+                Frame(exposure, files, table.is_calibration, f"reference-{field_index}")
+            )
     return GeneratedFrames(references, frames)
 
 
