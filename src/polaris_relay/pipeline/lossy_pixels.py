@@ -86,7 +86,7 @@ def _is_padding_disc(values: Pixels, noise: float) -> bool:
         value = values[count] if count < len(values) else np.float32(math.nan)
         if count >= _MIN_DISC_PIXELS and not low <= value <= high:
             if low == high:
-                return value > low  # A plateau above all its neighbors is a saturated star.
+                return bool(value > low)  # A plateau above all its neighbors is a saturated star.
             chance = math.log(count) + (count - 1) * math.log(math.erf((high - low) / (8**0.5 * noise)))
             if chance < best_chance:
                 best_count, best_chance = count, chance
@@ -120,7 +120,7 @@ def _flag_padding_discs(pixels: Pixels, positions: NDArray[np.intp], noise: floa
 def _flag_small_padding(pixels: Pixels, positions: NDArray[np.intp], noise: float) -> Mask:
     is_flagged = _flag_padding_discs(pixels, positions, noise)
     if is_flagged.any():
-        probes = (_PROBES * pixels.shape).astype(np.intp)
+        probes = (_PROBES * pixels.shape).astype(np.intp, order="C")
         for factor in _NOISE_FACTORS:
             probes = probes[_flag_padding_discs(pixels, probes, factor * noise)]
             if len(probes) <= _MAX_PROBE_SHARE * len(_PROBES):
