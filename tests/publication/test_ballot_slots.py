@@ -1,6 +1,7 @@
 import pytest
 
 from polaris_relay.protocol.custody_messages import Urgency
+from polaris_relay.protocol.flow_control import USUAL_WINDOW_IMAGES
 from polaris_relay.protocol.scheduling import SchedulingKey
 from polaris_relay.publication.ballot_slots import (
     CONGESTED_SLOT_COUNT,
@@ -54,3 +55,11 @@ def test_ballots_that_time_out_hold_no_slot_and_instruments_share_the_queue(slot
 def test_replica_that_is_not_active_starts_few_ballots(slots):
     slots.update_limit(reply_lag_s=0.0, is_active=False)
     assert len(request_slots(slots, "image", 100)) == MIN_SLOT_COUNT
+
+
+def test_window_recovers_before_the_next_burst(slots):
+    for index in range(100):
+        (image_id,) = request_slots(slots, f"lone{index}", 1)
+        slots.record_quorum(image_id)
+        slots.remove_image(image_id)
+    assert len(request_slots(slots, "burst", 100)) == USUAL_WINDOW_IMAGES

@@ -47,8 +47,8 @@ class BallotSlots:
         return image_id in self._holders
 
     def record_quorum(self, image_id: str) -> None:
-        """A phase has ended. Add a slot if no request has timed out, and other images are waiting."""
-        if image_id in self._holders and self._orders:
+        """A phase has ended. Add a slot if no request has timed out, and the window is small or full."""
+        if image_id in self._holders and (self._orders or self._slot_count < USUAL_WINDOW_IMAGES):
             self._slot_count = min(self._slot_count + 1, MAX_WINDOW_IMAGES)
 
     def record_timeout(self, image_id: str) -> None:
