@@ -1,11 +1,19 @@
 """The messages and ticks that an image, and an idle ledger, cost."""
 
-from collections import Counter
+import random
+from collections import Counter, defaultdict
+from unittest.mock import Mock
 
 import pytest
 
+from polaris_relay.custody.placement import Placement
+from polaris_relay.ledger.ingest.pairing import _choose_placement_offset
+from polaris_relay.ledger.ingest.spreading import FileSpreader
 from polaris_relay.ledger.pushed_images import PUSH_GRACE_S
+from polaris_relay.ledger.sequences import MAX_OWNER_CHANGES, SequenceAllocator
 from polaris_relay.ledger.verification import Scrubber
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.custody_messages import (
     FileRequest,
     FilesStored,
@@ -13,7 +21,15 @@ from polaris_relay.protocol.custody_messages import (
     ShareQuery,
     ShareReply,
 )
-from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.cluster import (
+    ARCHIVE,
+    BASE,
+    MAIN,
+    SUMMIT,
+    Scope,
+    SimulationOptions,
+    create_config,
+)
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 from tests.simulation.test_repair import save_images
 from tests.simulation.test_replicated_custody import record_messages
@@ -130,3 +146,21 @@ def test_claims_do_not_grow_with_images_whose_owners_alternate(create_cluster, m
     for report in cluster.ledgers[BASE].machine.holdings.reports.values():
         for sequences in (report.claims.empty, *report.claims.by_rule.values()):
             assert all(len(counters.ranges) == 1 for counters in sequences.epochs.values())
+
+
+def test_claims_of_eight_relays_do_not_grow_with_single_file_images_and_their_second_copies():
+    """K618. The images have 100 references, each of which is busy at times."""
+    config = create_config(SimulationOptions(Scope.SYSTEM, relays_per_site=8))
+    placement, rng = Placement(config), random.Random(0)
+    context = Mock(config=config, placement=placement, rng=rng, get_wall_time=lambda: 1.8e9)
+    allocator = SequenceAllocator(context, Mock(sequences=EMPTY_SEQUENCES, references=EMPTY_SEQUENCES))
+    claims, spreader = defaultdict(list), FileSpreader(placement)
+    for image_index in range(3000):
+        index = _choose_placement_offset(ObjectKey(ObjectKind.REFERENCE, f"field-{rng.randrange(100)}"), 1)
+        index = spreader.choose_index(index, f"image-{image_index}") if image_index % 2 else index
+        sequence = allocator.create_sequence(needs_batch=True, entries=[Mock(placement_index=index)])
+        for site in config.sites if image_index > 2 * MAX_OWNER_CHANGES else ():
+            claims[frozenset(placement.rank_relays(site, index)[:2])].append(sequence)
+    assert len({sequence.epoch for sequences in claims.values() for sequence in sequences}) <= 40
+    for sequences in map(SequenceSet.from_numbers, claims.values()):
+        assert all(len(counters.ranges) == 1 for counters in sequences.epochs.values())

@@ -150,15 +150,20 @@ class Placement:
         return [relay for relay in self.rank_relays(site, entry.placement_index) if relay in owners]
 
     def list_equivalent_indexes(self, placement_index: int) -> list[int]:
-        """Return indexes whose reference files have the same holders at each processing site."""
+        """Return indexes whose reference files have the same holders at each processing site.
+
+        There is one for each choice of the first owners at those sites and at the source site.
+        """
         return self._indexes_by_holders.get(self._find_reference_holders(placement_index), [placement_index])
 
     @functools.cached_property
     def _indexes_by_holders(self) -> dict[frozenset[str], list[int]]:
-        indexes: dict[frozenset[str], list[int]] = {}
+        sites = (self._source_site, *self._processing_sites)
+        indexes: dict[frozenset[str], dict[tuple[str, ...], int]] = {}
         for index in _EQUIVALENT_INDEX_RANGE:
-            indexes.setdefault(self._find_reference_holders(index), []).append(index)
-        return indexes
+            owners = tuple(self.rank_relays(site, index)[0] for site in sites)
+            indexes.setdefault(self._find_reference_holders(index), {}).setdefault(owners, index)
+        return {holders: list(by_owners.values()) for holders, by_owners in indexes.items()}
 
     def _find_reference_holders(self, placement_index: int) -> frozenset[str]:
         holders: set[str] = set()

@@ -34,6 +34,20 @@ def _find_changes(previous: ShareClaims, current: ShareClaims) -> SequenceSet:
     return changes
 
 
+def _intersect_claims(
+    rule: ShareRule, claimed: SequenceSet, claims: Mapping[str, SequenceSet]
+) -> tuple[SequenceSet, SequenceSet]:
+    """Return those of `claimed` that all hosts of the owners claim, and that at most one does not."""
+    claims_by_host: dict[int, SequenceSet] = {}
+    for relay in rule.owners:
+        host = rule.get_host(relay)
+        claims_by_host[host] = claims_by_host.get(host, claimed) & claims.get(relay, EMPTY_SEQUENCES)
+    by_all = by_all_but_one = claimed
+    for sequences in claims_by_host.values():
+        by_all, by_all_but_one = by_all & sequences, (by_all_but_one & sequences) | by_all
+    return by_all, by_all_but_one
+
+
 class ReceiptCalculator:
     def __init__(self, placement: Placement, site: str, manifests: ManifestIndex) -> None:
         self._placement = placement
@@ -56,20 +70,31 @@ class ReceiptCalculator:
         )
         if not changes:
             return changes
-        claimed = {rule: self._join_claims(rule) for rule in self._list_rules()}
-        self._claimed_by_all, self._regular = {}, EMPTY_SEQUENCES
+        # The result for an object depends on its own claims alone, so only those that changed are examined.
+        changed_claims: dict[ShareRule, dict[str, SequenceSet]] = {}
+        for relay, relay_claims in claims.items():
+            for rule, sequences in relay_claims.by_rule.items():
+                changed_claims.setdefault(rule, {})[relay] = sequences & changes
+        claimed = {rule: join_sequences(by_relay.values()) for rule, by_relay in changed_claims.items()}
+        self._claimed_by_all = {
+            rule: self._claimed_by_all.get(rule, EMPTY_SEQUENCES) - changes for rule in claimed
+        }
+        regular = EMPTY_SEQUENCES
         for rule, sequences in claimed.items():
-            self._claimed_by_all[rule], claimed_by_all_but_one = self._intersect_claims(rule, sequences)
-            self._regular |= claimed_by_all_but_one if rule.has_two_hosts else self._claimed_by_all[rule]
+            if sequences:
+                by_all, by_all_but_one = _intersect_claims(rule, sequences, changed_claims[rule])
+                self._claimed_by_all[rule] |= by_all
+                regular |= by_all_but_one if rule.has_two_hosts else by_all
         needing_merge = join_sequences(
             [
-                find_repeated(claimed.values()),
+                find_repeated(filter(None, claimed.values())),
                 *(sequences for rule, sequences in claimed.items() if rule.is_replicated),
-                *(SequenceSet.from_numbers(relay_claims.itemized) for relay_claims in claims.values()),
+                *(SequenceSet.from_numbers(item.itemized) & changes for item in claims.values()),
             ]
         )
+        self._regular = (self._regular - changes) | regular
         self._evaluated_complete -= changes
-        self.unevaluated = ((self.unevaluated | changes) & needing_merge) - self._regular
+        self.unevaluated = (self.unevaluated - changes) | (needing_merge - regular)
         self.complete = self._regular | self._evaluated_complete
         return changes
 
@@ -154,14 +179,3 @@ class ReceiptCalculator:
 
     def _join_claims(self, rule: ShareRule) -> SequenceSet:
         return join_sequences(claims.by_rule.get(rule, EMPTY_SEQUENCES) for claims in self._claims.values())
-
-    def _intersect_claims(self, rule: ShareRule, claimed: SequenceSet) -> tuple[SequenceSet, SequenceSet]:
-        """Return those of `claimed` that all hosts of the owners claim, and that at most one does not."""
-        claims_by_host: dict[int, SequenceSet] = {}
-        for relay in rule.owners:
-            host, sequences = rule.get_host(relay), self._claims.get(relay, NO_CLAIMS).by_rule.get(rule)
-            claims_by_host[host] = claims_by_host.get(host, claimed) & (sequences or EMPTY_SEQUENCES)
-        by_all = by_all_but_one = claimed
-        for sequences in claims_by_host.values():
-            by_all, by_all_but_one = by_all & sequences, (by_all_but_one & sequences) | by_all
-        return by_all, by_all_but_one

@@ -2,8 +2,9 @@
 
 Invariant: a sequence number is never reused, because each process draws new epochs and counts from 0.
 
-Relays claim the images of each set of owners as one set of ranges. If images with different owners alternate
-in one epoch, every report grows with the history. After MAX_OWNER_CHANGES, each set therefore gets an epoch.
+Relays claim the images of each set of owners as one set of ranges. If images with different owners, of the
+first or the second copy, alternate in one epoch, every report grows with the history. After
+MAX_OWNER_CHANGES, each set therefore gets an epoch.
 See journal/decisions/ledger-step.md.
 """
 
@@ -15,7 +16,8 @@ from polaris_relay.model.manifest import FileEntry
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
 
 MAX_OWNER_CHANGES = 64
-_MAX_EPOCHS = 32
+_MAX_EPOCHS = 48
+"""Single-file images have at most 40 placements, unless their references predate that limit."""
 _MAX_DISTINGUISHED_FILES = 32
 """An image with more files has the same owners as any other such image, unless a site has many relays."""
 
@@ -47,7 +49,7 @@ class SequenceAllocator:
         placement = self._context.placement
         indexes = sorted({entry.placement_index for entry in entries})[:_MAX_DISTINGUISHED_FILES]
         owners = tuple(
-            frozenset(placement.rank_relays(site, index)[0] for index in indexes)
+            frozenset(tuple(placement.rank_relays(site, index)[:2]) for index in indexes)
             for site in self._context.config.sites
         )
         self._owner_change_count += owners != self._last_owners

@@ -90,6 +90,10 @@ class RangeSet(msgspec.Struct, frozen=True, array_like=True, gc=False):
             removed = (self & other).boundaries
         return EMPTY_RANGES if values == removed else self._splice_ranges(removed, is_removal=True)
 
+    def __xor__(self, other: "RangeSet") -> "RangeSet":
+        """Membership changes at each boundary of exactly one operand. No Python code runs for each range."""
+        return RangeSet(tuple(sorted(set(self.boundaries).symmetric_difference(other.boundaries))))
+
     def _splice_ranges(self, spliced: tuple[int, ...], *, is_removal: bool) -> "RangeSet":
         """Add or remove each range of `spliced`, and copy the boundaries between them as slices."""
         values = self.boundaries

@@ -138,7 +138,13 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
         return SequenceSet(epochs)
 
     def __xor__(self, other: "SequenceSet") -> "SequenceSet":
-        return (self - other) | (other - self)
+        own, others = self.epochs, other.epochs
+        if own == others:
+            return EMPTY_SEQUENCES
+        pairs = (
+            (epoch, own.get(epoch, EMPTY_RANGES), others.get(epoch, EMPTY_RANGES)) for epoch in own | others
+        )
+        return SequenceSet({epoch: first ^ second for epoch, first, second in pairs if first != second})
 
 
 EMPTY_SEQUENCES = SequenceSet()

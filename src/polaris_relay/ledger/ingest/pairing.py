@@ -26,7 +26,8 @@ from polaris_relay.model.file_origin import FileOrigin
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.model.manifest import FileEntry, HeaderKeywords, HeaderNames, ReferenceManifest
 
-_PLACEMENT_OFFSET_COUNT = 1024
+_PLACEMENT_OFFSET_COUNT = 16
+"""Each placement of small images needs its own epoch of sequence numbers, so there are few."""
 _SMALL_OBJECT_FILES = 16
 _UNKNOWN_KEYWORD = ""
 
