@@ -88,7 +88,7 @@ with steps of 25 ms the same path takes 0.32 s, and in the target's scenario wit
 
 Accepting the result of `base` in advance would remove the round trip, but would make `base` the publisher.
 
-## The vote log (K526, open)
+## The vote log (K526, [since fixed](../bugs/delivery/k526-vote-log-read-at-start.md))
 
 The digests took 15 MB a day in memory. They answer two questions: whether an ID was in use before a restart, which matters only until the ledger is
 synchronized with both partners, and whether an append is needed, where a duplicate is harmless. The index is therefore dropped after the rebuild,

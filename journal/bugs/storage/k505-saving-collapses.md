@@ -31,7 +31,7 @@ To exceed the capacity, four runs of `--duration-s 100` (3,794 images) had their
 | 6 | Before | 3,203 at 361 s | 3,313 at 361 s | 3,127 at 361 s |
 | 6 | After | 3,634 at 361 s | **1,527 at 361 s** | **951 at 361 s** |
 
-## Still open (K540)
+## Left open (K540, [since fixed](../delivery/k540-ballots-in-lockstep.md))
 
 On eight cores the cluster recovers by itself, and publishes 15 a second over the run, against about 20 before the burst. That is below the target of 90%. On six cores, where even the load without the burst is about twice
 the capacity, the run with the fixes published 3 a second from 116 s on, and the one without them 10. We do not know whether the additional queries cost that, or whether either version can fall into that state.
