@@ -1,5 +1,6 @@
 """Direct I/O, the single pass of the file digest, and the copies that the next hop and the workers use."""
 
+import asyncio
 import errno
 import fcntl
 import os
@@ -19,6 +20,7 @@ from polaris_relay.runtime import memory_budget
 from polaris_relay.runtime.buffers import allocate_buffer
 from polaris_relay.storage.files import chunk_cache
 from polaris_relay.storage.files.digests import is_chunk_valid
+from polaris_relay.storage.files.direct_io import MAX_LARGE_TRANSFERS
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.partial_file import PartialFile
 from tests.storage.samples import SampleFile, flip_bit, list_held_blocks, read_content
@@ -145,6 +147,29 @@ async def test_memory_copy_is_offered_before_the_file_is_installed(open_store, m
     monkeypatch.setattr(PartialFile, "remove_table", lambda file: is_offered.wait(30) and remove_table(file))
     assert (await write_chunks(store, [4])).is_complete
     assert [copy.path.read_bytes() for copy in copies] == [await read_content(store, SAMPLE)]
+
+
+async def test_large_files_leave_the_device_to_a_small_one(open_store, monkeypatch):
+    """K606."""
+    store, small = await open_store(), SampleFile("small", 2 * CHUNK_BLOCKS * BLOCK_BYTES)
+    write_and_sync, started_files, is_released = PartialFile._write_and_sync, [], threading.Event()
+
+    def block_large_write(partial, *arguments):
+        if partial.file != small.key:
+            started_files.append(partial.file)
+            is_released.wait(30)
+        return write_and_sync(partial, *arguments)
+
+    monkeypatch.setattr(PartialFile, "_write_and_sync", block_large_write)
+    samples = [SampleFile(f"large-{index}", FILE_BYTES) for index in range(2 * MAX_LARGE_TRANSFERS)]
+    writes = asyncio.gather(*(write_chunks(store, sample=sample) for sample in samples))
+    while len(started_files) < MAX_LARGE_TRANSFERS:
+        await asyncio.sleep(0.01)
+    assert (await write_chunks(store, range(2), small)).is_complete
+    started_count = len(started_files)
+    is_released.set()
+    assert all(custody.is_complete for custody in await writes)
+    assert started_count == MAX_LARGE_TRANSFERS
 
 
 async def test_file_of_other_content_has_no_memory_copy(open_store):

@@ -17,7 +17,21 @@ Express chunks need credit, which only a large image's chunks earn. They therefo
 **Gain.** Links of 200 Mb/s, a mosaic of 192 MB and four images a second of 0.1 to 1.6 MB, one run each on three saturated cores of a shared machine. Small images were saved after a median of 3.0 s
 and a 95th percentile of 8.0 s before (also before K600), and 1.5 and 2.0 s after.
 
-**Two wrong guesses.** We expected the device's queue to matter, because a small file needs three syncs in a row. Beside chunks at 1.1 GB/s, a store wrote one in 55 ms, and in 40 ms with 5 writer threads
-in place of 16. The memory budget never makes an upload wait: a mosaic's uploads reserve 48 of its 768 MiB.
+**The device's queue.** On 60 machines with these changes (fe6cf69a, a mosaic of 6 GB), small images were saved after a median of 0.3 s between mosaics. In a mosaic's first three seconds the median was 0.8 to 1.2 s, and the p99 2.6 to 3.9 s.
+A second peak came 12 to 16 s after the readout, probably from the second copies. Then the upload alone took up to 0.8 s, which points at the disk: a small image needs three syncs for its file and two for its confirmation, in a row, at each site.
 
-**Tests.** `tests/transport/test_express_chunks.py`, and `test_small_images_of_other_instruments_pass_a_large_one_with_a_third_of_the_bytes` in `tests/custody/test_transfer_queue.py`.
+We had first dismissed the disk, because 5 writer threads in place of 16 gained little. A thread also hashes, so that was the wrong limit. One store on a shared virtual disk, with chunks of 2 MiB and a file of 100 kB every 10 ms, four runs each:
+
+| Large writes and their syncs at once | GB/s | Median time for the small file, ms |
+| --- | --- | --- |
+| 16 | 1.2 to 1.6 | 33 to 51 |
+| **3** | 1.1 to 1.4 | 19 to 22 |
+| 2 | 1.0 to 1.2 | 12 to 15 |
+| 1 | 0.85 to 1.1 | 7 to 10 |
+
+Three leaves room for a device with a longer latency. This limit has not run on separate machines.
+
+**Wrong guesses.** The memory budget never makes an upload wait: a mosaic's uploads reserve 48 of its 768 MiB. On saturated cores a relay's event loop waited for a core for 60 to 80% of the time, but a nice value of 8 for
+the threads that move bytes changed nothing (2.0 s until saved either way).
+
+**Tests.** `tests/transport/test_express_chunks.py`, `test_large_files_leave_the_device_to_a_small_one` in `tests/storage/test_large_chunks.py`, and `test_small_images_of_other_instruments_pass_a_large_one_with_a_third_of_the_bytes` in `tests/custody/test_transfer_queue.py`.

@@ -35,6 +35,7 @@ from polaris_relay.storage.files.digests import (
     is_chunk_valid,
     read_chunk_data,
 )
+from polaris_relay.storage.files.direct_io import limit_device_queue
 from polaris_relay.storage.files.disk_space import DiskSpace
 from polaris_relay.storage.files.faults import FaultLog
 from polaris_relay.storage.files.file_index import FileIndex
@@ -378,5 +379,6 @@ class ChunkStore:
             self.complete.invalidate_on_error(file),
             open_descriptor(path) as descriptor,
             self.locks.get_lock(file).release_temporarily(),
+            limit_device_queue(file.size),
         ):
             return read_chunk_data(descriptor, chunk, block_digests)

@@ -7,8 +7,9 @@ for a sync. A small write, an unaligned transfer, and one that the file system r
 import errno
 import fcntl
 import os
+import threading
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 
 from polaris_relay.protocol.block_digests import Buffer
 from polaris_relay.runtime.buffers import PAGE_BYTES, allocate_buffer, is_page_aligned
@@ -16,7 +17,16 @@ from polaris_relay.runtime.durable import write_at_offset
 
 MIN_DIRECT_BYTES = 512 * 1024
 """Each direct transfer waits for the device, whereas small buffered writes share one writeback."""
+LARGE_FILE_BYTES = 4 * 1024**2
+MAX_LARGE_TRANSFERS = 3
+"""Each sync of a small file or a ledger waits for what the device has queued. See K606 in journal/bugs/."""
 _O_DIRECT = getattr(os, "O_DIRECT", 0)
+_large_transfer_slots = threading.Semaphore(MAX_LARGE_TRANSFERS)
+
+
+def limit_device_queue(file_bytes: int) -> AbstractContextManager[object]:
+    """Return the context for a transfer or sync of a file of `file_bytes`. Enter it without a FileLock."""
+    return _large_transfer_slots if file_bytes > LARGE_FILE_BYTES else nullcontext()
 
 
 def write_payload(descriptor: int, payload: Buffer, offset: int, *, is_direct: bool) -> None:

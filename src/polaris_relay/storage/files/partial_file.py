@@ -29,7 +29,12 @@ from polaris_relay.protocol.custody_messages import Chunk, ChunkData, FileCustod
 from polaris_relay.runtime.durable import drop_cached_pages, open_descriptor, sync_file, write_at_offset
 from polaris_relay.storage.files import digests
 from polaris_relay.storage.files.chunk_cache import ChunkCache
-from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, read_payload, write_payload
+from polaris_relay.storage.files.direct_io import (
+    MIN_DIRECT_BYTES,
+    limit_device_queue,
+    read_payload,
+    write_payload,
+)
 from polaris_relay.storage.files.locks import FileLock
 from polaris_relay.storage.files.memory_copies import MemoryCopy
 
@@ -86,7 +91,11 @@ class PartialFile:
             return 0
         self._blocks_in_flight |= missing
         try:
-            with open_descriptor(self.path, os.O_WRONLY) as descriptor, self.lock.release_temporarily():
+            with (
+                open_descriptor(self.path, os.O_WRONLY) as descriptor,
+                self.lock.release_temporarily(),
+                limit_device_queue(self.file.size if self._is_durable else 0),
+            ):
                 written_sizes = self._write_and_sync(descriptor, missing, writes)
             self.blocks |= missing
         except OSError:

@@ -20,7 +20,7 @@ from polaris_relay.runtime import durable
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.complete_files import VerifiedFile
 from polaris_relay.storage.files.digests import FileHasher, read_chunk_data
-from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, write_payload
+from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, limit_device_queue, write_payload
 from polaris_relay.storage.files.layout import create_file
 from polaris_relay.storage.files.partial_file import ChunkWrite
 
@@ -90,7 +90,8 @@ class StagedFile:
                 store.forwarding_cache.rename_key(self, self.file)
                 self._cache_key = self.file
             self._announce_blocks(self.file.block_count)
-            durable.sync_file(self._descriptor)
+            with limit_device_queue(self.file.size):
+                durable.sync_file(self._descriptor)
             if store.install_files([VerifiedFile(self.file, self._path, actual.block_digests)]):
                 self._is_installed = True
                 store.counters.add_written_bytes(self.file.size, is_copy=False)
@@ -115,7 +116,8 @@ class StagedFile:
         self._hasher.add_part(part)
         if self._descriptor is None:
             return
-        write_payload(self._descriptor, part, offset, is_direct=True)
+        with limit_device_queue(self.file.size):
+            write_payload(self._descriptor, part, offset, is_direct=True)
         if offset % BLOCK_BYTES == 0 and (
             len(part) % BLOCK_BYTES == 0 or self._hasher.size == self.file.size
         ):
