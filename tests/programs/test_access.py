@@ -88,10 +88,13 @@ def test_invalid_tables_are_refused(tmp_path, tables, message):
         load_config(path)
 
 
-def test_watcher_gives_a_file_without_an_instrument_a_private_program():
+@pytest.mark.parametrize("is_archive_only", [True, False])
+def test_watcher_gives_a_file_without_an_instrument_a_private_program(is_archive_only):
     instruments = {"North": InstrumentConfig(program="deep"), "south": InstrumentConfig()}
     config = ClusterConfig({}, {}, {}, instruments=instruments)
-    attachment = Declaration(KEY, Exposure(1.0, key="image", is_archive_only=True), [DeclaredFile("a.fits")])
+    attachment = Declaration(
+        KEY, Exposure(1.0, key="image", is_archive_only=is_archive_only), [DeclaredFile("a.fits")]
+    )
     for instrument, expected in [(None, "unassigned"), ("NORTH", "deep"), ("south", None)]:
         assert (
             add_program(attachment, WatchOptions(instrument=instrument), config).default_program == expected

@@ -87,11 +87,11 @@ def create_declaration(
 
 
 def add_program(declaration: Declaration, options: WatchOptions, config: ClusterConfig) -> Declaration:
-    """An attachment, such as a FITS file with a damaged header, has no instrument to take a program from."""
+    """A file without an instrument, such as a log or a quick-look image, may be of one with a program."""
     exposure, default_program = declaration.exposure, None
     if exposure.key is None:  # An earlier release has declared it.
         return declaration
-    if exposure.instrument is None and exposure.is_archive_only:
+    if exposure.instrument is None:
         if options.instrument is not None:
             default_program = config.get_program(options.instrument.strip())
         elif any(table.program for table in config.instruments.values()):
