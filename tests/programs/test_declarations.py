@@ -5,9 +5,10 @@ from msgspec.structs import replace
 
 from polaris_relay.config.cluster import ProgramConfig
 from polaris_relay.model.api import Declaration, DeclaredFile
-from polaris_relay.model.errors import ConflictError
+from polaris_relay.model.errors import ConflictError, RetryableError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.programs import ProgramTerms
+from polaris_relay.protocol.ingest_messages import SubmissionUpdate
 from polaris_relay.testbed.simulation.camera import Submission
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from tests.simulation.test_declarations import NAMES, erase_summit_ledger
@@ -50,6 +51,36 @@ def test_resubmission_neither_changes_nor_drops_the_program(stalled_count, loses
     unstated = replace(exposure, program=None)
     upload_once(cluster, create_client(submission, unstated, default_program="wide", **fields))
     assert wait_for_manifest(cluster, submission).exposure.program == "deep"
+
+
+def test_replica_of_release_0_6_gets_no_submission_with_a_program(monkeypatch):
+    """It would stop at the record, which it cannot decode."""
+    cluster, old_name = create_cluster(3), REPLICAS[2]
+    replicas = cluster.ledgers[old_name].machine.context.replicas
+    create_heartbeat = replicas._create_heartbeat
+    monkeypatch.setattr(
+        replicas, "_create_heartbeat", lambda live: replace(create_heartbeat(live), protocol_version=2)
+    )
+    cluster.scheduler.advance_clock(5.0)
+    submission = cluster.camera.create_submission(file_sizes=FILE_SIZES)
+    client = create_client(submission, Exposure(cluster.ledgers[SUMMIT].get_wall_time(), program="deep"))
+    ingest = cluster.ledgers[SUMMIT].machine.ingest
+    with pytest.raises(RetryableError, match=f"program='deep'.*{old_name} runs release 0.6.0"):
+        ingest.declare_object(client.declaration, cluster.scheduler.now)
+    wait_for_manifest(cluster, upload_once(cluster))
+
+    cluster.ledgers[old_name].crash_process()
+    cluster.scheduler.advance_clock(10.0)
+    outbox, destinations = cluster.ledgers[SUMMIT].machine.context.outbox, set()
+    send = outbox.send
+
+    def record_update(destination, message, *arguments):
+        destinations.update([destination] * isinstance(message, SubmissionUpdate))
+        send(destination, message, *arguments)
+
+    monkeypatch.setattr(outbox, "send", record_update)
+    assert wait_for_manifest(cluster, upload_once(cluster, client)).exposure.program == "deep"
+    assert destinations == {REPLICAS[1]}
 
 
 def test_public_image_cannot_become_private():

@@ -165,7 +165,7 @@ Entries = Annotated[tuple[FileEntry, ...], msgspec.Meta(max_length=MAX_FILES_PER
 
 class _BaseManifest(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind"):
     format_version: Literal[1, 2] = 1
-    """2 if a program applies, so that release 0.6.0, which would serve it to anyone, cannot decode it."""
+    """2 with a program or a withdrawal, so that release 0.6.0, which would drop them, cannot decode it."""
     sequence: SequenceNumber
     object_key: ObjectKey
     exposure: Exposure
@@ -173,7 +173,7 @@ class _BaseManifest(msgspec.Struct, frozen=True, kw_only=True, tag_field="kind")
     """The files that every site stores for this manifest."""
 
     def __post_init__(self) -> None:
-        if self.exposure.program is not None:
+        if self.exposure.program is not None or getattr(self, "withdrawal", None):
             msgspec.structs.force_setattr(self, "format_version", 2)
 
     @property

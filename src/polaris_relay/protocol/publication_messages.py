@@ -96,8 +96,8 @@ class VoterHeartbeat(Message, frozen=True):
     is_recovered: bool = False
     is_writable: bool = True
     """False while the sender cannot store batches or manifests."""
-    protocol_version: int = 2
-    """A ledger of release 0.6.0 sends no candidate to a peer with a lower value."""
+    protocol_version: int = 3
+    """A ledger of release 0.6.0 has 2, and sends no candidate to a peer with a lower value."""
     silent_sites: tuple[str, ...] = ()
     """Of the sites that can share a quorum of two with the sender, those whose majority it does not hear."""
     abstaining_ledgers: tuple[str, ...] = ()

@@ -103,6 +103,10 @@ class ReplicaMonitor:
         """Return the last heartbeat of `ledger`, however old it is."""
         return self._reports[ledger].heartbeat if ledger in self._reports else None
 
+    def supports_programs(self, ledger: str) -> bool:
+        """False for release 0.6.0, and before the first heartbeat of `ledger`."""
+        return (heartbeat := self.get_heartbeat(ledger)) is not None and heartbeat.protocol_version > 2
+
     def is_summit_awaiting(self, site: str, incarnations: Collection[bytes]) -> bool:
         """Return whether an image that names `incarnations` lacks the summit's votes until `site` returns."""
         summit_site = self._config.get_site(SiteRole.SOURCE)

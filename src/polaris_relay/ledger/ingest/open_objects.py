@@ -434,7 +434,8 @@ class OpenObjects:
             if open_object.has_unsaved_changes:
                 self._context.catalog.put_state(_get_state_key(submission), update.record)
             for sibling in self._context.replicas.siblings:
-                self._context.outbox.send(sibling, update)
+                if not submission.exposure.program or self._context.replicas.supports_programs(sibling):
+                    self._context.outbox.send(sibling, update)
         open_object.has_unsaved_changes = False
         return tuple(records.items())
 
