@@ -31,9 +31,17 @@ An embargoed image must be listed when it is released. The following were reject
 | A time of the last pass, and "list what was released since" | A shortened embargo or a new program of the reader releases images in the past, which are skipped. |
 | One queue for all programs | The longest embargo blocks the others. |
 
-Each combination of program and recorded terms has a queue: the contiguous set of everything examined since its first embargoed image. A check walks it
+The first version gave each combination of program and recorded terms a queue: the contiguous set of everything examined since its first embargoed image. A check walks it
 until 8 of its own images in an epoch are still embargoed. The cursor's size is constant (tested over 24 alternating images). The costs are that each queue reads the
 stream's exposures once more, from a shared cache, and that 8 images declared under a clock far ahead would delay the later ones of their epoch.
+
+An independent tester found two faults in the queues. Their presence disclosed labels (K620, see [programs](programs.md)), and `--no-follow` ended before a released
+image that was queued behind an embargoed one (K622). Each program now has its own epochs, so the first rejected option has no holes, and the queues are gone.
+The limit of 8 went too: a late file is sealed behind days of embargoed images, so any such limit omits some. The ledger instead caches, for each block of 1,024 numbers,
+the embargoed ones and the earliest start among them. A request costs one check for each block, and one for an epoch without a release time. After a restart the
+ledger reads each embargoed manifest once, 5,000 a page. We did not measure that with millions of images.
+
+`latest` with a dead relay lists that relay's older images once when it returns. We kept and tested that, because the alternative can skip an image.
 
 ## Figures
 

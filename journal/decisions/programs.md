@@ -36,7 +36,35 @@ A local cluster had a gateway of release 0.6.0, and a current one whose configur
 dropped" for each batch with a program, and kept streaming the others. The second gave a token without programs the same images in
 streams, searches and listings as an up-to-date gateway did. Ledgers and relays of release 0.6.0 were checked only by decoding records.
 
-## Not solved
+## Counts of hidden images (K620, K621)
 
-Cursors are sets of sequence numbers that all subscribers share, so they reveal the number and times of hidden batches. Hiding those
-needs a cursor that gateways encrypt, and checkpoints and heartbeats that do not follow hidden batches.
+Cursors were sets of sequence numbers that all programs shared, so they and `pending_count` gave the number and times of hidden batches. An independent
+tester went further: the arrivals cursor had a queue only if a hidden image matched the selection, so its length confirmed a guessed field, band or
+instrument, and a bisection of `until` gave the readout time to 1 ms.
+
+| Option | Verdict |
+| --- | --- |
+| Encrypt cursors | The length still leaks, and clients rewind cursors and append suffixes. It leaves `pending_count`. |
+| Subtract hidden batches from `pending_count` | It needs a header for each pending batch, and the gaps in the counters remain. |
+| **Epochs for each program and its terms, and a view without the hidden epochs for each principal** | Chosen. One header classifies an epoch. Rounds and groups are unchanged, because hidden batches are never pending. |
+
+- Without programs, a view is the state itself, and a cursor has one more field. We did not measure the fan-out again.
+- A hidden batch is no longer passed, so a subscriber gets it when it becomes visible. That also repairs the loss at a gateway with an outdated table.
+- A sketch (beyond 128 epochs) is decoded against what the gateway knows. Our first design sketched the principal's view, so a token with one more program could
+  not have resumed. A sketch now stands for the epochs that were recorded as public, and a member lists its private ones. Only beyond about 900 of
+  those does the sketch cover the view, and the cursor then needs the same programs.
+- References stay in the shared epochs. Their order is that of their numbers, so alternating programs would draw an epoch for each.
+- Left: the first batch of an epoch counts until the gateway holds it. Classifying it earlier needs the program in advertisements.
+
+## Other finds of that tester
+
+| ID | Fault | Rule |
+| --- | --- | --- |
+| K623 | A watched FITS image without `INSTRUME` was public, because only attachments got `unassigned`. | Every watched file without an instrument gets it. |
+| K624 | An emptied, isolated summit sealed a repetition without the program, and the feed listed that manifest. | Every manifest of an ID must be visible, as the status route already required. |
+
+## A summit ledger of release 0.6.0 (K627)
+
+It stops at a sibling's record of a submission with a program, which is built not to decode there. Heartbeats now have `protocol_version` 3. A ledger refuses
+a new submission with a program while a live sibling has 2, and sends such a record only to siblings with 3. The error is retryable, so the camera keeps its files. An old ledger that is started later can still get
+the record from a relay, and stops until it is upgraded. That is safer than sealing the image as public.

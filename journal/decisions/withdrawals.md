@@ -26,6 +26,7 @@ from a repeat. The command names the ID to withdraw.
 
 A superseding image withdraws even if its subtraction fails. We saw that with a reference of another field: 9,943 alerts retracted and none published,
 with exit status 1. Dropping the withdrawal in that case would let the batch contradict its manifest. The ledger refuses only when no file pairs.
+A review kept that: the operator has declared the old alerts wrong, the batch names each failed detector, and a repetition publishes them. It now has a test.
 
 ## Searches
 
@@ -37,6 +38,14 @@ reads the whole table (0.29 s for a million cached rows). We guessed that `ORDER
 
 The simulator passed, and the first run on real processes hung. The request reached `main` within `link_timeout_s` of the cut, so `main` looked connected, sealed the image
 and could never commit it. The client chose a ledger again only after an error. `reprocess` had the same fault in release 0.6.0. It now chooses again every 2 s.
+
+## Two bugs that an independent tester found
+
+- K625: a plain `--supersede` kept the reference that an earlier one had named, and exited with 0. The chain's parent carries the last superseding image's inputs for
+  late files, so that name looked like the camera's. A new supersession now selects from the original image.
+- K626: a gateway that was down during the upgrade stored a withdrawal with release 0.6.0, whose header lacks it, and kept returning the alerts after its upgrade. The check for old peers cannot see
+  a dead node, and requiring every node's answer would refuse withdrawals in an outage. Repairing headers would leave the manifests of old ledgers. The manifest now has
+  `format_version` 2, which that release cannot decode.
 
 ## Times
 

@@ -8,14 +8,31 @@ from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.gateway_api.cursor import MAX_LISTED_EPOCHS, Cursor, decode_cursor, encode_cursor
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceSet, create_epoch
+from polaris_relay.security.access import Principal
 
 
 def issue_cursor(known, *, knows_old_epochs):
     table = CursorTable()
     table.set_state(GatewayState(known, known, knows_old_epochs=knows_old_epochs))
     return table.get_latest_cursor().text
+
+
+@pytest.mark.parametrize("private_count", [200, 3000])
+def test_long_cursor_has_only_the_epochs_of_its_principal(private_count):
+    rng, member = random.Random(0), Principal(frozenset(["deep"]))
+    epochs = [create_epoch(1.8e9 + 86_400 * day, rng) for day in range(2 * private_count)]
+    history = SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
+    public, table = history.select_epochs(epochs[::2]), CursorTable()
+    program_epochs = {Exposure(0.0, program="deep"): frozenset(epochs[1::2])}
+    table.set_state(GatewayState(history, history, knows_old_epochs=True, program_epochs=program_epochs))
+    assert (text := table.get_latest_cursor().text) == issue_cursor(public, knows_old_epochs=True)
+    assert table.get_backlog(table.parse_cursor(text, member)).batch_count == len(history - public)
+    text = table.get_latest_cursor(member).text
+    table.set_state(GatewayState(history, history, knows_old_epochs=True, program_epochs=program_epochs))
+    assert table.parse_cursor(text, member).value.received == history
 
 
 def test_gateway_with_a_new_disk_refuses_instead_of_issuing_an_undecodable_cursor():

@@ -34,6 +34,7 @@ from polaris_relay.gateway_api.stream_codec import StreamDecoder, StreamSchema
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import AuthenticationError
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
@@ -160,6 +161,32 @@ async def test_small_batches_share_a_write_and_only_a_busy_stream_waits(config):
     assert idle.image_ids == ["9", "31", "53", "75", "97"]
     assert max(gateway.list_delays_s(busy)[57], *gateway.list_delays_s(idle)) < 0.001
     assert busy.deliveries[-1].pending_count == 0
+
+
+@use_virtual_time
+async def test_stream_is_the_same_with_and_without_hidden_batches(config):
+    """The hidden epoch has fresh, old and unfetched batches, and follows the visible one in a replay."""
+    hidden = SequenceSet.from_numbers(SequenceNumber(2, counter) for counter in range(5))
+    fresh, unfetched, results = SequenceNumber(2, 3), SequenceNumber(2, 4), []
+    for has_hidden in (False, True):
+        gateway = Gateway(config)
+        for index in range(3):
+            await gateway.add_batch(2, is_fresh=index == 2)
+        if has_hidden:
+            state, exposure = gateway.state, Exposure(0.0, program="deep")
+            served = replace(gateway.served[SequenceNumber(1, 0)], exposure=exposure)
+            gateway.served |= {sequence: replace(served, sequence=sequence) for sequence in hidden}
+            await gateway.set_state(
+                held=state.held | hidden.without_number(unfetched),
+                known=state.known | hidden,
+                fresh=state.fresh.with_number(fresh),
+                program_epochs={exposure: frozenset([2])},
+            )
+        reader = await gateway.open_stream()
+        await asyncio.sleep(1)
+        events = [(item.envelope.image_id, item.cursor, item.pending_count) for item in reader.deliveries]
+        results.append((events, gateway.workers[0].create_status().cursor))
+    assert results[0] == results[1] and [count for *_, count in results[0][0]] == [2, 1, 0]
 
 
 @use_virtual_time

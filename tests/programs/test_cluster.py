@@ -14,6 +14,8 @@ from blake3 import blake3
 
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.config.file import load_config
+from polaris_relay.gateway_api.cursor import decode_cursor
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.security.credentials import create_client_context
 from tests.end_to_end.cli_cluster import POLARIS, CliCluster, read_files
 from tests.polling import block_until
@@ -144,6 +146,25 @@ async def test_only_a_member_learns_of_a_private_image(cli, gateway, template):
         assert not [name for name in ("secret", "expired", "unknown", "private-camera") if name in text]
 
 
+@pytest.mark.parametrize("gateway", GATEWAYS)
+@pytest.mark.parametrize(("holder", "expected_count"), [("outsider", 3), ("member", 4)])
+async def test_cursors_and_pending_count_cover_only_visible_images(cli, gateway, holder, expected_count):
+    def count_batches(heartbeat):
+        return len(decode_cursor(heartbeat["cursor"], EMPTY_SEQUENCES).received), heartbeat["pending_count"]
+
+    async with open_session(cli, holder, gateway) as session, asyncio.timeout(120):
+        while not (status := await (await session.get("/v1/status")).json())["is_current"]:
+            await asyncio.sleep(0.2)
+        assert count_batches(status) == (expected_count, 0)
+        for start in ("earliest", "latest", "2100-01-01T00:00:00Z"):
+            async with session.get("/v1/batches/stream", params={"start": start}) as response:
+                heartbeat_line, id_line = [await response.content.readline() for _ in range(2)]
+            heartbeat = json.loads(heartbeat_line.removeprefix(b": heartbeat "))
+            heartbeat["cursor"] = id_line.removeprefix(b"id: ").decode().strip()
+            expected = (0, expected_count) if start == "earliest" else (expected_count, 0)
+            assert count_batches(heartbeat) == expected
+
+
 async def test_limits_count_only_visible_images(cli):
     async with create_subscriber(cli, "outsider") as subscriber:
         images = await subscriber.list_images(limit=3)
@@ -253,6 +274,11 @@ async def test_withdrawal_has_the_program_of_its_image(cli):
     ] == 404
     status, body = await request_node(cli, "outsider", "main-ledger", "/v1/objects/image/image-expired")
     assert status == 200 and b"supp1" not in body and b"bad reference" not in body
+    for holder in ("owner", "outsider"):
+        async with create_subscriber(cli, holder) as subscriber:
+            options = [{}, {"include_withdrawn": True}]
+            image_ids = [set((await subscriber.search_alerts(**item))["imageId"]) for item in options]
+        assert image_ids == [PUBLIC_IDS, PUBLIC_IDS | ({"image-expired"} if holder == "owner" else set())]
 
 
 def test_repeated_ingest_keeps_the_program(cli):

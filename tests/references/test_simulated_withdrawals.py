@@ -6,10 +6,12 @@ import random
 
 import pytest
 
+from polaris_relay.model.batch import DetectorResult, DetectorStatus
 from polaris_relay.model.errors import ConflictError, InvalidInputError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.supplements import ReprocessRequest, ReprocessState, WithdrawalRequest
 from polaris_relay.model.withdrawals import Withdrawal
+from polaris_relay.testbed.simulation import relay_process
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, SUMMIT, Scope
 from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, OCEAN_LINKS, RecordingCluster
 from tests.references.test_simulated_supplements import (
@@ -148,6 +150,48 @@ def test_superseding_image_is_withdrawn_only_by_its_own_id():
         with pytest.raises(ConflictError, match="is a withdrawal"):
             send_request(cluster, reply.image_id, replacement_id)
     assert complete_request(cluster, image_id, reference_id).image_id == f"{image_id}+supp4"
+
+
+def test_default_reference_of_a_supersession_ignores_one_that_an_earlier_request_has_named():
+    cluster = RecordingCluster(Scope.SYSTEM)
+    complete_request(cluster, image_id := publish_image(cluster), add_reference(cluster))
+    newest_id, ledger, replies = add_reference(cluster), cluster.ledgers[BASE], []
+    request = WithdrawalRequest("bad", ReprocessRequest())
+    for _ in range(2):
+        ledger.run_event(lambda: replies.append(ledger.machine.supplements.withdraw_image(image_id, request)))
+        cluster.wait_for_convergence()
+    states, new_id = [ReprocessState.CREATED, ReprocessState.COMPLETE], f"{image_id}+supp2"
+    assert [(reply.state, reply.image_id) for reply in replies] == [(state, new_id) for state in states]
+    assert get_batch(cluster, new_id).manifest.reference_id == newest_id
+
+
+def test_failed_supersession_withdraws_and_names_the_failures_and_a_repeat_publishes_the_alerts(monkeypatch):
+    cluster = RecordingCluster(Scope.SYSTEM)
+    image_id, reference_id = publish_image(cluster), add_reference(cluster)
+    files = [entry.file for entry in get_batch(cluster, image_id).manifest.entries]
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            relay_process,
+            "create_result",
+            lambda task, rng: DetectorResult(task.detector, DetectorStatus.FAILED, "injected"),
+        )
+        cluster.checker.failing_files.update(files)
+        assert send_request(cluster, image_id, reference_id).state is ReprocessState.CREATED
+        cluster.wait_for_convergence()
+    batch = get_batch(cluster, f"{image_id}+supp1").decode_batch()
+    assert batch.withdrawal.image_ids == (image_id,)
+    assert [result.status for result in batch.results] == [DetectorStatus.FAILED] * len(DETECTORS)
+    complete_request(cluster, image_id, reference_id)
+    assert wait_for_alerts(cluster, image_id) == [f"{image_id}+supp2"] * len(DETECTORS)
+    assert get_batch(cluster, f"{image_id}+supp2").manifest.reference_id == reference_id
+
+
+def test_release_0_6_cannot_decode_the_manifest_of_a_withdrawal():
+    """It would store the manifest and the header without the withdrawal, and keep them after its upgrade."""
+    cluster = RecordingCluster(Scope.SYSTEM)
+    image_id = publish_image(cluster)
+    image_ids = image_id, complete_request(cluster, image_id).image_id
+    assert [get_batch(cluster, item).manifest.format_version for item in image_ids] == [1, 2]
 
 
 @pytest.mark.parametrize("reason", ["", " \t", "x" * 1001, "two\nlines", "\x1b[2J"])

@@ -2,26 +2,32 @@
 
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ProgramConfig
 from polaris_relay.ledger import arrivals
-from polaris_relay.ledger.arrivals import PageBuilder, create_exposure_cache
+from polaris_relay.ledger.arrivals import ArrivalCache, PageBuilder
 from polaris_relay.model.arrivals import ArrivalRequest, ArrivalSelection, decode_cursor
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKind
+from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.times import format_time
 from polaris_relay.protocol.custody_messages import ProcessResults
+from polaris_relay.security import access
 from polaris_relay.security.access import PUBLIC, Principal
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+from tests.programs.test_declarations import create_client
 from tests.simulation.test_bucket_sites import create_bucket_cluster, wait_for_release  # noqa: F401
 from tests.simulation.test_declarations import seal_rivals_at_two_replicas
 from tests.simulation.test_receipts import create_site_with_image
 from tests.simulation.test_repair import save_images
 from tests.simulation.test_rival_images import wait_for_image
-from tests.simulation.test_sealing import create_cluster
+from tests.simulation.test_sealing import create_cluster, list_manifests
 
 
 def run_generator(generator):
@@ -37,14 +43,13 @@ class Consumer:
         self.cluster, self.principal, self.cursor = cluster, PUBLIC, None
         self.request = ArrivalRequest(start=start, selection=ArrivalSelection(**selection), limit=3)
         self.arrivals, self.read_count, self.incomplete_reason = [], 0, None
+        self.cache = ArrivalCache()
 
     def read_arrivals(self, ledger_name="main-ledger"):
         """Return the new arrivals, and count the manifests that the ledger has read for them."""
-        core, cache, start_index = (
-            self.cluster.ledgers[ledger_name].machine,
-            create_exposure_cache(),
-            len(self.arrivals),
-        )
+        core, start_index = self.cluster.ledgers[ledger_name].machine, len(self.arrivals)
+        cache = self.cache
+        cache.exposures.clear()
         while True:
             builder = PageBuilder(core, self.request, self.principal, cache, self.cluster.scheduler.now)
             cursor = (
@@ -56,7 +61,7 @@ class Consumer:
             self.cursor, self.incomplete_reason, self.read_count = (
                 page.cursor,
                 page.incomplete_reason,
-                len(cache),
+                len(cache.exposures),
             )
             self.arrivals += page.arrivals
             if not page.has_more:
@@ -153,14 +158,14 @@ def test_image_is_listed_again_when_a_late_file_arrives(cluster):
     assert merged.is_complete and all(file.is_new for file in merged.files)
 
 
-def test_start_and_selection_read_no_manifest_of_the_history(cluster, monkeypatch):
+def test_start_and_selection_read_one_manifest_for_each_epoch_of_the_history(cluster, monkeypatch):
     monkeypatch.setattr(arrivals, "_ROWS_PER_QUERY", 2)
     submit_images(cluster, 5)
     since = format_time(cluster.ledgers["main-ledger"].get_wall_time())
     cluster.scheduler.advance_clock(1)
     earlier_ids = submit_images(cluster, 3)
     latest, recent = Consumer(cluster, "latest"), Consumer(cluster, None, since=since)
-    assert (latest.read_ids(), latest.read_count) == ([], 0)
+    assert (latest.read_ids(), latest.read_count) == ([], 1)
     assert (recent.read_ids(), recent.read_count) == (earlier_ids, 3)
     later_ids = submit_images(cluster, 1, instrument="other")
     assert (latest.read_ids(), latest.read_count) == (later_ids, 1)
@@ -168,7 +173,7 @@ def test_start_and_selection_read_no_manifest_of_the_history(cluster, monkeypatc
     with pytest.raises(InvalidInputError, match=r"the cursor belongs to the selection \{\}"):
         decode_cursor(latest.cursor, ArrivalSelection(band="r"))
     with pytest.raises(InvalidInputError, match="checksum mismatch"):
-        decode_cursor(latest.cursor[1:], ArrivalSelection())
+        decode_cursor(latest.cursor[4:], ArrivalSelection())
 
 
 def test_private_image_is_listed_once_the_reader_has_its_program(cluster):
@@ -181,28 +186,101 @@ def test_private_image_is_listed_once_the_reader_has_its_program(cluster):
     consumer.principal = Principal(frozenset(["p1", "p2"]))
     assert consumer.read_ids() == private_ids
     assert consumer.read_ids() == []
-    assert decode_cursor(consumer.cursor, ArrivalSelection()).queues == {}
 
 
-def test_embargoed_images_are_listed_once_at_their_release_with_a_bounded_cursor(cluster, monkeypatch):
-    released_times, embargoed_ids, sizes, consumer = set(), [], [], Consumer(cluster)
-    monkeypatch.setattr(arrivals, "_MAX_EMBARGOED_PER_EPOCH", 2)
-    start_time = cluster.ledgers["main-ledger"].get_wall_time() - 20
-    monkeypatch.setattr(
-        arrivals,
-        "is_visible",
-        lambda _, __, exposure, ___: not exposure.program or exposure.readout_time in released_times,
-    )
-    for index in range(12):
-        embargoed_ids += submit_images(cluster, 1, program="p1", readout_time=start_time + index)
+@pytest.mark.parametrize("start", ["earliest", "latest"])
+def test_cursor_does_not_depend_on_hidden_images(cluster, start):
+    until = format_time(cluster.ledgers["main-ledger"].get_wall_time())
+    selections = [{}, {"instrument": "north"}, {"instrument": "south"}, {"until": until}]
+    public_ids = submit_images(cluster, 2)
+
+    def read_cursors():
+        consumers = [Consumer(cluster, start, **selection) for selection in selections]
+        assert consumers[0].read_ids() == (public_ids if start == "earliest" else [])
+        for consumer in consumers[1:]:
+            consumer.read_arrivals()
+        return [consumer.cursor for consumer in consumers]
+
+    expected = read_cursors()
+    submit_images(cluster, 3, program="p1", instrument="north")
+    assert read_cursors() == expected
+
+
+def test_private_image_stays_hidden_after_a_repeated_ingest_without_its_program(cluster):
+    """An emptied summit that is cut off cannot know the program, and seals a second manifest without it."""
+    submission = cluster.camera.create_submission()
+    exposure = Exposure(cluster.ledgers["summit-ledger"].get_wall_time(), program="p1")
+    cluster.camera.submit_until_finished(create_client(submission, exposure))
+    cluster.wait_until(lambda: list_manifests(cluster, submission, "main-ledger"), "the manifest")
+    cluster.scheduler.advance_clock(10)
+    (manifest,), ledger = list_manifests(cluster, submission, "main-ledger"), cluster.ledgers["main-ledger"]
+    public = replace(manifest, sequence=SequenceNumber(1, 0), exposure=replace(exposure, program=None))
+    ledger.run_event(lambda: ledger.machine.manifests.add_manifest(public))
+    cluster.wait_until(lambda: public.sequence in ledger.machine.holdings.receipts, "the receipt")
+    consumer = Consumer(cluster)
+    assert consumer.read_ids() == []
+    consumer.principal = Principal(frozenset(["p1"]))
+    assert set(consumer.read_ids()) == {submission.key.object_id}
+
+
+@pytest.fixture
+def clock(cluster, monkeypatch):
+    """Defines program p1 with an embargo of an hour, and returns the clock by which that ends."""
+    cluster.config.programs["p1"] = ProgramConfig(embargo_hours=1)
+    clock = SimpleNamespace(now=cluster.ledgers["summit-ledger"].get_wall_time())
+    monkeypatch.setattr(access, "time", SimpleNamespace(time=lambda: clock.now))
+    return clock
+
+
+def test_embargoed_images_are_listed_once_at_their_release_with_a_bounded_cursor(cluster, clock):
+    embargoed_ids, release_times, sizes, consumer = [], [], [], Consumer(cluster)
+    for _ in range(12):
+        embargoed_ids += submit_images(cluster, 1, program="p1")
+        release_times.append(cluster.ledgers["summit-ledger"].get_wall_time() + 3600)
         assert submit_images(cluster, 1) == consumer.read_ids()
         sizes.append(len(consumer.cursor))
     assert consumer.read_count <= 4
     assert max(sizes[3:]) == sizes[3]
-    for indexes in ([1], [0, 2], range(3, 12)):
-        released_times.update(start_time + index for index in indexes)
-        assert consumer.read_ids() == [embargoed_ids[index] for index in indexes]
+    for start, stop in [(0, 1), (1, 3), (3, 12)]:
+        clock.now = release_times[stop - 1] - 0.001
+        assert consumer.read_ids() == embargoed_ids[start:stop]
     assert consumer.read_ids() == []
+
+
+@pytest.mark.parametrize("embargoed_count", [1, 10])
+def test_released_image_is_listed_although_it_follows_embargoed_ones(
+    cluster, clock, monkeypatch, embargoed_count
+):
+    monkeypatch.setattr(arrivals, "_MAX_PAGE_MANIFESTS", 4)
+    submit_images(cluster, embargoed_count, program="p1")
+    with pytest.MonkeyPatch.context() as patch:  # As if it had been declared an hour before its sealing.
+        create_terms = ProgramConfig.create_terms
+        patch.setattr(ProgramConfig, "create_terms", lambda table, time: create_terms(table, time - 3700))
+        released_ids = submit_images(cluster, 1, program="p1")
+    assert Consumer(cluster).read_ids() == released_ids
+
+
+def test_latest_passes_released_images_and_lists_embargoed_ones_at_their_release(cluster, clock):
+    submit_images(cluster, 3, program="p1")
+    clock.now = cluster.ledgers["summit-ledger"].get_wall_time() + 3599.999
+    embargoed_ids, consumer = submit_images(cluster, 2, program="p1"), Consumer(cluster, "latest")
+    assert consumer.read_ids() == []
+    clock.now += 3600
+    assert consumer.read_ids() == embargoed_ids
+
+
+def test_latest_lists_an_image_once_if_its_relay_was_dead_at_the_start():
+    """The ledger cannot tell such an image from one that has yet to arrive, which must not be skipped."""
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, relays_per_site=2))
+    image_ids, relay = submit_images(cluster, 2), cluster.relays["main-relay-0"]
+    relay.crash_process()
+    holdings = cluster.ledgers["main-ledger"].machine.holdings
+    cluster.wait_until(lambda: holdings.unavailable, "the detection of the failure")
+    consumer = Consumer(cluster, "latest")
+    assert consumer.read_ids() == [] and "main-relay-0" in consumer.incomplete_reason
+    relay.start_process()
+    image_ids += submit_images(cluster, 1)
+    assert (consumer.read_ids(), consumer.read_ids()) == (image_ids, [])
 
 
 def test_evicted_image_is_listed_without_locations():

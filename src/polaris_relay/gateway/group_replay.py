@@ -51,8 +51,7 @@ class GroupReplay:
             self.start_replay(group)
 
     def _get_pending(self, group: StreamGroup) -> SequenceSet:
-        state = self._worker.state
-        return state.held - next(iter(group.members)).cursor.value.received - state.fresh
+        return self._worker.cursors.get_pending(next(iter(group.members)).cursor) - self._worker.state.fresh
 
     @contextlib.asynccontextmanager
     async def _acquire_any_slot(self, group: StreamGroup) -> AsyncIterator[Account]:

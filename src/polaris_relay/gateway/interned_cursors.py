@@ -1,12 +1,19 @@
-"""Interned cursors. Subscribers that have received the same batches share every computation on that set."""
+"""Interned cursors. Subscribers that have received the same batches share every computation on that set.
+
+Invariant: a cursor gains no batch of an epoch that is hidden from its principal, and its backlog has none.
+A stream therefore gets such batches once they become visible. See journal/decisions/programs.md.
+"""
 
 from functools import lru_cache
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.gateway_api.cursor import (
+    MAX_CURSOR_LENGTH,
     MAX_LISTED_EPOCHS,
     MAX_UNSKETCHED_EPOCHS,
     Cursor,
@@ -16,6 +23,10 @@ from polaris_relay.gateway_api.cursor import (
 from polaris_relay.gateway_api.stream import SUFFIX_SEPARATOR
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.security.access import PUBLIC, Principal, Resource, is_visible
+
+_EMPTY_CONFIG = ClusterConfig({}, {}, {})
+"""Without tables, only the recorded terms decide, so every gateway hides the same epochs."""
 
 
 class Backlog(msgspec.Struct, frozen=True):
@@ -34,57 +45,105 @@ class Backlog(msgspec.Struct, frozen=True):
 class InternedCursor(msgspec.Struct, eq=False, weakref=True):
     value: Cursor
     text: str
+    principal: Principal
     backlog: Backlog = Backlog()
     backlog_version: int = -1
     """The version of the table's state for which `backlog` was computed."""
 
 
+class _View(NamedTuple):
+    """The batches of the epochs that one principal may see."""
+
+    hidden_epochs: frozenset[int]
+    held: SequenceSet
+    known: SequenceSet
+    unfetched: SequenceSet
+
+
 class CursorTable:
-    def __init__(self) -> None:
-        self._cursors: WeakValueDictionary[str, InternedCursor] = WeakValueDictionary()
-        self._state = GatewayState()
+    def __init__(self, config: ClusterConfig = _EMPTY_CONFIG) -> None:
+        self._config = config
+        self._cursors: WeakValueDictionary[tuple[str, Principal], InternedCursor] = WeakValueDictionary()
         self._version = 0
-        self._latest: InternedCursor | None = None
-        self._unfetched = EMPTY_SEQUENCES
+        self.set_state(GatewayState())
         self.advance_cursor = lru_cache(maxsize=256)(self._advance_cursor)
 
     def set_state(self, state: GatewayState) -> None:
-        self._state, self._unfetched = state, state.known - state.held
+        self._state = state
         self._version += 1
-        self._latest = None
+        self._latest: dict[Principal, InternedCursor] = {}
+        self._views: dict[Principal, _View] = {}
+        self._sketched = state.known.omit_epochs(self._find_hidden_epochs(_EMPTY_CONFIG, PUBLIC))
+        """What a sketch stands for. It is the same for all principals, so a cursor outlives its token."""
+
+    def _find_hidden_epochs(self, config: ClusterConfig, principal: Principal) -> frozenset[int]:
+        return frozenset(
+            epoch
+            for terms, epochs in self._state.program_epochs.items()
+            if not is_visible(config, principal, terms, Resource.ALERTS)
+            for epoch in epochs
+        )
+
+    def _get_view(self, principal: Principal) -> _View:
+        if (view := self._views.get(principal)) is None:
+            epochs = self._find_hidden_epochs(self._config, principal)
+            held, known = self._state.held.omit_epochs(epochs), self._state.known.omit_epochs(epochs)
+            view = self._views[principal] = _View(epochs, held, known, known - held)
+        return view
 
     @property
     def may_sketch(self) -> bool:
         """Whether every gateway can decode a cursor with a sketch or a suffix."""
         return self._state.knows_old_epochs and not self._state.has_old_peer
 
-    def intern_cursor(self, cursor: Cursor) -> InternedCursor:
+    def intern_cursor(self, cursor: Cursor, principal: Principal = PUBLIC) -> InternedCursor:
         """Raises RetryableError instead of issuing a cursor that no other gateway may be able to decode."""
         state = self._state
         if not state.knows_old_epochs and len(cursor.received.epochs) > MAX_LISTED_EPOCHS:
             raise RetryableError("this gateway has not been current since it got a new disk")
         max_listed_epochs = MAX_UNSKETCHED_EPOCHS if self.may_sketch else MAX_LISTED_EPOCHS
-        text = encode_cursor(cursor, state.known, max_listed_epochs)
-        return self._cursors.setdefault(text, InternedCursor(cursor, text))
+        text = encode_cursor(cursor, self._sketched, max_listed_epochs)
+        if len(text) > MAX_CURSOR_LENGTH // 2:  # A member's private epochs are too many to list.
+            text = encode_cursor(cursor, self._get_view(principal).known, max_listed_epochs)
+        return self._cursors.setdefault((text, principal), InternedCursor(cursor, text, principal))
 
-    def find_cursor(self, text: str) -> InternedCursor | None:
-        return self._cursors.get(text)
+    def create_start_cursor(
+        self, earlier: SequenceSet, start_time_ms: int, principal: Principal
+    ) -> InternedCursor:
+        visible = earlier.omit_epochs(self._get_view(principal).hidden_epochs)
+        return self.intern_cursor(Cursor(visible, start_time_ms), principal)
 
-    def parse_cursor(self, text: str) -> InternedCursor:
+    def find_cursor(self, text: str, principal: Principal) -> InternedCursor | None:
+        return self._cursors.get((text, principal))
+
+    def parse_cursor(self, text: str, principal: Principal = PUBLIC) -> InternedCursor:
+        if cursor := self.find_cursor(text, principal):
+            return cursor
+        try:
+            value = decode_cursor(text, self._sketched)
+        except RetryableError:
+            if not self._state.program_epochs:
+                raise
+            value = decode_cursor(text, self._get_view(principal).known)
         if SUFFIX_SEPARATOR in text:  # Suffixes would accumulate over reconnections.
-            return self.intern_cursor(decode_cursor(text, self._state.known))
-        cursor = self._cursors.get(text) or InternedCursor(decode_cursor(text, self._state.known), text)
-        return self._cursors.setdefault(text, cursor)
+            return self.intern_cursor(value, principal)
+        return self._cursors.setdefault((text, principal), InternedCursor(value, text, principal))
 
-    def get_latest_cursor(self) -> InternedCursor:
-        self._latest = self._latest or self.intern_cursor(Cursor(self._state.known))
-        return self._latest
+    def get_latest_cursor(self, principal: Principal = PUBLIC) -> InternedCursor:
+        if principal not in self._latest:
+            self._latest[principal] = self.intern_cursor(Cursor(self._get_view(principal).known), principal)
+        return self._latest[principal]
+
+    def get_pending(self, cursor: InternedCursor) -> SequenceSet:
+        """Return the held batches that `cursor` lacks."""
+        return self._get_view(cursor.principal).held - cursor.value.received
 
     def get_backlog(self, cursor: InternedCursor) -> Backlog:
         if cursor.backlog_version != self._version:
-            pending = self._state.held - cursor.value.received
+            pending = self.get_pending(cursor)
             fresh = pending & self._state.fresh
-            unfetched, pending_count = self._unfetched - cursor.value.received, len(pending)
+            unfetched = self._get_view(cursor.principal).unfetched - cursor.value.received
+            pending_count = len(pending)
             cursor.backlog = Backlog(
                 next(iter(fresh or pending), None),
                 pending_count + len(unfetched),
@@ -96,8 +155,12 @@ class CursorTable:
         return cursor.backlog
 
     def extend_cursor(self, cursor: InternedCursor, sequences: SequenceSet) -> InternedCursor:
-        return self.intern_cursor(Cursor(cursor.value.received | sequences, cursor.value.start_time_ms))
+        return self.intern_cursor(
+            Cursor(cursor.value.received | sequences, cursor.value.start_time_ms), cursor.principal
+        )
 
     def _advance_cursor(self, cursor: InternedCursor, sequence: SequenceNumber) -> InternedCursor:
         value = cursor.value
-        return self.intern_cursor(Cursor(value.received.with_number(sequence), value.start_time_ms))
+        return self.intern_cursor(
+            Cursor(value.received.with_number(sequence), value.start_time_ms), cursor.principal
+        )

@@ -150,7 +150,10 @@ async def _create_selector(admission: _Admission) -> AlertSelector:
 
 async def _parse_cursor(admission: _Admission, text: str) -> InternedCursor:
     cursors, account = admission.worker.cursors, admission.get_account(is_bulk=False)
-    return cursors.find_cursor(text) or await account.run_call(partial(cursors.parse_cursor, text))
+    arguments = text, admission.claims.principal
+    return cursors.find_cursor(*arguments) or await account.run_call(
+        partial(cursors.parse_cursor, *arguments)
+    )
 
 
 async def _find_start_cursor(request: web.Request, admission: _Admission) -> InternedCursor:
@@ -161,15 +164,15 @@ async def _find_start_cursor(request: web.Request, admission: _Admission) -> Int
     if not start[:1].isdigit():
         _check_choice("start", start, ("earliest", "latest"))
         return (
-            worker.cursors.get_latest_cursor()
+            worker.cursors.get_latest_cursor(claims.principal)
             if start == "latest"
-            else worker.cursors.intern_cursor(Cursor())
+            else worker.cursors.intern_cursor(Cursor(), claims.principal)
         )
     start_time_ms = max(0, round(parse_time(start, "start") * 1e6) // 1000)
     earlier = await worker.backend.call_method(
         GatewayBackend.find_sequences_before, claims, start_time_ms / 1000
     )
-    return worker.cursors.intern_cursor(Cursor(earlier, start_time_ms))
+    return worker.cursors.create_start_cursor(earlier, start_time_ms, claims.principal)
 
 
 def _choose_avro_format(request: web.Request, query: dict[str, str]) -> AvroFormat:
@@ -366,8 +369,8 @@ async def _handle_cutout_group(request: web.Request) -> web.Response:
 
 @_routes.get(stream.STATUS_PATH)
 async def _handle_status(request: web.Request) -> web.Response:
-    worker, _, _ = await _admit_request(request, stream.STATUS_PATH)
-    return create_json_response(worker.create_status(get_transport(request).is_public))
+    worker, claims, _ = await _admit_request(request, stream.STATUS_PATH)
+    return create_json_response(worker.create_status(get_transport(request).is_public, claims.principal))
 
 
 @_routes.get(stream.SCHEMA_PATH)

@@ -94,6 +94,8 @@ class GatewayState(msgspec.Struct, frozen=True):
     has_summit_contact: bool = True
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
+    program_epochs: dict[Exposure, frozenset[int]] = {}
+    """By the result of `extract_terms`, the epochs of `held` whose images have a program."""
 
     @property
     def is_current(self) -> bool:

@@ -326,7 +326,7 @@ class Subscription:
         if waiting[retried].attempt_time < self._replay_time:
             return retried
         self._replay_time = time.monotonic()
-        pending = held - self.cursor.value.received
+        pending = self._worker.cursors.get_pending(self.cursor)
         return next((sequence for sequence in pending if sequence not in waiting), retried)
 
     def _has_fresh_batch(self) -> bool:

@@ -35,7 +35,7 @@ from polaris_relay.model.errors import AuthenticationError, NotFoundError, Retry
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.times import format_time
 from polaris_relay.runtime.rpc import RpcChannel
-from polaris_relay.security.access import Principal
+from polaris_relay.security.access import PUBLIC, Principal
 from polaris_relay.security.tokens import (
     TOKEN_AUDIENCE,
     TokenClaims,
@@ -51,7 +51,9 @@ _CATCH_UP_TIMEOUT_S = 2.0
 _CATCH_UP_INTERVAL_S = 0.05
 
 
-_get_cursor_inputs = attrgetter("held", "known", "fresh", "knows_old_epochs", "has_old_peer")
+_get_cursor_inputs = attrgetter(
+    "held", "known", "fresh", "knows_old_epochs", "has_old_peer", "program_epochs"
+)
 
 
 class StateListener(Protocol):
@@ -75,7 +77,7 @@ class WorkerState:
         self.cutout_ring = cutout_ring
         self.backend = backend
         self.state = GatewayState()
-        self.cursors = CursorTable()
+        self.cursors = CursorTable(config)
         self.scheduler = WorkScheduler()
         data_directory = Path(config.nodes[node_name].data_directory)
         self.selections = SelectionStore(data_directory, self.scheduler)
@@ -214,8 +216,11 @@ class WorkerState:
         self._delivery_delays_s[-1] = max(self._delivery_delays_s[-1], delay_s)
         self.announcer.record_delivery(delay_s)
 
-    def create_status(self, is_public: bool = False) -> Heartbeat:
-        cursor, delay_s = self.cursors.get_latest_cursor().text, round(max(self._delivery_delays_s), 2)
+    def create_status(self, is_public: bool = False, principal: Principal = PUBLIC) -> Heartbeat:
+        cursor, delay_s = (
+            self.cursors.get_latest_cursor(principal).text,
+            round(max(self._delivery_delays_s), 2),
+        )
         is_receiving = self.state.is_receiving
         pending_count = int(is_receiving and not self.state.is_current)
         return self._create_heartbeat(cursor, pending_count, is_receiving, None, delay_s, is_public)

@@ -1,20 +1,18 @@
 """Builds the pages of the arrivals feed from a ledger's current knowledge. The ledger stores nothing for it.
 
 Invariants:
-- A manifest enters a cursor only once it is listed, excluded by the selection, or in its program's queue.
-  What a ledger does not know or hold stays outside, so an emptied or lagging ledger cannot cause a skip.
-- While a program has a queue, its images are listed only from there, so none is listed twice.
-- The work is proportional to the manifests outside the cursor. The images of a queue have equal terms, so
-  their embargoes end in nearly the order of their sequence numbers, and only its first ones are examined.
+- A manifest enters a cursor only once it is listed, or visible and excluded by the selection. What a ledger
+  does not know or hold stays outside, so an emptied or lagging ledger cannot cause a skip.
+- A page does not depend on the images that its principal may not see, which have epochs of their own.
+- The work is proportional to the visible manifests outside the cursor, and to the blocks of embargoed ones.
 """
 
+from bisect import bisect_left
 from collections import Counter
 from collections.abc import Callable, Generator, Iterator
 from pathlib import Path
 from urllib.parse import quote
 
-import msgspec
-from blake3 import blake3
 from cachetools import LRUCache
 
 from polaris_relay.ledger.core import LedgerCore
@@ -32,27 +30,31 @@ from polaris_relay.model.arrivals import (
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey, NodeRole, ObjectKind
 from polaris_relay.model.manifest import Exposure, ImageManifest, LateFilesManifest, Manifest
+from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.model.submissions import get_provenance
 from polaris_relay.model.times import format_time
-from polaris_relay.security.access import Principal, Resource, is_visible
+from polaris_relay.security.access import Principal, Resource, is_visible, may_become_visible
 from polaris_relay.storage.files.layout import StoreLayout
 
-QUEUE_CHECK_INTERVAL_S = 5.0
 _MAX_PAGE_FILES = 2000
 _MAX_PAGE_MANIFESTS = 5000
-_MAX_EMBARGOED_PER_EPOCH = 8
-"""A queue passes this many embargoed images, because images are not sealed in the order of declaration."""
+_MANIFESTS_PER_BLOCK = 1024
+_MAX_CACHED_BLOCKS = 65_536
 _ROWS_PER_QUERY = 500
 _MAX_CACHED_EXPOSURES = 16_384
 
 CameraManifest = ImageManifest | LateFilesManifest
-ExposureCache = LRUCache[SequenceNumber, Exposure]
 
 
-def create_exposure_cache() -> ExposureCache:
-    return LRUCache(_MAX_CACHED_EXPOSURES)
+class ArrivalCache:
+    """What the requests to one ledger share."""
+
+    def __init__(self) -> None:
+        self.exposures = LRUCache[SequenceNumber, Exposure](_MAX_CACHED_EXPOSURES)
+        self.embargoed_blocks = LRUCache[tuple[int, int], tuple[RangeSet, Exposure]](_MAX_CACHED_BLOCKS)
+        """By epoch and first counter, embargoed manifests and the exposure whose embargo ends first."""
 
 
 def find_arrived(core: LedgerCore) -> SequenceSet:
@@ -85,16 +87,13 @@ def _explain_incompleteness(core: LedgerCore, cursor: ArrivalCursor, now: float)
     )
     if claimed - core.manifests.sequences - cursor.examined:
         return "the ledger is still reading manifests"
-    if holdings.unavailable - (cursor.examined - join_sequences(cursor.queues.values())):
+    if holdings.unavailable - cursor.examined:
         return f"images are unavailable: absent_relays={list(holdings.absent_relays)}"
     return None
 
 
-def _get_queue_key(exposure: Exposure) -> int:
-    if exposure.program is None:
-        return 0
-    terms = exposure.program_terms and msgspec.structs.replace(exposure.program_terms, start_time=0.0)
-    return int.from_bytes(blake3(msgspec.msgpack.encode((exposure.program, terms))).digest(7))
+def _get_start_time(exposure: Exposure) -> float:
+    return exposure.program_terms.start_time if exposure.program_terms else 0.0
 
 
 class PageBuilder:
@@ -105,11 +104,11 @@ class PageBuilder:
         core: LedgerCore,
         request: ArrivalRequest,
         principal: Principal,
-        exposures: ExposureCache,
+        cache: ArrivalCache,
         now: float,
     ) -> None:
         self._now = now
-        self._core, self._request, self._principal, self._exposures = core, request, principal, exposures
+        self._core, self._request, self._principal, self._cache = core, request, principal, cache
         self._config, self._site = core.context.config, core.context.site
         self._relays = {
             name: self._config.nodes[name] for name in self._config.list_nodes(self._site, NodeRole.RELAY)
@@ -117,9 +116,9 @@ class PageBuilder:
         self._layouts = {name: StoreLayout(Path(node.data_directory)) for name, node in self._relays.items()}
         self._arrivals: list[Arrival] = []
         self._sequences: list[list[SequenceNumber]] = []
-        self._listed: dict[SequenceNumber, int] = {}
-        """The queue key of each manifest in this page."""
-        self._file_count = self._manifest_count = 0
+        self._passed: set[SequenceNumber] = set()
+        self._file_count = self._manifest_count = self._embargoed_count = 0
+        self._has_unread_manifests = False
 
     @property
     def _is_full(self) -> bool:
@@ -135,10 +134,29 @@ class PageBuilder:
         if (self._request.start or ("earliest" if has_time else "latest")) == "latest":
             if not core.is_ready(self._now):
                 raise RetryableError(f"the ledger does not know yet what site {self._site} holds")
-            return ArrivalCursor(selection, find_arrived(core))
-        known = core.manifests.sequences
-        selected = (yield from self._search_catalog(selection)) if has_time else known
-        return ArrivalCursor(selection, known - selected)
+            return ArrivalCursor(selection, (yield from self._select_visible(find_arrived(core))))
+        if not has_time:
+            return ArrivalCursor(selection)
+        known = yield from self._select_visible(core.manifests.sequences)
+        return ArrivalCursor(selection, known - (yield from self._search_catalog(selection)))
+
+    def _select_visible(self, sequences: SequenceSet) -> Generator[None, None, SequenceSet]:
+        """Return each epoch up to a visible manifest. Embargoes end in nearly the order of the counters."""
+        references, epochs = sequences & self._core.manifests.references, {}
+        for epoch, counters in (sequences - references).epochs.items():
+
+            def is_hidden(counter: int, epoch: int = epoch, counters: RangeSet = counters) -> bool:
+                counter = next(reversed(counters & RangeSet.from_range(0, counter + 1)))
+                exposure = self._read_exposure(SequenceNumber(epoch, counter))
+                return exposure is None or not self._is_visible(exposure)
+
+            start, stop = counters.boundaries[0], counters.boundaries[-1]
+            if is_hidden(stop - 1):
+                stop = start + bisect_left(range(start, stop), True, key=is_hidden)
+            if start < stop:
+                epochs[epoch] = counters & RangeSet.from_range(start, stop)
+            yield
+        return SequenceSet(epochs) | references
 
     def _search_catalog(self, selection: ArrivalSelection) -> Generator[None, None, SequenceSet]:
         """Use the index of readout times, so that a selection of one night does not read the others."""
@@ -156,64 +174,46 @@ class PageBuilder:
 
     def build_page(self, cursor: ArrivalCursor) -> Generator[None, None, ArrivalPage]:
         """Advances `cursor`."""
-        arrived, wall_time = find_arrived(self._core), self._core.context.get_wall_time()
-        if not self._request.wait_s or abs(wall_time - cursor.queue_check_time) >= QUEUE_CHECK_INTERVAL_S:
-            for key in list(cursor.queues):
-                yield from self._examine_queue(cursor, key, arrived)
-            if cursor.queues and not self._is_full:
-                cursor.queue_check_time = wall_time
-        yield from self._examine_new_manifests(cursor, arrived - cursor.examined)
-        reason = _explain_incompleteness(self._core, cursor, self._now)
-        return ArrivalPage(self._arrivals, encode_cursor(cursor), self._is_full, reason, self._sequences)
-
-    def _examine_new_manifests(self, cursor: ArrivalCursor, unseen: SequenceSet) -> Iterator[None]:
-        passed, queued_keys = [], set(cursor.queues)
+        unseen = find_arrived(self._core) - cursor.examined
         references = unseen & self._core.manifests.references
-        for sequence in unseen - references:
-            if self._is_full:
-                break
-            if sequence in self._listed or (exposure := self._read_exposure(sequence)) is None:
-                continue
-            self._manifest_count += 1
-            if self._request.selection.matches(exposure):
-                if (key := _get_queue_key(exposure)) in queued_keys or not self._is_visible(exposure):
-                    queued_keys.add(key)
-                elif not self._add_arrival(sequence, unseen):
-                    continue
-            passed.append(sequence)
-            yield
-        # The page may have listed other manifests of an image along with its first.
-        examined = (SequenceSet.from_numbers([*passed, *self._listed]) & unseen) | references
-        cursor.examined |= examined
-        for key in queued_keys:
-            listed = SequenceSet.from_numbers(
-                item for item, item_key in self._listed.items() if item_key == key
-            )
-            cursor.queues[key] = (cursor.queues.get(key, EMPTY_SEQUENCES) | examined) - listed
+        unseen -= references
+        for epoch in sorted(unseen.epochs):
+            yield from self._examine_epoch(epoch, unseen)
+        cursor.examined |= SequenceSet.from_numbers(self._passed) | references
+        reason = _explain_incompleteness(self._core, cursor, self._now)
+        has_more = self._is_full or self._has_unread_manifests
+        return ArrivalPage(self._arrivals, encode_cursor(cursor), has_more, reason, self._sequences)
 
-    def _examine_queue(self, cursor: ArrivalCursor, key: int, arrived: SequenceSet) -> Iterator[None]:
-        queued, passed = cursor.queues[key] & arrived, []
-        unseen = queued | (arrived - cursor.examined)
-        for epoch in sorted(queued.epochs):
-            embargoed_count = 0
-            for sequence in queued.select_epochs([epoch]):
-                if self._is_full or embargoed_count == _MAX_EMBARGOED_PER_EPOCH:
-                    break
-                if (exposure := self._read_exposure(sequence)) is None:
+    def _examine_epoch(self, epoch: int, unseen: SequenceSet) -> Iterator[None]:
+        """An image can be sealed long after its declaration, so a released one may follow embargoed ones."""
+        counters, blocks = unseen.epochs[epoch], self._cache.embargoed_blocks
+        first_start = counters.boundaries[0] // _MANIFESTS_PER_BLOCK * _MANIFESTS_PER_BLOCK
+        for start in range(first_start, counters.boundaries[-1], _MANIFESTS_PER_BLOCK):
+            embargoed, earliest = blocks.get((epoch, start), (EMPTY_RANGES, None))
+            if earliest is None or self._is_visible(earliest):
+                embargoed, earliest = EMPTY_RANGES, None
+            for counter in (counters & RangeSet.from_range(start, start + _MANIFESTS_PER_BLOCK)) - embargoed:
+                if self._is_full:
+                    return
+                sequence = SequenceNumber(epoch, counter)
+                if sequence in self._passed or (exposure := self._read_exposure(sequence)) is None:
                     continue
-                is_own = _get_queue_key(exposure) == key and self._request.selection.matches(exposure)
-                if not is_own or sequence in self._listed:
-                    passed.append(sequence)
-                elif not self._is_visible(exposure):
-                    embargoed_count += 1
-                    self._manifest_count -= 1  # It stays in the queue, so it must not fill every page.
-                elif self._add_arrival(sequence, unseen):
-                    passed.append(sequence)
-                self._manifest_count += 1
+                if self._is_visible(exposure):
+                    if not self._request.selection.matches(exposure) or self._add_arrival(sequence, unseen):
+                        self._passed.add(sequence)
+                        self._manifest_count += 1
+                elif not may_become_visible(self._config, exposure):
+                    return
+                else:
+                    embargoed |= RangeSet.from_range(counter, counter + 1)
+                    earliest = min(earliest or exposure, exposure, key=_get_start_time)
+                    blocks[epoch, start] = embargoed, earliest
+                    self._embargoed_count += 1
+                    if self._embargoed_count >= _MAX_PAGE_MANIFESTS:  # The other epochs still get their turn.
+                        self._has_unread_manifests = True
+                        return
                 yield
-        cursor.queues[key] -= SequenceSet.from_numbers([*passed, *self._listed])
-        if not cursor.queues[key]:
-            del cursor.queues[key]
+            yield
 
     def _is_visible(self, exposure: Exposure) -> bool:
         return is_visible(self._config, self._principal, exposure, Resource.PIXELS)
@@ -225,10 +225,10 @@ class PageBuilder:
         )
 
     def _read_exposure(self, sequence: SequenceNumber) -> Exposure | None:
-        if (exposure := self._exposures.get(sequence)) is None and (
+        if (exposure := self._cache.exposures.get(sequence)) is None and (
             manifest := self._read_manifest(sequence)
         ):
-            exposure = self._exposures[sequence] = manifest.exposure
+            exposure = self._cache.exposures[sequence] = manifest.exposure
         return exposure
 
     def _add_arrival(self, sequence: SequenceNumber, unseen: SequenceSet) -> bool:
@@ -238,15 +238,17 @@ class PageBuilder:
             return False
         if not (isinstance(manifest, CameraManifest) and (manifest.entries or manifest.abandoned_files)):
             return True
+        # As in a status request, every manifest of the ID counts. A repetition may lack the program.
+        if not self._core.contents.has_single_complete_manifest(sequence) and not all(
+            self._is_visible(item.exposure)
+            for item in self._core.manifests.list_manifests(manifest.object_key)
+        ):
+            return False
         manifests, missing_names, abandoned_names = self._find_exposure(manifest)
-        key, exposure = _get_queue_key(manifest.exposure), manifest.exposure
-        held = [item for item in manifests if item.sequence in arrived and self._is_visible(item.exposure)]
+        exposure = manifest.exposure
+        held = [item for item in manifests if item.sequence in arrived]
         new_sequences = [
-            item.sequence
-            for item in held
-            if item.sequence in unseen
-            and item.sequence not in self._listed
-            and _get_queue_key(item.exposure) == key
+            item.sequence for item in held if item.sequence in unseen and item.sequence not in self._passed
         ]
         files = self._describe_files(held, new_sequences)
         unheld_files = {entry.file for item in manifests if item not in held for entry in item.entries}
@@ -269,7 +271,7 @@ class PageBuilder:
             )
         )
         self._sequences.append(new_sequences)
-        self._listed |= dict.fromkeys(new_sequences, key)
+        self._passed.update(new_sequences)
         self._file_count += len(files)
         return True
 

@@ -1,6 +1,9 @@
 """Draws the sequence numbers of the manifests that one ledger process seals.
 
-Invariant: a sequence number is never reused, because each process draws new epochs and counts from 0.
+Invariants:
+- A sequence number is never reused, because each process draws new epochs and counts from 0.
+- The images of an epoch have one program and equal terms, apart from `start_time`. Cursors omit the epochs
+  that their principal may not see, and the other numbers have no gaps (journal/decisions/programs.md).
 
 Relays claim the images of each set of owners as one set of ranges. If images with different owners, of the
 first or the second copy, alternate in one epoch, every report grows with the history. After
@@ -12,8 +15,9 @@ from collections.abc import Hashable, Sequence
 
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.model.manifest import FileEntry
+from polaris_relay.model.manifest import Exposure, FileEntry
 from polaris_relay.model.sequence import SequenceNumber, create_epoch
+from polaris_relay.security.access import extract_terms
 
 MAX_OWNER_CHANGES = 64
 _MAX_EPOCHS = 48
@@ -31,12 +35,16 @@ class SequenceAllocator:
         self._last_owners: Hashable = None
         self._owner_change_count = 0
 
-    def create_sequence(self, *, needs_batch: bool, entries: Sequence[FileEntry] = ()) -> SequenceNumber:
-        """Sequence order breaks ties between references, so a new one follows the known ones."""
-        key = self._choose_epoch_key(entries) if needs_batch and entries else needs_batch
-        number = self._next_numbers.get(key)
+    def create_sequence(
+        self, exposure: Exposure | None, *, needs_batch: bool, entries: Sequence[FileEntry] = ()
+    ) -> SequenceNumber:
+        """`exposure` is None for a reference. Sequence order breaks ties, so that follows the known ones."""
+        program_key = extract_terms(exposure) if exposure and exposure.program else None
+        owners = self._choose_owners(program_key, entries) if needs_batch and entries else None
+        number = self._next_numbers.get(key := (needs_batch, program_key, owners))
         if number is None or (
-            not needs_batch and number.epoch < max(self._manifests.references.epochs, default=0)
+            not (needs_batch or program_key)
+            and number.epoch < max(self._manifests.references.epochs, default=0)
         ):
             newest_epoch = max(self._manifests.sequences.epochs, default=0)
             number = SequenceNumber(
@@ -45,7 +53,7 @@ class SequenceAllocator:
         self._next_numbers[key] = SequenceNumber(number.epoch, number.counter + 1)
         return number
 
-    def _choose_epoch_key(self, entries: Sequence[FileEntry]) -> Hashable:
+    def _choose_owners(self, program_key: Hashable, entries: Sequence[FileEntry]) -> Hashable:
         placement = self._context.placement
         indexes = sorted({entry.placement_index for entry in entries})[:_MAX_DISTINGUISHED_FILES]
         owners = tuple(
@@ -54,5 +62,5 @@ class SequenceAllocator:
         )
         self._owner_change_count += owners != self._last_owners
         self._last_owners = owners
-        has_epoch = owners in self._next_numbers or len(self._next_numbers) < _MAX_EPOCHS
-        return owners if self._owner_change_count > MAX_OWNER_CHANGES and has_epoch else True
+        has_epoch = (True, program_key, owners) in self._next_numbers or len(self._next_numbers) < _MAX_EPOCHS
+        return owners if self._owner_change_count > MAX_OWNER_CHANGES and has_epoch else None

@@ -15,7 +15,6 @@ from polaris_relay.model.times import parse_time
 ARRIVALS_PATH = "/v1/arrivals"
 MAX_WAIT_S = 60.0
 MAX_PAGE_ARRIVALS = 1000
-MAX_EMBARGO_QUEUES = 4096
 _MAX_CURSOR_LENGTH = 4 * 1024**2
 
 ArrivalType = Literal["science", "calibration", "archive_only"]
@@ -135,15 +134,11 @@ class ArrivalPage(msgspec.Struct):
 class ArrivalCursor(msgspec.Struct, array_like=True):
     """The manifests that a consumer has passed. Their numbers are the same at every ledger of every site.
 
-    An embargoed image also counts as `examined`, because the holes would otherwise grow with each one. Its
-    program gets a queue instead, which has that manifest and every one that is examined later.
+    An image that the reader may not see stays outside. Its program has its own epochs, so it leaves no hole.
     """
 
     selection: ArrivalSelection
     examined: SequenceSet = EMPTY_SEQUENCES
-    queues: Annotated[dict[int, SequenceSet], msgspec.Meta(max_length=MAX_EMBARGO_QUEUES)] = {}
-    """By a digest of a program and its terms, the manifests that are still to be examined for its images."""
-    queue_check_time: float = 0.0
 
 
 def encode_cursor(cursor: ArrivalCursor) -> str:

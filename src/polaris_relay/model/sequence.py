@@ -2,7 +2,7 @@
 
 import random
 from bisect import bisect_right
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from typing import Annotated
 
 import msgspec
@@ -68,6 +68,9 @@ class SequenceSet(msgspec.Struct, frozen=True, array_like=True):
 
     def select_epochs(self, epochs: Iterable[int]) -> "SequenceSet":
         return SequenceSet({epoch: self.epochs[epoch] for epoch in epochs if epoch in self.epochs})
+
+    def omit_epochs(self, epochs: Collection[int]) -> "SequenceSet":
+        return self.select_epochs(epoch for epoch in self.epochs if epoch not in epochs) if epochs else self
 
     def __bool__(self) -> bool:
         return bool(self.epochs)

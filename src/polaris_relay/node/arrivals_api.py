@@ -7,20 +7,17 @@ from typing import TypeVar
 
 from aiohttp import web
 
-from polaris_relay.ledger.arrivals import (
-    QUEUE_CHECK_INTERVAL_S,
-    PageBuilder,
-    create_arrival_condition,
-    create_exposure_cache,
-)
+from polaris_relay.ledger.arrivals import ArrivalCache, PageBuilder, create_arrival_condition, find_arrived
 from polaris_relay.ledger.core import LedgerCore
-from polaris_relay.model.arrivals import ARRIVALS_PATH, ArrivalRequest, decode_cursor
+from polaris_relay.model.arrivals import ARRIVALS_PATH, ArrivalPage, ArrivalRequest, decode_cursor
 from polaris_relay.model.errors import RetryableError
+from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.node.http_server import get_principal, read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.security.credentials import CredentialRole
 
+_EMBARGO_CHECK_INTERVAL_S = 5.0
 _SLICE_S = 0.005
 _MAX_THREAD_SHARE = 1 / 3
 """Of the ledger's thread, for all consumers together."""
@@ -34,7 +31,7 @@ T = TypeVar("T")
 class ArrivalsApi:
     def __init__(self, driver: LedgerDriver) -> None:
         self._driver = driver
-        self._exposures = create_exposure_cache()
+        self._cache = ArrivalCache()
         self._slice_lock = asyncio.Lock()
         self._next_slice_time = 0.0
         self._pending_count = 0
@@ -57,22 +54,27 @@ class ArrivalsApi:
         body, principal = await read_json_body(request, ArrivalRequest), get_principal(request)
 
         def create_builder(core: LedgerCore) -> PageBuilder:
-            return PageBuilder(core, body, principal, self._exposures, time.monotonic())
+            return PageBuilder(core, body, principal, self._cache, time.monotonic())
 
         if body.cursor is None:
             cursor = await self._run_in_slices(lambda core: create_builder(core).create_cursor())
         else:
             cursor = decode_cursor(body.cursor, body.selection)
+
+        def build_page(core: LedgerCore) -> Generator[None, None, tuple[ArrivalPage, SequenceSet]]:
+            arrived = find_arrived(core)
+            return (yield from create_builder(core).build_page(cursor)), arrived | cursor.examined
+
         start_time = time.monotonic()
         while True:
-            page = await self._run_in_slices(lambda core: create_builder(core).build_page(cursor))
+            page, examined = await self._run_in_slices(build_page)
             wait_s = min(body.wait_s, _MAX_INCOMPLETE_WAIT_S) if page.incomplete_reason else body.wait_s
             remaining_s = start_time + wait_s - time.monotonic()
             # A new consumer gets its cursor at once, so that a crash in its first wait skips nothing.
             if page.arrivals or page.has_more or body.cursor is None or remaining_s <= 0:
                 return create_json_response(page)
-            condition = create_arrival_condition(cursor.examined)
-            await self._driver.wait_until(condition, min(remaining_s, QUEUE_CHECK_INTERVAL_S))
+            condition = create_arrival_condition(examined)
+            await self._driver.wait_until(condition, min(remaining_s, _EMBARGO_CHECK_INTERVAL_S))
 
     async def _run_in_slices(self, start_work: Callable[[LedgerCore], Generator[None, None, T]]) -> T:
         work: Generator[None, None, T] | None = None

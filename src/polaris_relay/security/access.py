@@ -46,6 +46,17 @@ def is_visible(config: ClusterConfig, principal: Principal, exposure: Exposure, 
     return time.time() >= _compute_release_time(config, exposure, resource)
 
 
+def extract_terms(exposure: Exposure) -> Exposure:
+    """Return the part of `exposure` that its epoch's images share. It decides the visibility of ALERTS."""
+    terms = exposure.program_terms and msgspec.structs.replace(exposure.program_terms, start_time=0.0)
+    return Exposure(0.0, program=exposure.program, program_terms=terms)
+
+
+def may_become_visible(config: ClusterConfig, exposure: Exposure) -> bool:
+    """Return whether the embargo on PIXELS has an end."""
+    return _compute_release_time(config, exposure, Resource.PIXELS) < math.inf
+
+
 def describe_embargo(config: ClusterConfig, exposure: Exposure) -> str:
     """Explain why PIXELS is not visible. Only for a principal to whom ALERTS is visible."""
     release_time = _compute_release_time(config, exposure, Resource.PIXELS)

@@ -104,7 +104,7 @@ class Sealer:
         replaced = [item for item in contents.manifests if any(e.file in lost_files for e in item.entries)]
         kept = {e.file: e for item in reversed(replaced) for e in item.entries if e.file not in lost_files}
         manifest = LateFilesManifest(
-            sequence=self._sequences.create_sequence(needs_batch=False),
+            sequence=self._sequences.create_sequence(first.exposure, needs_batch=False),
             object_key=replaced[0].object_key,  # For a rival image, it is the original ID.
             exposure=first.exposure,
             entries=tuple(kept[file] for file in sorted(kept)),
@@ -249,8 +249,10 @@ class Sealer:
         absent_names = tuple(sorted([*missing_names, *abandoned_names]))
         entries = submission.create_entries(contents)
         is_image = key.kind is ObjectKind.IMAGE
+        # With another exposure than that of the image, late files would be a rival.
+        exposure = contents.manifests[0].exposure if contents.is_sealed else submission.exposure
         sequence = self._sequences.create_sequence(
-            needs_batch=is_image and not contents.is_sealed, entries=entries
+            exposure if is_image else None, needs_batch=is_image and not contents.is_sealed, entries=entries
         )
         manifest: Manifest
         if not is_image:
@@ -269,7 +271,7 @@ class Sealer:
             manifest = LateFilesManifest(
                 sequence=sequence,
                 object_key=submission.storage_key,
-                exposure=contents.manifests[0].exposure,  # With another one, it would be a rival.
+                exposure=exposure,
                 entries=entries,
                 missing_files=absent_names,
                 abandoned_files=tuple(abandoned_names),

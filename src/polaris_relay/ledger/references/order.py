@@ -118,7 +118,7 @@ class ReferenceOrder:
                 self.unordered = self.unordered.with_number(manifest.sequence)
             if may_seal and not self._has_manifest_with_ids(own, required_ids):
                 replaced_ids = tuple(sorted(own.replaced_ids.union(required_ids)))
-                sequence = sequences.create_sequence(needs_batch=False)
+                sequence = sequences.create_sequence(None, needs_batch=False)
                 self._manifests.add_manifest(replace(manifest, sequence=sequence, replaced_ids=replaced_ids))
 
     def _has_manifest_with_ids(self, version: ReferenceVersion, required_ids: tuple[str, ...]) -> bool:

@@ -118,7 +118,7 @@ class ReferenceIndex:
         if not (manifests := self.list_manifests(reference_id)):
             raise NotFoundError(f"site {self._context.site} knows no reference {reference_id!r}")
         if not self.is_retired(reference_id):
-            sequence, reference = sequences.create_sequence(needs_batch=False), manifests[0]
+            sequence, reference = sequences.create_sequence(None, needs_batch=False), manifests[0]
             self._manifests.add_manifest(
                 RetirementManifest(
                     sequence=sequence, object_key=reference.object_key, exposure=reference.exposure

@@ -37,9 +37,10 @@ class SupplementChain(NamedTuple):
 
     @property
     def parent(self) -> ImageManifest:
-        """The first image. The reference and pipeline of the last superseding image replace its own."""
+        """The first image, with the inputs of the last superseding image, unless the next one supersedes."""
         parent = convert_to_image(self.batches[0].manifest)
-        if (last := next(reversed(self._map_superseding_images().values()), None)) is None:
+        last = next(reversed(self._map_superseding_images().values()), None)
+        if last is None or self.next_withdrawal:
             return parent
         return replace(
             parent,

@@ -238,13 +238,14 @@ class SupplementSealer:
     ) -> ReprocessReply:
         """A request with the inputs of the current superseding image only retries what that one lacks."""
         self._check_preconditions()
-        reference, pipeline_id = self._select_requested_inputs(chain.parent, request)
+        planned = chain.plan_supersession(image_id, reason)
+        reference, pipeline_id = self._select_requested_inputs(planned.parent, request)
         current = chain.find_superseding_image(image_id)
         if current and (current.reference_id, current.pipeline_id) == (reference.object_id, pipeline_id):
             reply = self._reprocess_chain(chain, request)
             is_complete = reply.state is ReprocessState.COMPLETE
             return replace(reply, image_id=current.object_id) if is_complete else reply
-        reply = self._reprocess_chain(chain.plan_supersession(image_id, reason), request)
+        reply = self._reprocess_chain(planned, request)
         if reply.state is ReprocessState.COMPLETE:
             raise ConflictError(f"image {image_id} has no stored science file to subtract again")
         return reply
@@ -443,7 +444,7 @@ class SupplementSealer:
             )
 
     def _seal_rulings(self, image: Manifest, rulings: Rulings) -> None:
-        sequence = self._sequences.create_sequence(needs_batch=False)
+        sequence = self._sequences.create_sequence(image.exposure, needs_batch=False)
         self._manifests.add_manifest(
             LateFilesManifest(
                 sequence=sequence, object_key=image.object_key, exposure=image.exposure, rulings=rulings
@@ -495,7 +496,7 @@ class SupplementSealer:
         if rivals and not self._manifests.list_manifests(key):
             entries = (entry for batch in batches for entry in batch.manifest.batch_entries)
             digests = {entry.file.digest for entry in entries if entry.detector}
-            sequence = self._sequences.create_sequence(needs_batch=True)
+            sequence = self._sequences.create_sequence(rivals[0].manifests[0].exposure, needs_batch=True)
             self._manifests.add_manifest(create_rival_manifest(sequence, key, rivals[0], winner, digests))
             logger.warning("sealed %s", key, extra={"image_id": parent.object_id})
         return bool(rivals)
@@ -655,7 +656,7 @@ class SupplementSealer:
     ) -> SupplementaryManifest:
         """Return the chain's next image, without files. It has a new sequence number, and must be added."""
         return SupplementaryManifest(
-            sequence=self._sequences.create_sequence(needs_batch=True),
+            sequence=self._sequences.create_sequence(parent.exposure, needs_batch=True),
             object_key=chain.next_key,
             exposure=parent.exposure,
             parent_image_id=get_parent_id(chain.batches[0].manifest) or parent.object_id,

@@ -106,10 +106,12 @@ def _publish_before_commit(original: Original, publisher: Publisher, image: Any)
     return value
 
 
-def _continue_sequence(original: Original, allocator: SequenceAllocator, **options: object) -> object:
+def _continue_sequence(
+    original: Original, allocator: SequenceAllocator, *arguments: object, **options: object
+) -> object:
     if newest := next(reversed(allocator._manifests.images), None):
-        allocator._next_numbers[True] = SequenceNumber(newest.epoch, newest.counter + 1)
-    return original(allocator, **options)
+        allocator._next_numbers[True, None, None] = SequenceNumber(newest.epoch, newest.counter + 1)
+    return original(allocator, *arguments, **options)
 
 
 def _use_local_sequence(original: Original, publisher: Publisher, *arguments: object) -> None:
