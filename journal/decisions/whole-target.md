@@ -42,3 +42,9 @@ All 8,279 images were saved and committed on time, through all faults. The expec
 | `verify` | With a dead host at each site it reported the archive as unreachable after 53 s, and a second call had not returned after 100 s. |
 
 Buffered writes to these machines' disks ran at 0.3 GB/s, and direct ones at 1.4 to 3.0 GB/s, so the disks are not the limit.
+
+## A third run, on 34 machines: the question, written first
+
+The full run below ended with ledgers at a whole core, because the relays' claims had fragmented (K618). That needs eight relays a site and minutes of history, which one machine
+cannot carry at this rate. Does the fix hold, through a burst and dead hosts, and does `verify` then finish? The relay hosts of the full run are wiped and reused, with two gateways and 3,500 subscribers.
+Before it, the same hosts answer question 2 for relays.
