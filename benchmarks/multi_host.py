@@ -33,7 +33,7 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 
 MIN_SCORE = 0.99
-REFERENCE_TIME = 1.7e9
+REFERENCE_TIME, CAMERA_ID = 1.7e9, "camera"
 """The hosts of one camera must send identical declarations, or the summit treats them as rivals."""
 DETECTOR_FILE_BYTES = 32_000_000
 
@@ -107,7 +107,7 @@ def run_camera(
         readout_time = start_time + index * cadence_s
         await asyncio.sleep(readout_time - time.time())
         key = ObjectKey(ObjectKind.IMAGE, f"{prefix}-{index:03}")
-        declaration = Declaration(key, Exposure(readout_time), files, reference_id)
+        declaration = Declaration(key, Exposure(readout_time), files, reference_id, camera_id=CAMERA_ID)
         paths = frames[index % frame_count].paths
         await client.submit_object(declaration, paths, Milestone.SAVED, timeout_s=math.inf)
         print(
@@ -118,7 +118,10 @@ def run_camera(
     async def run_night():
         async with AsyncIngestClient(cluster, directory / "journal") as client:
             declaration = Declaration(
-                ObjectKey(ObjectKind.REFERENCE, reference_id), Exposure(REFERENCE_TIME), files
+                ObjectKey(ObjectKind.REFERENCE, reference_id),
+                Exposure(REFERENCE_TIME),
+                files,
+                camera_id=CAMERA_ID,
             )
             await client.submit_object(
                 declaration, reference_paths, Milestone.DISTRIBUTED, timeout_s=math.inf
@@ -159,7 +162,7 @@ def measure_throughput(
         if not path.exists():
             path.write_bytes(os.urandom(DETECTOR_FILE_BYTES))
     key = ObjectKey(ObjectKind.IMAGE, image_id)
-    declaration = Declaration(key, Exposure(start_time, is_calibration=True), files)
+    declaration = Declaration(key, Exposure(start_time, is_calibration=True), files, camera_id=CAMERA_ID)
 
     async def submit_image():
         async with AsyncIngestClient(load_config(config), directory / "journal") as client:
