@@ -136,7 +136,7 @@ def _repeat_border(cells: NDArray[np.float64]) -> NDArray[np.float64]:
     return cells.take(rows, 0, mode="clip").take(columns, 1, mode="clip")
 
 
-def _estimate_levels(samples: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
+def estimate_levels(samples: NDArray[np.float64]) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """Return the level of each cell and of one more on every side, and the range of its 3 x 3 cells."""
     size = _CELL_SAMPLES_PER_AXIS
     # The overall gradient is taken out first: a median filter would flatten it at the edges.
@@ -155,27 +155,38 @@ def _estimate_levels(samples: NDArray[np.float64]) -> tuple[NDArray[np.float64],
 
 
 @compile_loop
-def _subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
-    """Subtract the bilinear interpolation of the levels of `_estimate_levels`, without a temporary image."""
-    height, width = pixels.shape
+def interpolate_columns(levels: NDArray[np.float64], width: int) -> Pixels:
+    """Return each row of the levels of `estimate_levels` at `width` columns."""
     lines = np.empty((len(levels), width), np.float32)
     for column in range(width):
         position = (column + 0.5) * (levels.shape[1] - 2) / width + 0.5
         cell, weight = int(position), position % 1
         for index in range(len(levels)):
             lines[index, column] = levels[index, cell] * (1 - weight) + levels[index, cell + 1] * weight
-    for row in range(height):
-        position = (row + 0.5) * (len(levels) - 2) / height + 0.5
-        above, below, fraction = lines[int(position)], lines[int(position) + 1], np.float32(position % 1)
-        line = pixels[row]
-        for column in range(width):
-            line[column] -= above[column] + (below[column] - above[column]) * fraction
+    return lines
+
+
+@compile_loop
+def subtract_row_level(pixels: Pixels, row: int, lines: Pixels) -> None:
+    """`lines` is the result of `interpolate_columns`."""
+    position, line = (row + 0.5) * (len(lines) - 2) / len(pixels) + 0.5, pixels[row]
+    above, below, fraction = lines[int(position)], lines[int(position) + 1], np.float32(position % 1)
+    for column in range(len(line)):
+        line[column] -= above[column] + (below[column] - above[column]) * fraction
+
+
+@compile_loop
+def subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
+    """Subtract the bilinear interpolation of `levels`, without a temporary image."""
+    lines = interpolate_columns(levels, pixels.shape[1])
+    for row in range(len(pixels)):
+        subtract_row_level(pixels, row, lines)
 
 
 def interpolate_cells(cells: NDArray[np.float64], shape: tuple[int, ...]) -> Pixels:
     """Return an image of `shape` that is bilinear between the centers of a regular grid of `cells`."""
     pixels = np.zeros(shape, np.float32)
-    _subtract_levels(pixels, -_repeat_border(cells))
+    subtract_levels(pixels, -_repeat_border(cells))
     return pixels
 
 
@@ -226,22 +237,14 @@ def sample_undefined(is_undefined: NDArray[np.bool_] | None) -> NDArray[np.float
     return np.where(is_undefined is not None and sample_cells(is_undefined), np.nan, 0.0)
 
 
-def subtract_background(
-    pixels: Pixels, undefined_samples: NDArray[np.float64]
-) -> tuple[float, NDArray[np.float64]]:
-    """Subtract a smooth background in place. Return its range, and the local ranges without the gradient."""
-    levels, ranges = _estimate_levels(sample_cells(pixels) + undefined_samples)
-    _subtract_levels(pixels, levels)
-    return float(np.ptp(levels[1:-1, 1:-1])), ranges
-
-
 def flatten_image(pixels: Pixels, is_undefined: NDArray[np.bool_]) -> NDArray[np.float64]:
     """Subtract a smooth background in place, and return the noise of each cell."""
-    subtract_background(pixels, undefined_samples := sample_undefined(is_undefined))
+    undefined_samples = sample_undefined(is_undefined)
+    subtract_levels(pixels, estimate_levels(sample_cells(pixels) + undefined_samples)[0])
     return measure_noise(sample_cells(pixels) + undefined_samples)
 
 
 def match_background(science: Pixels, reference: Pixels, flux_scale: float) -> None:
     """Give `science` the smooth background of the scaled `reference`, measured where both are finite."""
     samples = sample_cells(science) - flux_scale * sample_cells(reference).astype(np.float64)
-    _subtract_levels(science, _estimate_levels(np.where(np.isfinite(samples), samples, np.nan))[0])
+    subtract_levels(science, estimate_levels(np.where(np.isfinite(samples), samples, np.nan))[0])

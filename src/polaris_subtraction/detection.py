@@ -13,7 +13,6 @@ import numpy as np
 from polaris_relay.model.errors import ConfigError
 from polaris_relay.plugin import interface
 from polaris_relay.plugin.interface import AlertFlag, Detections, Image, Parameters
-from polaris_subtraction.background import subtract_background
 from polaris_subtraction.border import fit_border_sources
 from polaris_subtraction.difference import Difference, subtract_images
 from polaris_subtraction.host_limit import estimate_host_fraction
@@ -22,7 +21,7 @@ from polaris_subtraction.matching import Match
 from polaris_subtraction.peaks import find_peaks
 from polaris_subtraction.photometry import Shapes, measure_constant_stars, measure_fluxes, measure_total_scale
 from polaris_subtraction.reference_sources import find_reference_sources
-from polaris_subtraction.refinement import refine_difference
+from polaris_subtraction.refinement import refine_difference, subtract_residuals
 from polaris_subtraction.registration import register_and_match
 from polaris_subtraction.reliability import rate_peaks
 from polaris_subtraction.samples import StarGrid
@@ -120,7 +119,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     difference = subtract_images(science, reference, match)
     science_shapes, reference_shapes = measure_constant_stars(difference, match)
     refinement = refine_difference(difference, StarGrid(difference, match), match.is_measured)
-    level_range, sky_ranges = subtract_background(difference.score, difference.undefined_samples)
+    level_range, sky_ranges = subtract_residuals(difference, refinement)
     stars, (probe_x, probe_y) = StarGrid(difference, match), probes.locate_probes(difference)
     model = VarianceModel(
         difference, match, refinement, sky_ranges, stars, (probe_x, probe_y), gains, threshold

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.plugin.interface import Image, Pixels
 from polaris_relay.plugin.jit import compile_loop
-from polaris_subtraction.background import match_background, sample_undefined
+from polaris_subtraction.background import match_background, sample_cells, sample_undefined
 from polaris_subtraction.gaussian_filter import MIN_KERNEL_RADIUS, GaussianFilter, Region
 from polaris_subtraction.matching import Match, Vector
 from polaris_subtraction.saturation import Column, SaturatedPixels
@@ -46,6 +46,8 @@ class Difference:
     """Filtered science image minus `template`."""
     template: Pixels
     """Filtered reference, at the position, seeing and flux scale of the filtered science image."""
+    template_samples: Pixels
+    """See `sample_cells`."""
     is_undefined: NDArray[np.bool_] | None
     """Pixels that are not finite in one of the images. None if there are none."""
     undefined_samples: NDArray[np.float64]
@@ -161,6 +163,7 @@ def subtract_images(science: Image, reference: Image, match: Match) -> Differenc
         reference_origin=origin - shift,
         score=score,
         template=template,
+        template_samples=sample_cells(template),
         is_undefined=is_undefined,
         undefined_samples=sample_undefined(is_undefined),
         filter_variance=filter_variance,

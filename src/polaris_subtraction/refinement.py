@@ -11,6 +11,13 @@ from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
+from polaris_subtraction.background import (
+    estimate_levels,
+    interpolate_columns,
+    sample_cells,
+    subtract_levels,
+    subtract_row_level,
+)
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.samples import StarGrid, create_stencils, get_derivative_step
 from polaris_subtraction.saturation import Column
@@ -45,9 +52,12 @@ class Refinement(NamedTuple):
 
 @compile_loop
 def subtract_stencil(
-    score: Pixels, template: Pixels, stencil: tuple[np.float32, ...], tilts: Column, step: int
+    score: Pixels, template: Pixels, stencil: tuple[np.float32, ...], tilts: Column, step: int, lines: Pixels
 ) -> None:
-    """`tilts` weigh x and y in the factor of an added Laplacian. The border columns lack the derivatives."""
+    """`tilts` weigh x and y in the factor of an added Laplacian. The border columns lack the derivatives.
+
+    The same pass subtracts the background `lines`, because a full-size image does not fit in a cache.
+    """
     (height, width), total = score.shape, sum(stencil)
     column_factors = (tilts[0] * (2 * np.arange(step, width) / width - 1)).astype(np.float32)
     for row in range(height):
@@ -69,10 +79,11 @@ def subtract_stencil(
         for x in range(min(step, width // 2)):
             score[row, x] -= total * line[x]
             score[row, width - 1 - x] -= total * line[width - 1 - x]
+        subtract_row_level(score, row, lines)
 
 
 def refine_difference(difference: Difference, stars: StarGrid, is_measured: bool) -> Refinement:
-    """Correct `difference.score` in place, if enough stars show a residual that is worth the pass."""
+    """The coefficients are 0 unless enough stars show a residual that is worth subtracting."""
     counts, coefficients = stars.is_usable.sum(axis=1), np.zeros(len(_PRIOR_ERRORS))
     if np.count_nonzero(counts) < (2 if is_measured else _MIN_UNMEASURED_COUNT):
         return Refinement(1.0, np.diag(coefficients), coefficients)
@@ -94,9 +105,20 @@ def refine_difference(difference: Difference, stars: StarGrid, is_measured: bool
     scale_factor = float(np.exp(coefficients[0]))
     if np.abs(coefficients).max() < _MIN_CORRECTION:
         return Refinement(scale_factor, covariance + np.outer(coefficients, coefficients), 0 * coefficients)
-    step = get_derivative_step(sigma := difference.point_sigma)
-    stencil = tuple((coefficients[:-2] @ create_stencils(sigma)).astype(np.float32))
-    subtract_stencil(
-        difference.score, difference.template, stencil, coefficients[-2:] * (sigma / step) ** 2, step
-    )
     return Refinement(scale_factor, covariance, coefficients)
+
+
+def subtract_residuals(difference: Difference, refinement: Refinement) -> tuple[float, Column]:
+    """Subtract `refinement` and the background from the score. Return its range and local ranges."""
+    score, coefficients = difference.score, refinement.coefficients
+    # The template's derivatives do not change the median of a cell.
+    samples = sample_cells(score) - coefficients[0] * difference.template_samples
+    levels, ranges = estimate_levels(samples + difference.undefined_samples)
+    if coefficients.any():
+        step = get_derivative_step(sigma := difference.point_sigma)
+        stencil = tuple((coefficients[:-2] @ create_stencils(sigma)).astype(np.float32))
+        tilts, lines = coefficients[-2:] * (sigma / step) ** 2, interpolate_columns(levels, score.shape[1])
+        subtract_stencil(score, difference.template, stencil, tilts, step, lines)
+    else:
+        subtract_levels(score, levels)
+    return float(np.ptp(levels[1:-1, 1:-1])), ranges

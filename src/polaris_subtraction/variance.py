@@ -155,7 +155,7 @@ class VarianceModel:
         self._photon_variances = _guess_counts_per_photon(match, gains) / (4 * math.pi * filter_variances)
         # The square of a filter is narrower than the filter, so it collects more of a point source's photons.
         self._sharpness_weights = 1 / (2 * difference.point_sigma**2 / filter_variances - 1)
-        levels = sample_cells(difference.template)
+        levels = difference.template_samples
         defined_levels = np.sort((levels + difference.undefined_samples)[::4, ::4], None)  # NaN sorts last.
         rank = int(_SKY_QUANTILE * np.count_nonzero(defined_levels == defined_levels))
         self._sky_level = float(replace_nan(defined_levels[rank]))

@@ -1,7 +1,7 @@
 """FITS input: finds the science images of a file, checks their sizes and decodes them to float32.
 
 Sizes are checked against the file and the limits before anything is allocated. Integer Rice tiles of whole
-rows, which cameras and fpack write, go to fits.rice. Every other encoding goes to astropy.
+rows, which cameras and fpack write, go to fits.rice. Every other compression goes to astropy.
 """
 
 import copy
@@ -34,6 +34,7 @@ MAX_HDU_COUNT = 4096
 MAX_GUNZIPPED_BYTES = 1024**3
 _SCALING_KEYWORDS = ("BZERO", "BSCALE")
 _COUNT_LIMITS = {"TFIELDS": 999, "GCOUNT": 1}
+_PIXEL_TYPES: dict[float, str] = {8: "u1", 16: ">i2", 32: ">i4", 64: ">i8", -32: ">f4", -64: ">f8"}
 
 Content = tuple[BinaryIO, bytes | mmap.mmap]
 """A file as a stream, and the same bytes as a buffer."""
@@ -258,7 +259,10 @@ class FitsFile:
             )
         for keyword in _SCALING_KEYWORDS:
             hdu.header.get_checked_number(keyword)
-        pixels = self._decode_rice(hdu) if _has_integer_rice_rows(hdu) else self._decode_with_astropy(hdu)
+        if not hdu.is_compressed:
+            pixels = self._decode_uncompressed(hdu)
+        else:
+            pixels = self._decode_rice(hdu) if _has_integer_rice_rows(hdu) else self._decode_with_astropy(hdu)
         header = self.get_header(hdu)
         saturation, gain = _get_saturation(hdu, header), read_gain(header, self.keywords)
         return Image(pixels.reshape(height, width), saturation, header, self.path, hdu.index, gain=gain)
@@ -288,19 +292,28 @@ class FitsFile:
             self._summaries[hdu.index] = summarize_pixels(self.read_image(hdu).pixels)
         return self._summaries[hdu.index]
 
+    def _decode_uncompressed(self, hdu: Hdu) -> Pixels:
+        pixel_count, pixel_type = math.prod(hdu.axes), _PIXEL_TYPES.get(hdu.pixel_bits)
+        if pixel_type is None or 8 * hdu.data_bytes < pixel_count * abs(hdu.pixel_bits):
+            raise InvalidInputError(
+                f"cannot decode HDU {hdu.index}: {hdu.data_bytes} bytes for {pixel_count} pixels "
+                f"of BITPIX={hdu.pixel_bits:g}"
+            )
+        stored = np.frombuffer(self._content[1], pixel_type, pixel_count, hdu.data_offset)
+        return _scale_pixels(stored, hdu.header, _read_blank(hdu))
+
     def _decode_with_astropy(self, hdu: Hdu) -> Pixels:
         try:
             astropy_hdu = self.astropy_hdus[hdu.index]
             blank = _read_blank(hdu)
-            if hdu.is_compressed:
-                # astropy requires ZTILEn, whose default is one row for each tile, and an integer in BLANK.
-                for axis, length in enumerate(hdu.axes, 1):
-                    astropy_hdu.header.setdefault(f"ZTILE{axis}", length if axis == 1 else 1)
-                astropy_hdu.header.remove("BLANK", ignore_missing=True, remove_all=True)
-                if blank is not None:
-                    astropy_hdu.header["BLANK"] = blank
-                astropy_hdu = fits.CompImageHDU(bintable=astropy_hdu, do_not_scale_image_data=True)
-                blank = astropy_hdu.header.get("BLANK")  # ZBLANK may supply it.
+            # astropy requires ZTILEn, whose default is one row for each tile, and an integer in BLANK.
+            for axis, length in enumerate(hdu.axes, 1):
+                astropy_hdu.header.setdefault(f"ZTILE{axis}", length if axis == 1 else 1)
+            astropy_hdu.header.remove("BLANK", ignore_missing=True, remove_all=True)
+            if blank is not None:
+                astropy_hdu.header["BLANK"] = blank
+            astropy_hdu = fits.CompImageHDU(bintable=astropy_hdu, do_not_scale_image_data=True)
+            blank = astropy_hdu.header.get("BLANK")  # ZBLANK may supply it.
             pixels = _scale_pixels(astropy_hdu.data, hdu.header, blank).reshape(math.prod(hdu.axes))
             del astropy_hdu.data
         except MemoryError:
