@@ -67,6 +67,15 @@ def compute_median(values: NDArray[Any]) -> Any:
 
 
 @compile_loop
+def find_magnitude(values: Pixels) -> float:
+    """Return the largest absolute value. Its bits are the largest too, and only integers are vectorized."""
+    bits, highest = values.view(np.int32), np.int32(0)
+    for index in range(bits.size):
+        highest = max(highest, np.int32(bits[index] & 0x7FFFFFFF))
+    return float(np.int32(highest).view(np.float32))
+
+
+@compile_loop
 def _sample_curvature(pixels: Pixels, row_step: int, step: int) -> Pixels:
     """Return two rows: the value and the absolute second difference of each sample where both are finite."""
     samples, count = (
@@ -167,20 +176,27 @@ def interpolate_columns(levels: NDArray[np.float64], width: int) -> Pixels:
 
 
 @compile_loop
-def subtract_row_level(pixels: Pixels, row: int, lines: Pixels) -> None:
-    """`lines` is the result of `interpolate_columns`."""
+def subtract_row_level(pixels: Pixels, row: int, lines: Pixels, maxima: Pixels) -> None:
+    """`lines` is from `interpolate_columns`. `maxima` gets the row's largest magnitude in each cell."""
     position, line = (row + 0.5) * (len(lines) - 2) / len(pixels) + 0.5, pixels[row]
     above, below, fraction = lines[int(position)], lines[int(position) + 1], np.float32(position % 1)
     for column in range(len(line)):
         line[column] -= above[column] + (below[column] - above[column]) * fraction
+    count = maxima.shape[1]
+    for cell in range(count):
+        maxima[row, cell] = find_magnitude(
+            line[-(-cell * len(line) // count) : -(-(cell + 1) * len(line) // count)]
+        )
 
 
 @compile_loop
-def subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> None:
-    """Subtract the bilinear interpolation of `levels`, without a temporary image."""
+def subtract_levels(pixels: Pixels, levels: NDArray[np.float64]) -> Pixels:
+    """Subtract the bilinear interpolation of `levels`. Return the `maxima` of `subtract_row_level`."""
+    maxima = np.empty((len(pixels), levels.shape[1] - 2), np.float32)
     lines = interpolate_columns(levels, pixels.shape[1])
     for row in range(len(pixels)):
-        subtract_row_level(pixels, row, lines)
+        subtract_row_level(pixels, row, lines, maxima)
+    return maxima
 
 
 def interpolate_cells(cells: NDArray[np.float64], shape: tuple[int, ...]) -> Pixels:
@@ -237,11 +253,11 @@ def sample_undefined(is_undefined: NDArray[np.bool_] | None) -> NDArray[np.float
     return np.where(is_undefined is not None and sample_cells(is_undefined), np.nan, 0.0)
 
 
-def flatten_image(pixels: Pixels, is_undefined: NDArray[np.bool_]) -> NDArray[np.float64]:
-    """Subtract a smooth background in place, and return the noise of each cell."""
+def flatten_image(pixels: Pixels, is_undefined: NDArray[np.bool_]) -> tuple[NDArray[np.float64], Pixels]:
+    """Subtract a smooth background in place. Return the noise of each cell, and the maxima."""
     undefined_samples = sample_undefined(is_undefined)
-    subtract_levels(pixels, estimate_levels(sample_cells(pixels) + undefined_samples)[0])
-    return measure_noise(sample_cells(pixels) + undefined_samples)
+    maxima = subtract_levels(pixels, estimate_levels(sample_cells(pixels) + undefined_samples)[0])
+    return measure_noise(sample_cells(pixels) + undefined_samples), maxima
 
 
 def match_background(science: Pixels, reference: Pixels, flux_scale: float) -> None:

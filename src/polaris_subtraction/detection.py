@@ -119,7 +119,7 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     difference = subtract_images(science, reference, match)
     science_shapes, reference_shapes = measure_constant_stars(difference, match)
     refinement = refine_difference(difference, StarGrid(difference, match), match.is_measured)
-    level_range, sky_ranges = subtract_residuals(difference, refinement)
+    level_range, sky_ranges, maxima = subtract_residuals(difference, refinement)
     stars, (probe_x, probe_y) = StarGrid(difference, match), probes.locate_probes(difference)
     model = VarianceModel(
         difference, match, refinement, sky_ranges, stars, (probe_x, probe_y), gains, threshold
@@ -127,7 +127,9 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
 
     area = _EXTENDED_AREA_RATIO * math.log(2) * 2 * math.pi * difference.source_sigma**2
     noise = np.hypot(model.sky_noise, difference.step_score)
-    extrema = find_peaks(difference.score, noise, threshold, area, level_range, model.variance_per_score[0])
+    extrema = find_peaks(
+        difference.score, maxima, noise, threshold, area, level_range, model.variance_per_score[0]
+    )
     # The probes share one call with the peaks, because a call has a high fixed cost.
     points = np.hstack([extrema[:, :3].T, [probe_x, probe_y, np.zeros(len(probe_x))]])
     peaks = assess_peaks(difference, match, model, np.ascontiguousarray(points), settings)

@@ -86,7 +86,9 @@ def locate_peak(score: Pixels, top_region: NDArray[np.int64]) -> tuple[float, fl
 
 
 @compile_loop
-def _list_extrema(score: Pixels, limits: NDArray[np.float64], indexes: NDArray[np.int64]) -> int:
+def _list_extrema(
+    score: Pixels, maxima: Pixels, limits: NDArray[np.float64], indexes: NDArray[np.int64]
+) -> int:
     """Fill `indexes` with the local extrema beyond the limit of their cell. Return their count."""
     height, width = score.shape
     cell_count = limits.shape[1]
@@ -94,12 +96,9 @@ def _list_extrema(score: Pixels, limits: NDArray[np.float64], indexes: NDArray[n
     for y in range(height):
         for cell in range(cell_count):
             limit = np.float32(limits[y * len(limits) // height, cell])
-            left = -(-cell * width // cell_count)
-            segment = score[y, left : -(-(cell + 1) * width // cell_count)]
-            has_candidate = False
-            for index in range(segment.size):  # No branch, so that the compiler vectorizes it.
-                has_candidate |= abs(segment[index]) > limit
-            for x in range(left, left + segment.size if has_candidate else left):
+            if maxima[y, cell] <= limit:
+                continue
+            for x in range(-(-cell * width // cell_count), -(-(cell + 1) * width // cell_count)):
                 value = score[y, x]
                 if not limit < abs(value) < math.inf or count == indexes.size:
                     continue
@@ -144,6 +143,7 @@ def _measure_peaks(
 
 def find_peaks(
     score: Pixels,
+    maxima: Pixels,
     noise: NDArray[np.float64],
     threshold: float,
     extended_area: float,
@@ -154,11 +154,11 @@ def find_peaks(
 
     A peak that covers `extended_area` pixels at half maximum is an error of the background, and is left
     out, if it lies along the border or is lower than `extended_limit`. `variance_per_score` is a source's
-    own photon noise, which must not split it.
+    own photon noise, which must not split it. `maxima` is from `subtract_levels`.
     """
     height, width = score.shape
     indexes = np.empty(min(score.size, MAX_PEAK_COUNT), np.int64)
-    indexes = indexes[: _list_extrema(score, threshold * noise, indexes)]
+    indexes = indexes[: _list_extrema(score, maxima, threshold * noise, indexes)]
     if indexes.size == MAX_PEAK_COUNT:
         raise InvalidInputError(f"the difference image reaches the limit of {MAX_PEAK_COUNT} peaks")
     peaks = np.zeros((indexes.size, 4))

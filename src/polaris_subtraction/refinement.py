@@ -52,13 +52,14 @@ class Refinement(NamedTuple):
 
 @compile_loop
 def subtract_stencil(
-    score: Pixels, template: Pixels, stencil: tuple[np.float32, ...], tilts: Column, step: int, lines: Pixels
-) -> None:
+    score: Pixels, template: Pixels, stencil: tuple[np.float32, ...], tilts: Column, step: int, levels: Column
+) -> Pixels:
     """`tilts` weigh x and y in the factor of an added Laplacian. The border columns lack the derivatives.
 
-    The same pass subtracts the background `lines`, because a full-size image does not fit in a cache.
+    The same pass does the work of `subtract_levels`, because a full-size image does not fit in a cache.
     """
     (height, width), total = score.shape, sum(stencil)
+    lines, maxima = interpolate_columns(levels, width), np.empty((height, levels.shape[1] - 2), np.float32)
     column_factors = (tilts[0] * (2 * np.arange(step, width) / width - 1)).astype(np.float32)
     for row in range(height):
         above, line, below = (
@@ -79,7 +80,8 @@ def subtract_stencil(
         for x in range(min(step, width // 2)):
             score[row, x] -= total * line[x]
             score[row, width - 1 - x] -= total * line[width - 1 - x]
-        subtract_row_level(score, row, lines)
+        subtract_row_level(score, row, lines, maxima)
+    return maxima
 
 
 def refine_difference(difference: Difference, stars: StarGrid, is_measured: bool) -> Refinement:
@@ -108,8 +110,8 @@ def refine_difference(difference: Difference, stars: StarGrid, is_measured: bool
     return Refinement(scale_factor, covariance, coefficients)
 
 
-def subtract_residuals(difference: Difference, refinement: Refinement) -> tuple[float, Column]:
-    """Subtract `refinement` and the background from the score. Return its range and local ranges."""
+def subtract_residuals(difference: Difference, refinement: Refinement) -> tuple[float, Column, Pixels]:
+    """Subtract `refinement` and the background. Return its range, its local ranges, and the maxima."""
     score, coefficients = difference.score, refinement.coefficients
     # The template's derivatives do not change the median of a cell.
     samples = sample_cells(score) - coefficients[0] * difference.template_samples
@@ -117,8 +119,8 @@ def subtract_residuals(difference: Difference, refinement: Refinement) -> tuple[
     if coefficients.any():
         step = get_derivative_step(sigma := difference.point_sigma)
         stencil = tuple((coefficients[:-2] @ create_stencils(sigma)).astype(np.float32))
-        tilts, lines = coefficients[-2:] * (sigma / step) ** 2, interpolate_columns(levels, score.shape[1])
-        subtract_stencil(score, difference.template, stencil, tilts, step, lines)
+        tilts = coefficients[-2:] * (sigma / step) ** 2
+        maxima = subtract_stencil(score, difference.template, stencil, tilts, step, levels)
     else:
-        subtract_levels(score, levels)
-    return float(np.ptp(levels[1:-1, 1:-1])), ranges
+        maxima = subtract_levels(score, levels)
+    return float(np.ptp(levels[1:-1, 1:-1])), ranges, maxima

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from polaris_relay.plugin.interface import Pixels
 from polaris_relay.plugin.jit import compile_loop
-from polaris_subtraction.background import compute_median
+from polaris_subtraction.background import compute_median, find_magnitude
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
 from polaris_subtraction.saturation import Column
@@ -97,15 +97,6 @@ def _weigh_wings(distances_squared: Column, sigma: float) -> Column:
 
 
 @compile_loop
-def _find_maximum(values: Pixels) -> float:
-    """Values of at least 0 have the order of their bits, and only a maximum of integers is vectorized."""
-    bits, highest = values.view(np.int32), np.int32(0)
-    for index in range(bits.size):
-        highest = max(highest, bits[index])
-    return float(np.int32(highest).view(np.float32))
-
-
-@compile_loop
 def _measure_surroundings(
     template: Pixels, x: Column, y: Column, reach: float, sigma: float, step: int
 ) -> NDArray[np.float64]:
@@ -138,8 +129,8 @@ def _measure_surroundings(
             curvature = min(curvature * unit * weights[flat], weighted)
             brightness[flat] = weighted if weighted > zero else zero
             sharpness[flat] = curvature if curvature > zero else zero
-        results[0, index], results[1, index] = floor, _find_maximum(brightness)
-        results[2, index] = _find_maximum(sharpness)
+        results[0, index], results[1, index] = floor, find_magnitude(brightness)
+        results[2, index] = find_magnitude(sharpness)
     return results
 
 

@@ -33,7 +33,7 @@ def compile_loops() -> None:
         frames[0][60:63, 60:63], frames[1][5, 5] = 1000 + stars[60:63, 60:63], np.nan
         science, reference = (Image(pixels, np.inf, Header({}), Path(), 0) for pixels in frames)
         detect_changes(science, reference, {})
-    subtract_stencil(frames[0], frames[1], (np.float32(0),) * 9, np.zeros(2), 1, frames[1])
+    subtract_stencil(frames[0], frames[1], (np.float32(0),) * 9, np.zeros(2), 1, np.zeros((3, 3)))
     for pixels in frames[0], frames[0][:, 1:]:
         measure_noise_ratios(pixels, SkyLevel(0, 1), *np.ones((3, 1)))
     get_window(frames[0], 0.0, 0.0, 1)

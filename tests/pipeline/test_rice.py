@@ -27,13 +27,18 @@ def encode_tiles(pixels: np.ndarray, tile_rows: int = 1) -> list[bytes]:
         return [tile.tobytes() for tile in hdus[1].data["COMPRESSED_DATA"]]
 
 
-def decode_tiles(tiles: list[bytes], original: np.ndarray, tile_rows: int = 1) -> tuple[np.ndarray, int]:
+def decode_tiles(
+    tiles: list[bytes], original: np.ndarray, tile_rows: int = 1, has_repeats=None
+) -> tuple[np.ndarray, int]:
     heap = copy_before_guard_page(np.frombuffer(b"".join(tiles) + bytes(rice.PADDING_BYTES), np.uint8))
     heap.flags.writeable = False
     pixels = copy_before_guard_page(np.zeros(original.size, np.float32))
     sizes = np.array([len(tile) for tile in tiles])
     descriptors, tile_size = np.column_stack([sizes, sizes.cumsum() - sizes]), tile_rows * original.shape[1]
-    bad_tile = rice.decode_tiles(heap, descriptors, tile_size, 8 * original.itemsize, 32, 0, pixels)
+    has_repeats = np.empty(len(tiles), bool) if has_repeats is None else has_repeats
+    bad_tile = rice.decode_tiles(
+        heap, descriptors, tile_size, 8 * original.itemsize, 32, 0, pixels, has_repeats
+    )
     return pixels.reshape(original.shape), bad_tile
 
 
@@ -71,3 +76,13 @@ def test_corrupt_tile_does_not_change_the_other_lanes(dtype):
         actual, bad_tile = decode_tiles([*tiles[:index], rng.bytes(len(tile)), *tiles[index + 1 :]], pixels)
         assert bad_tile in (-1, index)
         assert np.array_equal(np.delete(actual, index, 0), np.delete(pixels.astype(np.float32), index, 0))
+
+
+@pytest.mark.parametrize("dtype", [np.uint8, np.int16, np.int32])
+def test_run_of_16_equal_pixels_is_reported_at_every_offset_and_noise_is_not(dtype):
+    pixels = np.random.default_rng(0).integers(0, 100, (2 * 60, 75)).astype(dtype)
+    for start in range(60):
+        pixels[2 * start, start : start + 16] = 7
+    has_repeats = np.empty(len(pixels), bool)
+    assert decode_tiles(encode_tiles(pixels, 1), pixels, 1, has_repeats)[1] == -1
+    assert has_repeats.tolist() == [True, False] * 60

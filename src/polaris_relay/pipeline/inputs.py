@@ -165,7 +165,8 @@ def _open_reference(
 def _decode_image(key: FileKey, file: FitsFile, hdu: Hdu) -> tuple[Image, MaskDoubts]:
     with _name_file_in_errors(key):
         image = file.read_image(hdu)
-    return image, mask_non_sky_pixels(image, file.read_quantization_errors(hdu, image.pixels))
+    errors = file.read_quantization_errors(hdu, image.pixels)
+    return image, mask_non_sky_pixels(image, errors, file.rows_with_repeats.get(hdu.index))
 
 
 def _prepare_image(key: FileKey, reference: PreparedReference, hdu: Hdu) -> bool:

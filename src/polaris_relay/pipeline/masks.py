@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from polaris_relay.fits.header import Header
 from polaris_relay.pipeline.fits.reader import has_hcompress_scale
 from polaris_relay.pipeline.lossy_pixels import LossyRegions
+from polaris_relay.pipeline.morphology import Mask
 from polaris_relay.pipeline.quantized_padding import (
     DISJOINT_ERROR_FACTOR,
     NEAR_ERROR_FACTOR,
@@ -108,14 +109,19 @@ def _probe_row(pixels: Pixels, errors: Pixels, row: int, dy: int, dx: int, colum
 
 
 @compile_loop
-def _list_runs(pixels: Pixels, errors: Pixels, min_length: int) -> NDArray[np.float64]:
-    """Return a flat index, the length, and the lowest and highest possible value of each run."""
+def _list_runs(pixels: Pixels, errors: Pixels, is_searched: Mask, min_length: int) -> NDArray[np.float64]:
+    """Return a flat index, the length, and the lowest and highest possible value of each run.
+
+    Horizontal runs are listed only in the rows for which `is_searched` is set.
+    """
     height, width = pixels.shape
     runs, count, columns = np.empty((_MAX_RUN_COUNT, 4)), 0, np.empty(width, np.int64)
     for dy, dx in ((0, _PROBE_STEP), (_PROBE_STEP, 0)):
         run_ends = np.zeros(max(height, width), np.int64)
         for row in range(0, height - dy, max(dy, 1)):
-            for index in range(_probe_row(pixels, errors, row, dy, dx, columns)):
+            for index in range(
+                _probe_row(pixels, errors, row, dy, dx, columns) if dy or is_searched[row] else 0
+            ):
                 column = columns[index]
                 line_index, position = (column, row) if dy else (row, column)
                 if position < run_ends[line_index] or count == _MAX_RUN_COUNT:
@@ -198,11 +204,11 @@ def _has_step_for_each_row(rows: Pixels, value: float) -> bool:
     return bool(row_counts.sum() - row_counts.max(initial=0) > len(rows) / 2)
 
 
-def _list_longest_runs(pixels: Pixels, errors: Pixels) -> NDArray[np.float64]:
+def _list_longest_runs(pixels: Pixels, errors: Pixels, is_searched: Mask) -> NDArray[np.float64]:
     """Coarsely quantized sky has so many short runs that they would displace those of padding."""
-    run_lists = [_list_runs(pixels, errors, _RUN_PIXELS)]
+    run_lists = [_list_runs(pixels, errors, is_searched, _RUN_PIXELS)]
     while len(run_lists[-1]) == _MAX_RUN_COUNT and errors.any():
-        run_lists.append(_list_runs(pixels, errors, _RUN_PIXELS << len(run_lists)))
+        run_lists.append(_list_runs(pixels, errors, is_searched, _RUN_PIXELS << len(run_lists)))
     return np.concatenate(run_lists)
 
 
@@ -216,14 +222,17 @@ def _lines_border(border: Pixels, errors: Pixels, low: float, high: float, shape
 
 
 def _mask_padding(
-    pixels: Pixels, errors: Pixels, quantized: QuantizedImage | None, regions: LossyRegions
+    pixels: Pixels,
+    errors: Pixels,
+    runs: NDArray[np.float64],
+    quantized: QuantizedImage | None,
+    regions: LossyRegions,
 ) -> bool:
-    """Mask each connected region of one value that contains a run, in an image that otherwise has noise.
+    """Mask each connected region of one value that has one of `runs`, in an image that otherwise has noise.
 
     `errors` has the shape of `pixels`, or one row that applies to all rows. Return whether a value fit.
     A region whose value is also that of the sky is added to `regions` instead.
     """
-    runs = _list_longest_runs(pixels, DISJOINT_ERROR_FACTOR * errors)
     if runs.size == 0 or (sample := _sample_noise(triples := _sample_triples(pixels))) is None:
         return False
     bright_level = np.percentile(sample, _BRIGHT_PERCENTILE)
@@ -262,8 +271,13 @@ class MaskDoubts(NamedTuple):
     lossy_regions: LossyRegions
 
 
-def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None) -> MaskDoubts:
-    """`quantization_errors` bounds how far lossy compression has moved each pixel's value."""
+def mask_non_sky_pixels(
+    image: Image, quantization_errors: Pixels | None = None, rows_with_repeats: Mask | None = None
+) -> MaskDoubts:
+    """`quantization_errors` bounds how far lossy compression has moved each pixel's value.
+
+    `rows_with_repeats` is unset for rows without a run, which saves a pass over the pixels.
+    """
     pixels, header = image.pixels, image.header
     _mask_overscan(pixels, header)
     errors = np.zeros_like(pixels[:1]) if quantization_errors is None else quantization_errors
@@ -272,7 +286,9 @@ def mask_non_sky_pixels(image: Image, quantization_errors: Pixels | None = None)
     is_dithered = "SUBTRACTIVE" in (header.get_text("ZQUANTIZ") or "") and not is_smoothed
     quantized = QuantizedImage(pixels, errors, is_dithered) if errors.any() else None
     regions = LossyRegions(pixels, _has_noise)
-    has_fill_value = _mask_padding(pixels, errors, quantized, regions)
+    is_searched = np.ones(len(pixels), np.bool_) if rows_with_repeats is None else rows_with_repeats
+    runs = _list_longest_runs(pixels, DISJOINT_ERROR_FACTOR * errors, is_searched)
+    has_fill_value = _mask_padding(pixels, errors, runs, quantized, regions)
     masked, searched = (quantized.masked_boxes, quantized.searched_boxes) if quantized else ([], [])
     if is_smoothed:
         searched = [(0, pixels.shape[0] - 1, 0, pixels.shape[1] - 1)]

@@ -14,7 +14,7 @@ from polaris_relay.plugin.interface import Header, Image
 
 def load_compiled_code() -> None:
     heap = np.frombuffer(bytes(16), np.uint8)
-    rice.decode_tiles(heap, np.array([[8, 0]]), 1, 32, 32, 0, np.empty(1, np.float32))
+    rice.decode_tiles(heap, np.array([[8, 0]]), 1, 32, 32, 0, np.empty(1, np.float32), np.empty(1, np.bool_))
     padded_noise = np.sin(np.arange(1024, dtype=np.float32) ** 2).reshape(32, 32)
     padded_noise[0] = 0
     doubts = mask_non_sky_pixels(Image(padded_noise, np.inf, Header({}), Path(), 0))

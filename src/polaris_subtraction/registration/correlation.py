@@ -24,7 +24,7 @@ def _compute_significance(pixels: Pixels, factor: int) -> Pixels:
     bins[is_undefined] = np.median(bins[~is_undefined]) if not is_undefined.all() else 0
     # Hot pixels do not move with the sky, so they would make a peak at no offset.
     bins = filter_median(bins)
-    noise = max(float(flatten_image(bins, is_undefined).min()), 1e-4 * float(bins.max()), 1e-30)
+    noise = max(float(flatten_image(bins, is_undefined)[0].min()), 1e-4 * float(bins.max()), 1e-30)
     return np.asarray(np.clip(bins / noise, *_CLIP_SIGMA) - _CLIP_SIGMA[0], np.float32)
 
 

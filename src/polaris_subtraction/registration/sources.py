@@ -57,9 +57,11 @@ def find_sources(image: Image, sky: SkyLevel) -> Sources:
     _bin_pixels(image.pixels, np.float32(sky.level), bins)
     bins = GaussianFilter(np.ones(2), np.zeros(2)).apply(bins)
     is_undefined = ~np.isfinite(image.pixels[1::2, 1::2])
-    noise = np.maximum(flatten_image(bins, is_undefined), bins.max() / _MAX_DYNAMIC_RANGE)
-    noise = np.hypot(noise, sky.step * _FILTER_PEAK)
-    peaks = find_peaks(np.maximum(bins, 0, out=bins), noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf, 0.0)
+    noise, maxima = flatten_image(bins, is_undefined)
+    noise = np.hypot(np.maximum(noise, bins.max() / _MAX_DYNAMIC_RANGE), sky.step * _FILTER_PEAK)
+    peaks = find_peaks(
+        np.maximum(bins, 0, out=bins), maxima, noise, _THRESHOLD_SIGMA, _MAX_AREA_BINS, math.inf, 0.0
+    )
     peaks = peaks[np.argsort(-peaks[:, 2], kind="stable")[: 2 * _MAX_SOURCE_COUNT]]
     peaks[:, :2] = 2 * peaks[:, :2] + 0.5
     ratios = measure_noise_ratios(image.pixels, sky, peaks[:, 0], peaks[:, 1], peaks[:, 2] / peaks[:, 3])

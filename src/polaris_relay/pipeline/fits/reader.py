@@ -16,6 +16,7 @@ from typing import Any, BinaryIO
 
 import numpy as np
 from astropy.io import fits
+from numpy.typing import NDArray
 
 from polaris_relay.fits.compression import is_compressed, open_decompressor
 from polaris_relay.fits.header import Header, parse_header, round_up_to_block
@@ -197,6 +198,8 @@ class FitsFile:
         self.hdus = _list_hdus(self._content[1])
         self._wcs_by_index: dict[int, CelestialWcs] = {}
         self._summaries: dict[int, PixelSummary] = {}
+        self.rows_with_repeats: dict[int, NDArray[np.bool_]] = {}
+        """By index of a decoded Rice image, whether each row may have a run of 16 equal pixels."""
         self.numbered_hdus = list_numbered_hdus(self.hdus)
         self.numbers = {hdu.index: number for number, hdu in enumerate(self.numbered_hdus)}
         """By HDU index, the position in `numbered_hdus`."""
@@ -341,9 +344,11 @@ class FitsFile:
         pixels = np.empty(width * height, np.float32)
         pixel_bits, block_size = header.get_count("ZBITPIX"), header.get_count("ZVAL1")
         zero = int(header.get_number("BZERO") or 0)
+        has_repeats = np.empty(tile_count, np.bool_)
         bad_tile = rice.decode_tiles(
-            heap, descriptors, tile_rows * width, pixel_bits, block_size, zero, pixels
+            heap, descriptors, tile_rows * width, pixel_bits, block_size, zero, pixels, has_repeats
         )
+        self.rows_with_repeats[hdu.index] = has_repeats.repeat(tile_rows)
         if bad_tile >= 0:
             raise InvalidInputError(
                 f"cannot decode HDU {hdu.index}: Rice tile {bad_tile} is truncated or corrupt"

@@ -39,6 +39,8 @@ _MIN_LANE_COUNT = 3
 _POSITION, _LOW_BITS, _WINDOW, _OVERFLOW = range(0, 4 * _LANE_COUNT, _LANE_COUNT)
 """Offsets in the state of the lanes."""
 _PREFETCH_BYTES = 192
+_REPEAT_COUNT = 8
+"""A run of 16 equal pixels includes an aligned group of this many differences of 0."""
 
 _count_leading_zeros = cast(Callable[[uint64], uint64], leading_zeros)
 
@@ -140,8 +142,9 @@ def _decode_lanes(
     block_size: int,
     zero: int,
     tiles: NDArray[np.float32],
+    has_repeats: NDArray[np.bool_],
 ) -> None:
-    """Fill row i of `tiles` from the tile at bit `positions[i]`, and advance `positions`."""
+    """Fill row i of `tiles` and of `has_repeats` from the tile at bit `positions[i]`; advance `positions`."""
     (lane_count, tile_size), (header_bits, raw_marker) = tiles.shape, _get_block_format(pixel_bits)
     mask, sign_bit = (1 << pixel_bits) - 1, 0 if pixel_bits == 8 else 1 << (pixel_bits - 1)
     state, codes = np.zeros(4 * _LANE_COUNT, int64), np.zeros(block_size * _LANE_COUNT, uint32)
@@ -150,6 +153,7 @@ def _decode_lanes(
         first_values[lane] = _get_high_bits(_load_window(heap, positions[lane]), pixel_bits) + sign_bit
         positions[lane] += pixel_bits
     values = load_vector(first_values, 0, _LANE_COUNT)
+    changes = repeats = values & 0
     for start in range(0, tile_size, block_size):
         count = min(block_size, tile_size - start)
         for lane in range(lane_count):
@@ -167,10 +171,18 @@ def _decode_lanes(
                 )
         for index in range(0, count * _LANE_COUNT, _LANE_COUNT):
             code = load_vector(codes, index, _LANE_COUNT)
-            values += (code >> 1) ^ ((code & 0) - (code & 1))
+            differences = (code >> 1) ^ ((code & 0) - (code & 1))
+            values += differences
+            changes |= differences & mask
+            if index % (_REPEAT_COUNT * _LANE_COUNT) == (_REPEAT_COUNT - 1) * _LANE_COUNT:
+                repeats |= (changes - 1) & (changes ^ -1)  # The top bit is set only if `changes` is 0.
+                changes = changes & 0
             exact = convert_vector(values & mask, np.float64) + (zero - sign_bit)
             store_vector(block, index, convert_vector(exact, np.float32))
         _copy_transposed(block, count, tiles, start)
+    store_vector(first_values, 0, repeats >> 31)
+    for lane in range(lane_count):
+        has_repeats[lane] = first_values[lane]
 
 
 def decode_tiles(
@@ -181,11 +193,12 @@ def decode_tiles(
     block_size: int,
     zero: int,
     pixels: NDArray[np.float32],
+    has_repeats: NDArray[np.bool_],
 ) -> int:
     """Decode consecutive tiles of `tile_size` pixels into the flat array `pixels`, adding `zero` (BZERO).
 
     `descriptors` has one (size, offset) row per tile. Returns the index of the first tile whose codes do
-    not end in its last byte, or -1.
+    not end in its last byte, or -1. Sets `has_repeats` for at least each tile with a run of 16 equal pixels.
     """
     positions, whole_count = 8 * descriptors[:, 1], pixels.size // tile_size
     # A shorter last tile is a group of its own.
@@ -193,6 +206,8 @@ def decode_tiles(
         sorted({*range(0, whole_count, _LANE_COUNT), whole_count, len(positions)})
     ):
         tiles = pixels[start * tile_size : stop * tile_size].reshape(stop - start, -1)
-        _decode_lanes(heap, positions[start:stop], pixel_bits, block_size, zero, tiles)
+        _decode_lanes(
+            heap, positions[start:stop], pixel_bits, block_size, zero, tiles, has_repeats[start:stop]
+        )
     is_corrupt = (positions + 7) // 8 != descriptors.sum(axis=1)
     return int(is_corrupt.argmax()) if is_corrupt.any() else -1
