@@ -2,7 +2,7 @@
 
 **Result.** An empty pipeline costs 1.4 ms a file in a mosaic and 2.8 ms for a single-file image, where it cost 4 to 10 and 14. The budget of 0.3 ms is missed.
 The built-in pipeline costs what it did in release 0.6.0 again, with unchanged results. With its field announced, a 6 GB image takes 20 to 21 core-seconds after the readout
-instead of 28. The target of 15 is missed.
+instead of 28. The target of 15 is missed, also after [two passes were saved](#fewer-passes-over-the-pixels).
 
 All figures are CPU times from three cores of a shared virtual machine at load average 70 to 190. One command varied twofold within a minute, so
 compared versions ran **at the same time on one core**, which gave ratios that repeat within about 7%. Figures from different tables cannot be compared.
@@ -89,13 +89,33 @@ The benchmark hashes the science file twice, for about 2 core-seconds that a rel
 which is slow on this machine, and six files exaggerate that for the working arrays but not for the cache. **Preparation at the declaration therefore costs the first
 image CPU time**, and gains only where cores are idle during the upload. A full-size image has not run through a cluster with it. `reference_cache_gb = 0` turns it off.
 
+## Fewer passes over the pixels
+
+With 32 busy cores the workers are bound by memory: compiled loops took 125 of their 172 core-seconds, and page faults 6. So the passes count, not the instructions.
+A full-size job with a prepared reference now takes **7 to 11% less** (127 and 179 ms before, 119 and 160 after; pairs on one core at load average 30).
+Scaled from 20 to 21 core-seconds, that is about 18.5. The target of 15 is still missed, and no run on 32 cores followed.
+
+| Change | Milliseconds under cProfile: before, after | Results |
+| --- | --- | --- |
+| The refinement's pass also subtracts the background, and records the maximum of each row in each cell, so the peak search reads almost no pixels | 12.5 + 4.6 + 3.2, 15.2 | The levels come from the uncorrected samples minus the scale term. `subtraction_rates.py` meets every target. |
+| The Rice decoder reports the tiles with eight differences of 0, and only those are searched for horizontal runs | 16.5 + 5.9, 17.0 + 2.3 | Equal bytes |
+| Uncompressed pixels are read without astropy | A 384-pixel job: 1.05 times that of 0.6.0, then 0.87 to 0.89 | Equal bytes |
+| A worker faults in its heap after each preparation, because the reference has taken the free part | First image after the readout: 63 and 24 core-seconds, then 30 and 40. The machine was too noisy for a conclusion. | |
+
+A whole job on a 384-pixel Rice file costs 1.02 times what it did in 0.6.0. The subtraction alone still costs 1.46 times as much on those frames (9.4 against 6.5 ms), in small numpy calls.
+
+- The filter is bound by arithmetic on one idle core: 11 to 15 ms whether or not the image is in the cache. Aligning its arrays to 64 bytes gained nothing.
+- Fused multiply-add would halve its instructions, but a processor without it would either round differently or call a library for each lane. Not built.
+- A job whose reference is prepared in a busy worker goes to an idle one, which reads the file again. We estimate a third of the jobs at moderate load, and did not measure it.
+  Waiting for the holder would add up to one job's time to the batch; shared memory would not.
+
 ## What remains
 
 | Item | Cost | Idea |
 | --- | --- | --- |
 | Both filters of a full detector | 36 ms | Non-temporal stores were [tried](pipeline-vectors.md). |
-| Decoding and masking the science file | 21 + 6 ms | Probe for runs while a tile is in the cache. |
-| Refinement, background and peak search | 11 + 7 + 3 ms | Subtract the stencil and the levels in one pass, which needs the levels from a corrected sample. |
+| Decoding and masking the science file | 17 + 2 ms | |
+| Refinement and background | 15 ms | Fit the refinement on filtered stamps first, and apply it in the pass of the filters. |
 | The reference's sky level and stars | Under 2 ms, 5% of a small job | They are not cached: the plug-in interface has no state for a reference. |
 | An empty job: WCS, time, band and header of the science file | About 0.6 of 1.15 ms | Compiled header parsing, or reuse among the files of an image. |
 | A new exposure time through `astropy.time` | 0.22 ms | ERFA directly takes 0.006 ms. `image_cost.py` repeats three times, and does not show this. |

@@ -32,7 +32,7 @@ K460 to K467 are wrong results without a flag or warning. K468 and the last sect
 - **Failed attempts.** Windows of 8 by 8, 12 by 12 and 4 by 64 on a fixed grid missed most discs of radius 9 at q=0.25 (12 false alerts in 3 frames). Without the margin, stars on the edge of a strip left 1 to 7.
   At q=0.1 the sky is itself uniform, and the first version masked all of it, because the stars passed for a distant sky. Eight more windows around each alert gained nothing.
 - **Cost.** Masking 16 megapixels of floats took 27 ms of CPU time instead of 18, 45 instead of 20 with a quieter half, and 828 instead of 528 at 0.4 counts, on a shared machine.
-- **Still open (K490).** A patch under 31 by 31 pixels flags only alerts that lie well inside it. With discs of radius 9 over the five brightest stars and dithered q of 0.25 to 1, 5 frames keep 1 or 2
+- **K490, fixed since in `k480-k490-gain-steps-and-small-patches.md`.** A patch under 31 by 31 pixels flags only alerts that lie well inside it. With discs of radius 9 over the five brightest stars and dithered q of 0.25 to 1, 5 frames keep 1 or 2
   unflagged false alerts, and up to one change has a wrong flux. 0.6.0 has 16 in 3 frames. The test around an alert reads the pixels after the pipeline, so a plug-in that overwrites them loses it.
 
 ## K462: The reference magnitude of a saturated star is too faint

@@ -55,6 +55,8 @@ The last column is the rms pull in K466's test, over 100 to 200 frames.
 
 ## K480: What remains at a gain step
 
+Fixed since: see `k480-k490-gain-steps-and-small-patches.md`.
+
 - A star on the boundary, or the only bright star of an amplifier, shares its residual with no neighbor. A step of 10% in a quarter or an eighth of a small
   frame leaves a purity of 97% among unflagged alerts (before: 40 and 57%).
 - Errors are still understated there: the rms pull of variable stars is 2.0 to 2.9 at a step of 10% (before: 4.4 to 6.8), and 7 at 20% (15). Under 12% cloud it is 1.2 to 1.7 (about 6).

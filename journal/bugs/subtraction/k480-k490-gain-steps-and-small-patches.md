@@ -27,6 +27,7 @@ Pulls before are of `psfFlux`, and those after of `calibratedFlux`; the frames h
 
 **Cost.** Without a step, 3% of these changes gain a flag. On 300 fields of each kind of `subtraction_rates.py` (seeds from 820,000), the flagged share rises by 1 to 7 points,
 for example from 6.7 to 14.0% in sparse fields. Changes found are equal, purity and completeness are within 0.15 points, and pulls within 0.07 at every brightness.
+Seeds 100,000 to 100,999 meet every target; `docs/benchmarks.md` has them.
 
 **What no rule can fix.** If the step leaves no trace in the sky, and no two precise stars share it, the errors stay too small (last row). Take an amplifier without another bright star.
 A new source of 100,000 electrons behind a gain of 1.1 and one of 110,000 behind a gain of 1 have the same expected pixels, so they get the same alert. An error of 10% on
@@ -36,7 +37,7 @@ The false alert that remains is a star on the boundary. An amplifier in the midd
 ## K490
 
 The one window of 11 x 11 pixels around an alert failed when the alert was near the patch's edge, or when the rows had different steps. A lossless file was
-affected too: a constant patch under 16 pixels wide is not masked, and the star behind it gave an unflagged alert of 150 sigma.
+affected too (K611): a constant patch under 16 pixels wide is not masked, and the star behind it gave an unflagged alert of 150 sigma.
 
 Nine discs around each alert now grow pixel by pixel. A disc is padding if Gaussian sky would span as little with a chance under 1e-6, and its values are uniform, constant or far quieter.
 Unflagged false alerts in 6 frames, with a patch over each of the five brightest stars:
