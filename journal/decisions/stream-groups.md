@@ -103,11 +103,12 @@ speed varied threefold within minutes, so only the idle machine's figures and si
 
 | Measure | 3cb0ea36 | Now | Floor on this machine | What the floor is |
 | --- | --- | --- | --- | --- |
-| Small batches, deliveries a core-second | 50,000, falling behind | 64,000, p99 1.5 s | 110,000 to 260,000 | A write for 5.3 deliveries takes 20 µs, and 47 µs with all cores busy. On loopback it includes the receiver's TCP. |
+| Small batches, deliveries a core-second | 50,000, falling behind | 69,000, p99 0.8 s | 110,000 to 260,000 | A write for 5.3 deliveries takes 20 µs, and 47 µs with all cores busy. On loopback it includes the receiver's TCP. |
 | 5,000 unfiltered, core-seconds | 3.5 | 2.6 | 1.25 | 250 µs for each 500 kB in `SSL_write` |
 | 5,000 Zipf | 1.4 | 1.0 | 0.25 | The writes. Half of nats-server's time would leave 0.18 for storing, filtering and encoding. |
 | 50,000 Zipf | 10.0 | 7.1 | 2.4 | The writes |
 | 50,000 distinct | | 19.9 | 5 | The writes, and 80 µs a filter in Zstandard, BLAKE3 and the gathers |
+| 5,000 watch lists | 11 | 10.7 | About 2 | 560 kB to verify and project, and 31 kB to encode and send, for each list |
 | 50,000 idle, cores | 2.16 | 0.39 | 0.14 | 7,100 writes a second |
 | 100,000 alerts to 30,000 after a site's death, s | | 8.5 | About 3 | 18 GB through TLS at both ends of one machine |
 
@@ -119,7 +120,7 @@ exists, so they kept a heartbeat a second. That also explains about 3 core-secon
 | The kernel queues 1 MiB of a fresh large batch, instead of 64 kB. Before, nearly every unfiltered write blocked and went on in the stream's own task. | Most of 3.5 to 2.6 core-seconds. Server-sent events keep 64 kB, because their `late` cannot be corrected (K541). |
 | Rounds end at the same instant in every worker, and each interval is encoded by itself | 50,000 to 60,000, then 64,000 deliveries a core-second, together with the next row |
 | The load decodes equal reads once, and keeps equal filters in one process | The subscribers keep up: p50 10.5 s to 0.4 s. They still need 30 µs a delivery, spread evenly over TLS, aiohttp and the library. |
-| 5 ms of encodings, then their writes, instead of alternating | 6%, in two side-by-side runs |
+| 5 ms of encodings, then their writes, instead of alternating | 6% in two side-by-side runs, and 64,000 to 69,000 |
 | Very large batches are encoded inline for up to 10 ms, in an order that workers share; the load joins a long block once | 9.5 and 10.0 s to 8.5 and 7.4 s for 100,000 alerts |
 | [Lagging streams](../bugs/delivery/k605-lagging-streams-collapse-a-gateway.md) | No collapse after a burst |
 
