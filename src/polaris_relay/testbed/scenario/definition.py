@@ -69,7 +69,11 @@ class CameraTable(_Table, frozen=True):
     has_sidecars: bool = False
     process_count: PositiveInt = 1
     announcement_lead_s: PositiveFloat | None = None
-    """The field of each exposure is announced this long before its readout, or at the start of the run."""
+    """The field of each exposure is announced this long before its readout, or at the start of the run.
+
+    That saves the workers about a quarter of their time after the readout. It is off because not every camera
+    can announce; set it to model one that does. See journal/decisions/worker-cost.md.
+    """
 
     def __post_init__(self) -> None:
         if self.name is None and (self.deadline_s or self.weight or self.instrument_count > 1):
