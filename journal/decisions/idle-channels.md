@@ -23,7 +23,8 @@ A stall is now found at its exact time instead of at the next tick. Both ledgers
 A link still stalls after 0.35 s. When its partner channel has been silent for that long and no other channel has delivered a byte, all its channels stall. Without that rule, a relay would move fresh
 files to another relay behind the same dead link. A relay without a responsive partner asks all peers on the link for fast heartbeats, so a dead relay does not slow the detection of a later cut.
 
-One case is slower: a remote relay that is not a partner stalls after 0.625 s instead of 0.35 s. Messages are forwarded and files are placed on it only while the partner is unresponsive.
+A remote relay that is not a partner stalls after 0.625 s instead of 0.35 s. Messages are forwarded and files are placed on it only while the partner is unresponsive.
+At first that made one case slower, two relays that die together, because the second never answered the request for fast heartbeats. The shorter timeout now applies from the request on.
 
 ## Mistakes
 

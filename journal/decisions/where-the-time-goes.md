@@ -177,8 +177,22 @@ Three alternating runs each. Cells are the slowest image of each kind, in second
 The limit is about 1.2 s. A typical healthy image is held after 0.5 s (0.65 before), reaches its first subscriber after 1.3 s (1.5) and its last after 1.6 s (1.9).
 The p99 is now the first cut of the primary, which did not improve (1.98, 1.97 and 2.04 s before): its first subscriber has the batch after 0.95 s, and its last 1.1 s later.
 Two figures of the report became worse, and we have not looked for the cause. `goodput_mbps` is 161, 57 and 68 (554, 554 and 79 before), and `duplicate_bytes` 9.5 to 13.5 MB (6.3 to 9.2).
-That is K560. An independent tester also saw the backlog of `main` stay at about 750 images for two minutes after an outage of 25 s, under 22 images a second on links of 100 Mb/s. Its six cores
+That is [K560](../bugs/storage/k560-backlog-under-a-steady-stream.md), which has since been explained and fixed. An independent tester also saw the backlog of `main` stay at about 750 images for two minutes after an outage of 25 s, under 22 images a second on links of 100 Mb/s. Its six cores
 were nearly saturated, and its control did not finish.
+
+One later run at 92fe2a14 had a healthy p50 of 1.54 s and a p99 of 2.10 s. No change had aimed at them. The first cut of the primary took 1.55 s, so its 2.0 s above did not recur.
+
+| Seconds after readout | Last file at `summit` | At `base` | Processed at `main` | Committed at `base`; at `main` | Last subscriber |
+| --- | --- | --- | --- | --- | --- |
+| Healthy, image 3 | 0.41 | 0.72 | 1.13 | 1.25; 1.33 | 1.54 |
+| Its limit, by estimate | | 0.58 | 0.81 to 0.96 | +0.075; +0.15 | |
+| Primary cut, image 4 | 0.45 | 0.67 | | 0.88; 1.33 | 1.55 |
+| Backup only, image 7 | 0.45 | 0.67 | | 0.72; 1.42 | 1.61 |
+| Primary and backup cut, image 15 | 0.43 | 0.65 | | 0.91; 1.97 | 2.10 |
+
+A healthy image loses 0.14 s on the first hop and 0.03 to 0.18 s more on the ocean, where TCP needs one or two round trips to repair the last chunks. The fan-out takes 0.25 s. The target of 1.3 s needs nearly all of both losses.
+After a failover the last subscriber is the event stream that stays at `main`. It waits for a batch of 420 kB to cross 10 Mb/s: 0.42 s without loss, 0.55 s in a trace of an empty link, 0.7 to 0.8 s behind
+a backlog's chunks, and 0.85 to 1.06 s through `archive`. With the stall of 0.35 s before it, a p99 of 1.5 s needs a smaller batch, or one that leaves `base` before the failover. Neither was built.
 
 ### Small images and fan-out
 

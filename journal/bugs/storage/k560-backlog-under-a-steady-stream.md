@@ -30,3 +30,6 @@ A batch on a slow link still pauses bulk without a limit.
 
 `link-faults` has an image every 7 s, so the cause above does not apply to it. The report timed the largest period in which `base` held more than `main`, from 5% of its bytes on. If 5% arrived before a cut, or
 over the backup, the outage itself counted as catch-up. A catch-up now ends with each change of the faults.
+
+On the samples of one run on an idle machine (92fe2a14), the old formula gives 91 Mb/s and the new one 507. The earlier runs' samples were not kept, so we could not recompute their figures.
+`duplicate_bytes` was 9.7 MB, of 1,020 MB of images, and `resent_bytes` was 0. We take the duplicates for the deliberate copies of overdue chunks, and did not find out why release 0.6.0 has fewer.
