@@ -36,6 +36,13 @@ The second run, at 64683f1b, added 0.15 to 0.24 s and 0.04 to 0.07 s. The first 
 
 "Earlier" compares the exposures' own times, because the readout time defaults to the time of the ingest, and a camera may send a backlog in any order.
 
+The manual's first filter compared `magnitude` with `history.previousMagnitude` of any band, and an independent tester showed that it selected a red, fading
+source seen in g and then in r (K642). `history.previousBandMagnitude` costs 4 bytes an alert in the cache, a CRC-32 of the band. An operand with the previous band
+would have cost the same, but a survey that alternates its bands would never have matched. The figures above are from before that change.
+
+A gateway that finds the cache's directory at its start loads the loop at once, on the index's thread (K644). Loading it everywhere would put numba into the query process
+of gateways where nobody uses a history, so the first use ever at a gateway still waits for it.
+
 ## Streams
 
 A payload must be reproducible, because a stalled stream releases it and resumes at an offset, and a history changes. The history is therefore bound to a copy

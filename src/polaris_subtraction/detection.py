@@ -28,9 +28,9 @@ from polaris_subtraction.samples import StarGrid
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.sensitivity import (
     SensitivityProbes,
+    add_searched_area,
     describe_omissions,
     estimate_limiting_score,
-    find_unsearched_boxes,
 )
 from polaris_subtraction.stars import MIN_RESOLVED_VARIANCE, get_points, get_positions
 from polaris_subtraction.surfaces import Shape
@@ -138,9 +138,9 @@ def detect_changes(science: Image, reference: Image, parameters: Parameters) -> 
     warning = probes.describe_insensitivity(at_probes.limits, sky_limit)
     warning = warning or describe_omissions(difference, match, stars, peaks, settings)
     detections = _measure_changes(difference, match, model, science_shapes, changes, at_probes)
-    boxes = find_unsearched_boxes(difference, science.pixels.shape)
+    detections = add_searched_area(detections, difference, match, science.pixels.shape)
     fraction = estimate_host_fraction(difference, match, stars, peaks, settings)
-    detections = replace(detections, warning=warning, unsearched_boxes=boxes, limiting_host_fraction=fraction)
+    detections = replace(detections, warning=warning, limiting_host_fraction=fraction)
     if not match.is_measured:
         return detections
     # Zero points refer to total fluxes, whose ratio differs from that of the cores if the wings differ.

@@ -16,6 +16,7 @@ from polaris_subtraction.matching import Match
 from polaris_subtraction.samples import get_window
 from polaris_subtraction.saturation import Column
 
+UNMEASURED_BORDER_PIXELS = 1.5
 _UNRELIABLE_TOLERANCE = 0.9
 """Applies near saturated pixels. Below 1, so that a star that vanishes is still reported."""
 _SATURATION_TOLERANCE = 5.0
@@ -60,7 +61,7 @@ def measure_edge_tolerances(
         is_saturated[side, rows] = difference.saturated[side].flag_nearby(
             x[rows] + left, y[rows] + top, radius
         )
-    is_unmeasured = (border_distances < 1.5) & (mismatch > 0.1)
+    is_unmeasured = (border_distances < UNMEASURED_BORDER_PIXELS) & (mismatch > 0.1)
     bounds = np.full(x.size, _UNRELIABLE_TOLERANCE)
     if (mask := difference.is_undefined) is not None:
         shares, counterparts, is_hidden = results = np.zeros((3, x.size))

@@ -1,12 +1,16 @@
 """Measures where, and down to which flux, the subtraction could report a new source."""
 
+from dataclasses import replace
+
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
-from polaris_relay.plugin.interface import Image
+from polaris_relay.plugin.interface import Detections, Image
 from polaris_subtraction.background import compute_median
+from polaris_subtraction.clouds import map_transparency
 from polaris_subtraction.difference import Difference
+from polaris_subtraction.edges import UNMEASURED_BORDER_PIXELS
 from polaris_subtraction.matching import Match
 from polaris_subtraction.samples import StarGrid
 from polaris_subtraction.saturation import Column
@@ -20,6 +24,8 @@ _MAX_LIMIT_RATIO = 20
 _MIN_SENSITIVE_SHARE = 0.25
 _SAMPLES_PER_AXIS = 64
 _MAX_BOX_COUNT = 16
+_MIN_TRANSPARENCY = 0.5
+"""Relative to the typical flux scale. An area with less counts as unsearched."""
 _MIN_FIELD_SOURCES = 12
 _LIMIT_SIGMA = 5.0
 _COMPLETE_QUANTILE = 0.975
@@ -79,24 +85,55 @@ def _cover_cells(is_flagged: NDArray[np.bool_]) -> NDArray[np.int64]:
     return 2 * _cover_cells(np.asarray(is_flagged.reshape(side, 2, side, 2).any(axis=(1, 3))))
 
 
-def find_unsearched_boxes(difference: Difference, shape: tuple[int, ...]) -> Column | None:
-    """Return boxes around the areas that are undefined or outside the reference, in science pixels.
+def _find_unsearched_boxes(
+    difference: Difference, shape: tuple[int, ...], is_obscured: NDArray[np.bool_] | None
+) -> Column | None:
+    """Return boxes around the areas that are undefined, obscured or outside the reference, in science pixels.
 
     An area counts if it has 2 by 2 adjacent samples, which excludes bad columns and small offsets.
     """
     cell_size = np.array(shape[::-1]) / _SAMPLES_PER_AXIS
     centers = ((np.arange(_SAMPLES_PER_AXIS)[:, None] + 0.5) * cell_size).astype(int) - difference.origin
     is_covered = centers[0].min() >= 0 and (centers[-1] < difference.score.shape[::-1]).all()
-    if is_covered and difference.is_undefined is None:
+    if is_covered and difference.is_undefined is None and is_obscured is None:
         return None
     x, y = np.meshgrid(centers[:, 0], centers[:, 1])
-    is_unsearched = ~difference.flag_searched(x, y, 0)
+    is_unsearched = ~difference.flag_searched(x, y, 0) | (False if is_obscured is None else is_obscured)
     if not is_unsearched.any():
         return None
     cores = sliding_window_view(is_unsearched, (2, 2)).all(axis=(2, 3))
     # The border of an area lies anywhere between two samples, so each core grows by one sample.
     boxes = _cover_cells(np.asarray(sliding_window_view(np.pad(cores, 2), (4, 4)).any(axis=(2, 3))))
     return np.asarray(boxes.reshape(-1, 4) * np.tile(cell_size, 2) - 0.5)
+
+
+def _find_searched_box(difference: Difference) -> Column:
+    """Return the overlap in science pixels, without its undefined rim and the margin that hides a peak."""
+    starts, stops = np.zeros(2), np.array(difference.score.shape[::-1]) - 1.0
+    if (mask := difference.is_undefined) is not None:
+        for axis, lines in enumerate((mask, mask.T)):
+            is_defined = ~np.asarray(lines[:: max(len(lines) // _SAMPLES_PER_AXIS, 1)].all(axis=0))
+            starts[axis] += is_defined.argmax()
+            stops[axis] -= is_defined[::-1].argmax()
+    # A source merges with its mirror image into a peak that is nearer to the border than the source is.
+    margin = UNMEASURED_BORDER_PIXELS + difference.point_sigma
+    return np.append(difference.origin + starts + margin, difference.origin + stops - margin)
+
+
+def add_searched_area(
+    detections: Detections, difference: Difference, match: Match, shape: tuple[int, ...]
+) -> Detections:
+    """State where `limiting_flux` holds, and raise it to hold under the thinner parts of a cloud."""
+    limit, is_obscured = detections.limiting_flux, None
+    if (
+        transparencies := map_transparency(detections, difference, match, shape, _SAMPLES_PER_AXIS)
+    ) is not None:
+        is_obscured = transparencies < _MIN_TRANSPARENCY
+        limit = limit and limit / float(transparencies[~is_obscured].min(initial=1))
+    boxes = _find_unsearched_boxes(difference, shape, is_obscured)
+    return replace(
+        detections, limiting_flux=limit, unsearched_boxes=boxes, searched_box=_find_searched_box(difference)
+    )
 
 
 def describe_omissions(

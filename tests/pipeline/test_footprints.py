@@ -152,3 +152,28 @@ async def test_failed_detector_has_the_corners_of_its_header_or_else_of_its_refe
             )
     finally:
         await pool.close()
+
+
+@pytest.mark.parametrize(
+    ("cards", "expected_mjd"), [({"MJD-AVG": 61_400.5, "TIMESYS": "TAI"}, 61_400.5), ({}, 0)]
+)
+async def test_failed_detector_has_only_the_time_of_its_own_header(tmp_path, cards, expected_mjd):
+    paths = write_files(tmp_path, OTHER_WCS | cards | {"XZERO": "text"}, TANGENT_WCS | {"MJD-AVG": 61_000.5})
+    paths[0].write_bytes(paths[0].read_bytes().replace(b"XZERO", b"BZERO"))
+    pool = WorkerPool(1, {})
+    await pool.start()
+    try:
+        result = await pool.run_task(create_task(*paths), *paths, (0, 0.0))
+    finally:
+        await pool.close()
+    assert (result.status, result.midpoint_mjd_tai) == (DetectorStatus.FAILED, expected_mjd)
+
+
+@pytest.mark.parametrize("fields", [{"x": [10, 1e9]}, {"x": [-100, 10]}, {"y": [10, 90]}])
+def test_detection_outside_the_detector_is_refused(tmp_path, fields):
+    with pytest.raises(InvalidInputError, match="outside the image of 64 by 48 pixels"):
+        run_plugin(write_files(tmp_path, {}, {}), **fields)
+
+
+def test_centroid_just_beyond_the_border_is_accepted(tmp_path):
+    assert len(run_plugin(write_files(tmp_path, {}, {}), x=[-3, 66], y=[50, -3])[0]) == 2

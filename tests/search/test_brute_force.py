@@ -88,19 +88,22 @@ async def read_alert_ids(gateway, has_program, condition):
 def list_conditions(histories):
     """Return conditions that determine each count and each first time, and the magnitude within 0.1."""
     ids_by_condition = defaultdict(set)
-    for alert_id, (count, first_mjd, magnitude) in histories.items():
+    for alert_id, (count, first_mjd, *magnitudes) in histories.items():
         ids_by_condition["history.count " + ("IS NULL" if count is None else f"= {count}")].add(alert_id)
         ids_by_condition["history.firstMjd " + (f"= {first_mjd!r}" if count else "IS NULL")].add(alert_id)
-        if count:
-            bounds = (bin_index := int(magnitude * 8)) / 8, (bin_index + 1) / 8
-            condition = "history.previousMagnitude >= {} AND history.previousMagnitude < {}".format(*bounds)
+        names = "history.previousMagnitude", "history.previousBandMagnitude"
+        for name, magnitude in zip(names, magnitudes, strict=True):
+            condition = f"{name} IS NULL"
+            if magnitude is not None:
+                bin_index = int(magnitude * 8)
+                condition = f"{name} >= {bin_index / 8} AND {name} < {(bin_index + 1) / 8}"
             ids_by_condition[condition].add(alert_id)
     return ids_by_condition
 
 
 @pytest.mark.parametrize("has_program", [False, True])
 async def test_streams_have_the_histories_of_a_brute_force_search(gateway, histories, has_program):
-    assert max(count or 0 for count, _, _ in histories[has_program].values()) > 5
+    assert max(count or 0 for count, *_ in histories[has_program].values()) > 5
     assert any(histories[True][alert_id] != history for alert_id, history in histories[False].items())
     for condition, expected_ids in list_conditions(histories[has_program]).items():
         assert await read_alert_ids(gateway, has_program, condition) == expected_ids, condition

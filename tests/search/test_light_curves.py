@@ -2,6 +2,7 @@
 
 import contextlib
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -9,7 +10,7 @@ from polaris_relay.client import plot_light_curve
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.model.alert_values import list_alerts
-from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus, Footprint
+from polaris_relay.model.batch import Batch, Column, DetectorResult, DetectorStatus, Footprint
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.light_curves import LightCurveSearch, parse_light_curve_query
@@ -63,6 +64,20 @@ def test_exposure_without_corners_is_a_detection_or_a_warning(tmp_path):
     (point,), warnings = find_points(tmp_path, batches, alert.ra, alert.dec)
     assert (point.alert_id, point.flux, point.limiting_flux) == (alert.alert_id, alert.calibrated_flux, None)
     assert warnings == ["exposures without known corners are listed only with a detection: omitted_count=2"]
+
+
+def test_alert_of_release_0_6_has_the_flux_of_its_magnitude(tmp_path):
+    """K641."""
+    batch = create_random_batch("image", 10, 0, 1)
+    values = {"magnitude": 21.4, "magnitudeErr": 0.1086}
+    columns = tuple(
+        Column(name, "<f4", np.full(10, value, "<f4").tobytes()) for name, value in values.items()
+    )
+    batch = replace(batch, results=(replace(batch.results[0], columns=columns),))
+    for index, alert in enumerate(list_alerts(batch)):
+        (directory := tmp_path / str(index)).mkdir()
+        (point,), _ = find_points(directory, [batch], alert.ra, alert.dec)
+        assert (point.flux, point.flux_err) == pytest.approx((1e4 * np.sign(alert.psf_flux), 1e3), rel=1e-3)
 
 
 def test_no_limit_is_invented_without_a_zero_point_or_for_a_truncated_detector(tmp_path):

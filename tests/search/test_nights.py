@@ -12,9 +12,11 @@ from pathlib import Path
 import numpy as np
 import pytest
 from astropy import units
+from astropy.coordinates import SkyCoord
 from astropy.io import fits
 from astropy.wcs import WCS
 from cdshealpix.nested import healpix_to_lonlat, lonlat_to_healpix, neighbours
+from mocpy import MOC
 
 from polaris_relay.client import Subscriber, load_config
 from polaris_relay.model.times import format_time
@@ -174,6 +176,14 @@ def test_formats_and_the_example_of_the_manual(cluster, live_alerts, tmp_path, m
     }
 
 
+def test_position_may_be_sexagesimal_or_have_a_unicode_minus(cluster, live_alerts):
+    position = SkyCoord(*get_position(SUPERNOVA), unit="deg")
+    decimal_texts = position.to_string(precision=7).replace("-", "\N{MINUS SIGN}").split()
+    for texts in position.to_string("hmsdms", sep=":", precision=3).split(), decimal_texts:
+        assert cluster.read_json("lightcurve", *texts)[-1]["status"] == "detected"
+    assert b"invalid RA '10:99'" in cluster.run_command("lightcurve", "10:99", "0").stderr
+
+
 def test_covered_probability_omits_the_failed_detector(cluster, live_alerts, tmp_path):
     """The sky map is a Gaussian that straddles both detectors, and the edge of each."""
     ra, dec = get_position((SIDE - 20, 40))
@@ -216,3 +226,52 @@ def test_history_is_incomplete_while_an_earlier_image_is_pending(cluster, live_a
             cluster.read_output("cluster", "resume", name)
     block_until(lambda: fetch_alerts(cluster, "night-6", condition))
     assert fetch_alerts(cluster, "night-6", f"{condition} AND history.count = 3")
+
+
+def test_repeated_download_follows_histories_and_withdrawals(cluster, live_alerts, tmp_path):
+    """K638 and K639. The history of night 6 changes, and its batch does not."""
+
+    def download_packets(*selection):
+        condition = "cone({}, {}, 0.0003) AND history.count > 3".format(*get_position(SUPERNOVA))
+        options = "--packets", "--filter", condition, "--output", tmp_path
+        results = cluster.read_json("fetch", *selection, *options)
+        return {item["image_id"]: (item["state"], item["alert_count"]) for item in results}
+
+    assert download_packets("--field", "nights")["night-6"] == ("downloaded", 0)
+    assert download_packets("--field", "nights")["night-6"] == ("present", 0)
+    ingest_night(cluster, 4, "backlog")
+    block_until(lambda: download_packets("night-6")["night-6"][1] == 1)
+    cluster.read_output("withdraw", "backlog", "--reason", "test")
+    block_until(lambda: download_packets("--field", "nights")["night-6"] == ("downloaded", 0))
+    assert download_packets("backlog")["backlog"][0] == "withdrawn"
+    assert [path.name for path in tmp_path.glob("backlog.*")] == ["backlog.packets.avro.withdrawn"]
+
+
+def test_exposure_without_a_reference_has_its_time(cluster, live_alerts):
+    directory = write_frames(cluster.frames_directory / "unreferenced", 1)
+    for path in directory.iterdir():
+        fits.setval(path, "OBJECT", value="other")
+        fits.setval(path, "FILTER", value="z")
+    cluster.read_output("ingest", directory, "--image-id", "unreferenced")
+    fetch_alerts(cluster, "unreferenced", "snr > 0")
+
+    def find_point():
+        points = cluster.read_json("lightcurve", *map(str, get_position(SUPERNOVA)))
+        return next((point for point in points if point["image_id"] == "unreferenced"), None)
+
+    block_until(find_point)
+    assert (find_point()["status"], find_point()["midpoint_mjd_tai"]) == ("not_searched", FIRST_MJD + 1)
+
+
+def test_coverage_lists_the_replacement_of_a_superseded_exposure(cluster, live_alerts, tmp_path):
+    reference = write_frames(cluster.frames_directory / "stack-2", None)
+    cluster.read_output("reference", "add", reference, "--reference-id", "stack-2")
+    cluster.read_output("reprocess", "night-0", "--supersede", "--reference-id", "stack-2")
+    fetch_alerts(cluster, "night-0+supp1", "snr > 0")
+    ra, dec = get_position(SUPERNOVA) * units.deg
+    MOC.from_cone(lon=ra, lat=dec, radius=5 * units.arcsec, max_depth=18).save(path := tmp_path / "moc.fits")
+    (image,) = (
+        item for item in cluster.read_json("images", "--region", path) if item["image_id"] == "night-0"
+    )
+    assert (image["superseded_by"], image["reference_id"]) == ("night-0+supp1", "stack-2")
+    assert (image.get("withdrawn_by"), image["probability"]) == (None, 1)

@@ -66,6 +66,7 @@ def create_results(index, wcs, center, detectors, failed, rng):
         areas = (compute_corners(wcs, ORIGINS[number], UNSEARCHED_SIDE),) * (index % 3 == 0)
         # Pairs of visits have equal times, and the order of the times is not that of the readouts.
         result = replace(result, midpoint_mjd_tai=61_000 + (index // 10 * 3 % 5) + number * 1e-6)
+        result = replace(result, band=("g", "r", None)[index % 3])
         if number == failed:
             fields = {"status": DetectorStatus.FAILED, "detections": b"", "columns": ()}
             results.append(replace(result, **fields, footprints=(Footprint(None, corners),)))
@@ -130,14 +131,22 @@ class BruteForce:
 
     def find_history(self, visit, alert):
         if alert.ra is None:
-            return None, None, None
+            return None, None, None, None
         earlier = [
-            ((other.midpoint_mjd_tai, source.exposure.readout_time), -separation, other.magnitude)
+            (
+                (other.midpoint_mjd_tai, source.exposure.readout_time),
+                -separation,
+                other.magnitude,
+                other.band == alert.band,
+            )
             for source, other, separation in self._list_matches(alert.ra, alert.dec)
             if source.exposure_id != visit.exposure_id
         ]
         earlier = [row for row in earlier if row[0] < (alert.midpoint_mjd_tai, visit.exposure.readout_time)]
-        return (len(earlier), min(earlier)[0][0], max(earlier)[2]) if earlier else (0, None, None)
+        if not earlier:
+            return 0, None, None, None
+        band_magnitude = max((row for row in earlier if row[3]), default=[None] * 3)[2]
+        return len(earlier), min(earlier)[0][0], max(earlier)[2], band_magnitude
 
     def find_light_curve(self, ra, dec, radius_arcsec=1.5):
         """Return the status, the alert ID and the limit in counts, by exposure."""

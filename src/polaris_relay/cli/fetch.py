@@ -166,6 +166,8 @@ async def _fetch_packets(
     def print_result(result: PacketFile) -> None:
         if result.problem:
             typer.echo(f"image {result.image_id}: {result.problem}", err=True)
+        elif result.state is PacketFileState.WITHDRAWN and result.path:
+            typer.echo(f"Warning: image {result.image_id} is withdrawn: {result.path}", err=True)
         elif result.state is PacketFileState.DOWNLOADED and not as_json:
             typer.echo(f"{result.path}: {result.alert_count:,} packets")
 

@@ -80,7 +80,13 @@ def _print_coverage(images: list[CoveringImage]) -> None:
         (
             *(image.image_id, image.readout_time, image.instrument, image.field, image.band),
             *(f"{share:.2%}" for share in (image.probability, image.cumulative_probability)),
-            _format_note(image),
+            "; ".join(
+                filter(
+                    None,
+                    (image.superseded_by and f"superseded by {image.superseded_by}", _format_note(image)),
+                )
+            )
+            or None,
         )
         for image in images
     )

@@ -1,5 +1,6 @@
 """`polaris lightcurve`."""
 
+import contextlib
 import csv
 import enum
 import io
@@ -66,13 +67,29 @@ def _encode_text(points: list[LightCurvePoint], output_format: OutputFormat) -> 
     return "".join(f"{line}\n" for line in format_table(list(_TABLE_COLUMNS), rows)).encode()
 
 
+def _parse_angle(name: str, text: str, sexagesimal_unit: str) -> float:
+    """Return degrees. `text` has any form that a watch list accepts."""
+    with contextlib.suppress(ValueError):
+        return float(text)
+    from astropy.table import Table
+
+    from polaris_relay.client.table_positions import read_degrees
+
+    try:
+        return float(read_degrees(Table({name: [text]}), name, sexagesimal_unit)[0])
+    except InvalidInputError as error:
+        raise InvalidInputError(
+            f"invalid {name} {text!r}: expected degrees or a sexagesimal angle"
+        ) from error
+
+
 # A negative declination would be taken for an option.
 @app.command(context_settings={"ignore_unknown_options": True})
 @expand_option_groups
 def show_light_curve(
     *,
-    ra: Annotated[float, typer.Argument(metavar="RA", help="ICRS right ascension in degrees.")],
-    dec: Annotated[float, typer.Argument(metavar="DEC", help="ICRS declination in degrees.")],
+    ra_text: Annotated[str, typer.Argument(metavar="RA", help="ICRS right ascension: degrees or HH:MM:SS.")],
+    dec_text: Annotated[str, typer.Argument(metavar="DEC", help="ICRS declination: degrees or DD:MM:SS.")],
     radius_arcsec: Annotated[
         float, typer.Option(metavar="ARCSEC", help="The largest distance of a detection.")
     ] = MATCH_RADIUS_ARCSEC,
@@ -93,6 +110,7 @@ def show_light_curve(
     from polaris_relay.client.light_curves import plot_light_curve
     from polaris_relay.client.subscriber import Subscriber
 
+    ra, dec = _parse_angle("RA", ra_text, "hourangle"), _parse_angle("DEC", dec_text, "deg")
     suffix = output_path.suffix.lower() if output_path else ""
     output_format = OutputFormat.JSON if as_json else output_format or _FORMATS_BY_SUFFIX.get(suffix)
     if output_format is OutputFormat.PLOT and suffix not in _PLOT_SUFFIXES:

@@ -3,6 +3,7 @@
 Invariants:
 - A file named IMAGE_ID.packets.avro is synced, and has every selected alert with its three cutouts.
 - The files are the only state of a download. Each records its batch and its selection of alerts.
+- A history can change while the batch does not, so a file that one selected is compared with the gateway.
 """
 
 import asyncio
@@ -40,6 +41,7 @@ from polaris_relay.model.errors import (
     get_first_error,
 )
 from polaris_relay.model.identifiers import validate_identifier
+from polaris_relay.model.times import decode_time, format_time
 from polaris_relay.runtime.durable import create_directory, open_descriptor, sync_directory, sync_file
 
 COMPLETE_SUFFIX = ".packets.avro"
@@ -63,7 +65,7 @@ class PacketFileState(enum.StrEnum):
     PRESENT = "present"
     """An earlier download has written the file."""
     WITHDRAWN = "withdrawn"
-    """The image is left out. A file of an earlier download is renamed."""
+    """A listed image is left out. The file of an earlier download, or of an image ID, is renamed."""
     PARTIAL = "partial"
     """Some cutouts are null, because their pixels are unusable or under embargo."""
     UNAVAILABLE = "unavailable"
@@ -136,6 +138,7 @@ class _PacketDownloader:
         self._directory = output_directory
         query = {name: value for name, value in subscriber.batch_query.items() if name not in BINARY_QUERY}
         self._selection = json.dumps(query, sort_keys=True)
+        self._may_use_history = "history" in query.get("filter", "").lower()
         self._request_slots = asyncio.Semaphore(_REQUESTS_IN_FLIGHT)
 
     async def download_image(self, image: ImageListing | str) -> PacketFile:
@@ -146,13 +149,24 @@ class _PacketDownloader:
             return result
         async with self._request_slots:
             batch = await _retry_request(partial(self._subscriber.fetch_batch, image_id))
-        if self._count_stored_alerts(path, batch.batch_digest) is not None:
-            return PacketFile(image_id, PacketFileState.PRESENT, str(path), batch.alert_count)
-        path.unlink(missing_ok=True)  # It is damaged.
+        result = PacketFile(image_id, PacketFileState.PRESENT, str(path), batch.alert_count)
         try:
-            return await self._write_file(batch)
+            is_withdrawn = isinstance(image, str) and await _retry_request(partial(self._is_withdrawn, batch))
+            if self._count_stored_alerts(path, batch.batch_digest, batch.alerts_digest) is None:
+                path.unlink(missing_ok=True)  # It is damaged, or the history has changed.
+                result = await self._write_file(batch)
         except RetryableError as error:
             return PacketFile(image_id, PacketFileState.UNAVAILABLE, problem=str(error))
+        if not (is_withdrawn and result.path):
+            return result
+        path = Path(result.path).replace(self._get_path(image_id, _WITHDRAWN_SUFFIX))
+        return msgspec.structs.replace(result, state=PacketFileState.WITHDRAWN, path=str(path))
+
+    async def _is_withdrawn(self, batch: AlertBatch) -> bool:
+        readout_time = decode_time(batch.readout_time)  # It is rounded to 1 ms.
+        time_range = format_time(max(readout_time - 0.001, 0)), format_time(readout_time + 0.001)
+        images = await self._subscriber.list_images(*time_range, None, allow_partial=True)
+        return any(image.withdrawn_by for image in images if image.image_id == batch.image_id)
 
     def _resolve_from_listing(self, image: ImageListing, path: Path) -> PacketFile | None:
         """Return the result of an image that needs no request."""
@@ -163,15 +177,22 @@ class _PacketDownloader:
             return PacketFile(image.image_id, PacketFileState.WITHDRAWN)
         if image.batch_digest is None:
             return PacketFile(image.image_id, PacketFileState.UNAVAILABLE, problem="it has no batch yet")
-        if (alert_count := self._count_stored_alerts(path, image.batch_digest)) is None:
+        if (
+            alert_count := self._count_stored_alerts(path, image.batch_digest)
+        ) is None or self._may_use_history:
             return None
         return PacketFile(image.image_id, PacketFileState.PRESENT, str(path), alert_count)
 
     def _get_path(self, image_id: str, suffix: str) -> Path:
         return self._directory / f"{image_id}{suffix}"
 
-    def _count_stored_alerts(self, path: Path, batch_digest: str) -> int | None:
-        """Return None unless `path` is a whole file. Raises ConflictError if it has other alerts."""
+    def _count_stored_alerts(
+        self, path: Path, batch_digest: str, alerts_digest: str | None = None
+    ) -> int | None:
+        """Return None unless `path` is a whole file with any `alerts_digest` that is given.
+
+        Raises ConflictError if it has another selection or batch.
+        """
         with (
             contextlib.suppress(FileNotFoundError, EOFError, LookupError, ValueError, ProtocolError),
             path.open("rb") as stream,
@@ -185,6 +206,8 @@ class _PacketDownloader:
                 raise ConflictError(
                     f"{path} has another selection or batch, so use another --output: {selection}"
                 )
+            if alerts_digest not in (None, envelope["alerts_digest"]):
+                return None
             return count if (count := _count_records(stream)) == envelope["alert_count"] else None
         return None
 

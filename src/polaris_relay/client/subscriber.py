@@ -521,6 +521,17 @@ class AsyncSubscriber(AsyncClient):
         time_range = format_time(max(first_time - 0.001, 0)), format_time(last_time + 0.001)
         listed = await self.list_images(*time_range, None, selection, allow_partial=allow_partial)
         images = {image.image_id: msgspec.structs.asdict(image) for image in listed}
+        for image in sorted(listed, key=lambda image: (len(image.image_id), image.image_id)):
+            parent_id, is_standing = (
+                image.parent_image_id,
+                not (image.withdrawn_by or image.is_plain_withdrawal),
+            )
+            if is_standing and parent_id in images and images[parent_id]["withdrawn_by"]:
+                images[parent_id] = images[image.image_id] | {
+                    "image_id": parent_id,
+                    "parent_image_id": None,
+                    "superseded_by": image.image_id,
+                }
         exposures = [exposure for exposure in exposures if exposure.image_id in images]
         shares = await asyncio.to_thread(compute_coverage, region, credible_level, exposures)
         return [

@@ -1,5 +1,6 @@
 """The alerts of a batch as one column per field, for filters."""
 
+import zlib
 from collections.abc import Callable, Collection, Sequence
 from functools import cached_property
 from typing import Any, NamedTuple
@@ -40,6 +41,12 @@ class TextColumn:
         """The code of each alert's value, or -1 for null."""
         codes = [-1 if text is None else self._codes_by_text[text] for text in self._texts]
         return np.repeat(np.array(codes, np.intp), 1 if self._values.is_numbered else self._values.counts)
+
+    def compute_checksums(self) -> NDArray[np.uint32]:
+        """Return the CRC-32 of each value, or 0 for null. Unlike a code, it is the same in any batch."""
+        return np.array([*(zlib.crc32(text.encode()) for text in self._codes_by_text), 0], np.uint32)[
+            self.codes
+        ]
 
     def _create_truth_table(self) -> Truth:
         return np.append(np.full(len(self._codes_by_text), FALSE), UNKNOWN)

@@ -9,7 +9,13 @@ from numpy.typing import NDArray
 from polaris_relay.gateway.columns import TRUE, AlertColumns
 
 COMPLETE_NAME = "history.complete"
-HISTORY_NAMES = ("history.count", "history.firstMjd", "history.previousMagnitude", COMPLETE_NAME)
+HISTORY_NAMES = (
+    "history.count",
+    "history.firstMjd",
+    "history.previousMagnitude",
+    "history.previousBandMagnitude",
+    COMPLETE_NAME,
+)
 """In the order of the fields of History."""
 
 
@@ -17,10 +23,12 @@ class AlertPositions(NamedTuple):
     ra: NDArray[np.float64]
     dec: NDArray[np.float64]
     midpoint_mjd_tai: NDArray[np.float64]
+    band_checksums: NDArray[np.uint32]
 
     @classmethod
     def from_columns(cls, columns: AlertColumns) -> "AlertPositions":
-        return cls(*(columns.numbers[name] for name in ("ra", "dec", "midpointMjdTai")))
+        ra, dec, mjds = (columns.numbers[name] for name in ("ra", "dec", "midpointMjdTai"))
+        return cls(ra, dec, mjds, columns.operands["band"].compute_checksums())
 
 
 class History(NamedTuple):
@@ -29,6 +37,7 @@ class History(NamedTuple):
     counts: NDArray[np.float64]
     first_mjds: NDArray[np.float64]
     previous_magnitudes: NDArray[np.float32]
+    previous_band_magnitudes: NDArray[np.float32]
     complete_flags: NDArray[np.bool_]
 
     def compute_digest(self) -> str:

@@ -74,3 +74,5 @@ class CoveringImage(ImageListing, frozen=True):
     """The share of the whole sky map, or of a MOC's area, that the exposure has searched."""
     cumulative_probability: float = 0.0
     """The same for the union of this exposure and the earlier ones of the list."""
+    superseded_by: str | None = None
+    """The supplementary image whose batch replaces the exposure's, and which the other fields describe."""

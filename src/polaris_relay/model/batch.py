@@ -100,6 +100,8 @@ class Footprint(msgspec.Struct, frozen=True, array_like=True):
     """Quadrilaterals that contain the large parts in which the pipeline cannot detect a change."""
     limiting_host_fraction: float | None = None
     """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
+    searched_box: tuple[float, ...] | None = None
+    """(x_min, y_min, x_max, y_max) without the unsearched margins, in fractions of the width and height."""
 
 
 class DetectorResult(msgspec.Struct, frozen=True, array_like=True):

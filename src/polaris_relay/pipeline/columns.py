@@ -18,9 +18,12 @@ _IMAGE_SHAPES = {
     "typical_flux_scale": (),
     "typical_flux_scale_error": (),
     "reference_corners": (4, 2),
+    "searched_box": (4,),
 }
 """The fields that describe the image, and are no columns."""
 _MAX_UNSEARCHED_BOXES = 16
+_MAX_OUTSIDE_PIXELS = 32
+"""The centroid of a source that the border truncates can lie outside the image."""
 _ALL_FLAGS = sum(AlertFlag)
 _NULLABLE_NAMES = ("reference_distance", "reference_flux", "limiting_flux")
 _POSITIVE_NAMES = ("flux_scale", "typical_flux_scale", "limiting_flux")
@@ -70,6 +73,17 @@ def _check_ranges(values: Columns) -> None:
         raise InvalidInputError("the pipeline returned flags that are no combination of AlertFlag")
     if ("reference_x" in values) != ("reference_y" in values):
         raise InvalidInputError("the pipeline returned only one of reference_x and reference_y")
+
+
+def check_positions(columns: Columns, shape: tuple[int, ...]) -> None:
+    """Raise InvalidInputError if a detection is far outside a science image of `shape`."""
+    for name, length in zip("yx", shape, strict=True):
+        is_outside = np.abs(columns[name] - (length - 1) / 2) > length / 2 + _MAX_OUTSIDE_PIXELS
+        if _has_any(is_outside):
+            raise InvalidInputError(
+                f"the pipeline returned {name}={columns[name][is_outside][0]:g}, which is over "
+                f"{_MAX_OUTSIDE_PIXELS} pixels outside the image of {shape[1]} by {shape[0]} pixels"
+            )
 
 
 def _convert_boxes(values: Any) -> NDArray[np.float64]:

@@ -22,7 +22,7 @@ from polaris_relay.model.batch import (
 )
 from polaris_relay.model.errors import ConfigError, InvalidInputError, RetryableError
 from polaris_relay.pipeline.builtin import register_reference
-from polaris_relay.pipeline.columns import Columns, ValidDetections, validate_detections
+from polaris_relay.pipeline.columns import Columns, ValidDetections, check_positions, validate_detections
 from polaris_relay.pipeline.extensions import find_copied_wcs
 from polaris_relay.pipeline.extra_columns import Declaration, list_row_fields, pack_extras
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
@@ -138,6 +138,7 @@ def _calibrate_detections(
         limiting_flux,
         areas,
         None if host_fraction is None else float(host_fraction),
+        mapping.normalize_box(image_values["searched_box"]) if "searched_box" in image_values else None,
     )
 
 
@@ -163,7 +164,7 @@ def _process_extension(
         # As a fault of the relay, it would be retried without a limit and delay the whole batch.
         raise RuntimeError(error) from error
     valid = validate_detections(detections, _get_declaration(pipeline))
-    columns = valid.columns
+    check_positions(columns := valid.columns, science.pixels.shape)
     rows = _create_rows(pipeline, len(columns["x"]))
     for field, name in (
         ("x", "x"),

@@ -24,6 +24,7 @@ from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import DetectorTask
 from polaris_relay.pipeline.extensions import list_extension_names, pair_by_label
 from polaris_relay.pipeline.fits.astrometry import compute_sky_positions
+from polaris_relay.pipeline.fits.exposure_time import read_exposure_time
 from polaris_relay.pipeline.fits.footprints import find_stated_corners
 from polaris_relay.pipeline.fits.reader import Content, FitsFile, Hdu
 from polaris_relay.pipeline.jobs import CorruptInputError
@@ -379,14 +380,22 @@ def read_stated_footprints(
     reference_path: FilePath,
     keywords: KeywordMap,
     science_copy_path: str | None,
-) -> tuple[Footprint, ...]:
-    """Return the corners of a failed or skipped detector from the first of its files that states any."""
+) -> tuple[tuple[Footprint, ...], float]:
+    """Return the corners of a failed or skipped detector from the first of its files that states any.
+
+    The second value is the MJD in the science file's header, or 0.
+    """
+    midpoint_mjd_tai = 0.0
     sources = [(task.science, science_path, science_copy_path), (task.reference, reference_path, None)]
     for key, path, copy_path in sources[: 1 if task.is_footprint_only else 2]:
         with suppress(InvalidInputError), ExitStack() as stack:
             file = _open_verified(key, path, keywords, stack, copy_path)
             hdus = file.science_hdus
+            if key is task.science and hdus:
+                time = read_exposure_time(file.get_header(hdus[0]), task.exposure.readout_time, keywords)
+                midpoint_mjd_tai = time.midpoint_mjd_tai if time.is_from_header else 0.0
             corners = [find_stated_corners((file, hdu)) for hdu in hdus]
             if any(corners):
-                return tuple(map(Footprint, list_extension_names(hdus) if len(hdus) > 1 else [None], corners))
-    return ()
+                names = list_extension_names(hdus) if len(hdus) > 1 else [None]
+                return tuple(map(Footprint, names, corners)), midpoint_mjd_tai
+    return (), midpoint_mjd_tai

@@ -91,6 +91,8 @@ class Reply(msgspec.Struct, frozen=True, array_like=True):
     """With a failure, the extension of a mosaic that the worker had started last."""
     comparison: Comparison | None = None
     footprints: tuple[Footprint, ...] = ()
+    midpoint_mjd_tai: float = 0.0
+    """With `footprints`, the time in the science file's header. 0 if it has none."""
     has_leftover_processes: bool = False
     """Whether processes of the job may still run. The replacement of the worker kills them."""
     is_reference_cached: bool = False

@@ -210,7 +210,7 @@ class WorkerPool:
         reply = await self._submit_job(job, order)
         status = DetectorStatus.NO_REFERENCE if task.is_footprint_only else DetectorStatus.FAILED
         return reply.result or DetectorResult(
-            task.detector, status, reply.reason, footprints=reply.footprints
+            task.detector, status, reply.reason, reply.midpoint_mjd_tai, footprints=reply.footprints
         )
 
     async def compute_cutouts(
@@ -463,7 +463,9 @@ async def _add_footprints(worker: WorkerProcess, job: Job, reply: Reply) -> Repl
     located = await worker.run_jobs(
         [msgspec.structs.replace(job, is_footprint_only=True)], _BASE_TIMEOUT_S, 0
     )
-    return msgspec.structs.replace(reply, footprints=located[0].footprints)
+    return msgspec.structs.replace(
+        reply, footprints=located[0].footprints, midpoint_mjd_tai=located[0].midpoint_mjd_tai
+    )
 
 
 async def _repeat_starved_run(worker: WorkerProcess, job: Job, timeout_s: float, reply: Reply) -> Reply:

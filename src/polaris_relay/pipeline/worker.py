@@ -69,7 +69,8 @@ def run_job(
     try:
         inputs = job.task, job.science_path, job.reference_path, job.keywords, job.science_copy_path
         if job.is_footprint_only:
-            return Reply(footprints=read_stated_footprints(*inputs))
+            footprints, midpoint_mjd_tai = read_stated_footprints(*inputs)
+            return Reply(footprints=footprints, midpoint_mjd_tai=midpoint_mjd_tai)
         if job.is_preparation and cache:
             prepare_reference(job.task.reference, job.reference_path, job.keywords, cache)
             return Reply()

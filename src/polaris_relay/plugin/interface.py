@@ -92,6 +92,8 @@ class Detections:
     """Up to 16 rows (x_min, y_min, x_max, y_max) around the science pixels that were not searched."""
     limiting_host_fraction: float | None = None
     """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
+    searched_box: ArrayLike | None = None
+    """(x_min, y_min, x_max, y_max) in science pixels. `limiting_flux` does not hold outside it."""
 
 
 Pipeline = Callable[[Image, Image, Parameters], Detections]

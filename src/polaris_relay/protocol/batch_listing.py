@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from polaris_relay.model.api import BatchInputs, BatchSummary
-from polaris_relay.model.batch import CommittedBatch, TimeSource
+from polaris_relay.model.batch import CommittedBatch, DetectorStatus, TimeSource
 from polaris_relay.model.batch_outcome import summarize_outcome
 from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.manifest import BatchManifest, Exposure
@@ -22,7 +22,10 @@ def create_listed_header(
     batch: CommittedBatch, commit_time: float | None, delivery: Delivery | None = None
 ) -> BatchHeader:
     manifest, content = batch.manifest, batch.decode_batch()
-    dated = (result for result in content.results if result.time_source is not TimeSource.READOUT)
+    processed = (
+        item for item in content.results if item.status in (DetectorStatus.OK, DetectorStatus.TRUNCATED)
+    )
+    dated = (result for result in processed if result.time_source is not TimeSource.READOUT)
     summary = BatchSummary(
         batch.digest,
         content.alert_count,

@@ -108,8 +108,8 @@ def _list_skipped_results(
 ) -> list[DetectorResult]:
     """An image without a reference has results only if a file states its position on the sky."""
     tasks = filter(results_by_task.__contains__, manifest.list_footprint_tasks())
-    footprints = {task.detector: results_by_task[task].footprints for task in tasks}
-    if manifest.reference_id is None and not any(footprints.values()):
+    stated = {task.detector: results_by_task[task] for task in tasks}
+    if manifest.reference_id is None and not any(result.footprints for result in stated.values()):
         return []
     shared_reason = _get_empty_reason(manifest, has_tasks) if manifest.reference_id is None else None
     shared_reason = shared_reason or (None if has_tasks else manifest.reference_problem)
@@ -118,7 +118,8 @@ def _list_skipped_results(
             entry.detector,
             DetectorStatus.NO_REFERENCE,
             shared_reason or f"no file of reference {manifest.reference_id} pairs with {entry.file.name}",
-            footprints=footprints.get(entry.detector, ()),
+            stated[entry.detector].midpoint_mjd_tai if entry.detector in stated else 0.0,
+            footprints=stated[entry.detector].footprints if entry.detector in stated else (),
         )
         for entry in manifest.batch_entries
         if entry.detector is not None and entry.reference is None

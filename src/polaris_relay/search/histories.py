@@ -19,7 +19,7 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.sky_index import ORDERS, Integers, SkyIndex
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
-from polaris_relay.search.history_files import HistoryFiles
+from polaris_relay.search.history_files import EMPTY_BLOCK, HistoryFiles
 from polaris_relay.search.sources import Source, SourceReader
 
 _USE_INTERVAL_S = 3 * 86_400
@@ -33,10 +33,12 @@ _ALERT = np.dtype(
     [
         *((name, "f8") for name in ("ra", "dec", "mjd", "readout_time")),
         *((name, "i8") for name in ("exposure_key", "block_number", "count")),
-        *((name, "f8") for name in ("first_mjd", "previous_mjd", "previous_readout_time")),
-        *((name, "f8") for name in ("previous_haversine", "previous_magnitude")),
+        ("first_mjd", "f8"),
+        ("band", "u8"),
     ]
 )
+_PREVIOUS = np.dtype([(name, "f8") for name in ("mjd", "readout_time", "haversine", "magnitude")])
+"""The latest match. Each alert has two: of any band, and of its own."""
 
 HistoryLookup = Callable[[AlertPositions, Any, Any], Steps[History]]
 """Takes alerts, their readout times and their exposure keys. The last two may be scalars."""
@@ -56,6 +58,14 @@ def _list_near_cells(positions: AlertPositions) -> tuple[Integers, Integers]:
     return pairs >> 32, pairs & 0xFFFF_FFFF
 
 
+def _load_loop() -> None:
+    """Import numba and compile the loop, or load it from numba's cache."""
+    from polaris_relay.search.history_loop import match_block
+
+    totals = np.zeros(0, _ALERT), np.zeros((0, 2), _PREVIOUS)
+    match_block(EMPTY_BLOCK, np.zeros(0, _IMAGE), *totals, np.zeros(0, np.int64), 1)
+
+
 class HistoryFinder:
     def __init__(self, sources: SourceReader) -> None:
         self.directory = sources.directory
@@ -63,9 +73,13 @@ class HistoryFinder:
         self._withdrawn = sources.withdrawn
         self._files = HistoryFiles(sources.directory, sources.index)
         self._use_time = -math.inf
+        self._needs_warm_up = self._files.has_directory()
 
     def update_files(self) -> bool:
         """Call it on the thread that updates the index. Return False if idle."""
+        if self._needs_warm_up:  # A subscriber from before the restart will probably return.
+            self._needs_warm_up = False
+            _load_loop()
         return self._files.update_files(time.monotonic() < self._use_time + _USE_INTERVAL_S)
 
     def prepare_batch(self, sequence: SequenceNumber) -> None:
@@ -86,9 +100,10 @@ class HistoryFinder:
 
         self._use_time = time.monotonic()
         alerts = np.zeros(len(positions.ra), _ALERT)
-        alerts["ra"], alerts["dec"], alerts["mjd"] = positions
+        alerts["ra"], alerts["dec"], alerts["mjd"], alerts["band"] = positions
         alerts["readout_time"], alerts["exposure_key"] = readout_times, exposure_keys
-        alerts["first_mjd"], alerts["previous_mjd"], alerts["previous_magnitude"] = np.inf, -np.inf, np.nan
+        previous = np.zeros((len(alerts), 2), _PREVIOUS)
+        alerts["first_mjd"], previous["mjd"], previous["magnitude"] = np.inf, -np.inf, np.nan
         cells, indexes = _list_near_cells(positions)
         block_numbers = itertools.count(1)
         yield from self._withdrawn.read_withdrawals(stored)
@@ -100,15 +115,16 @@ class HistoryFinder:
             if groups := np.flatnonzero(starts < stops).tolist():
                 images = self._describe_images(source, selection)
                 for group, block in zip(groups, self._files.read_blocks(source, groups), strict=True):
-                    match_block(
-                        block, images, alerts, indexes[starts[group] : stops[group]], next(block_numbers)
-                    )
+                    near_indexes = indexes[starts[group] : stops[group]]
+                    match_block(block, images, alerts, previous, near_indexes, next(block_numbers))
                     yield
         counts = np.full(len(alerts), np.nan)
         counts[indexes] = alerts["count"][indexes]
         first_mjds = np.where(alerts["count"] > 0, alerts["first_mjd"], np.nan)
-        magnitudes = alerts["previous_magnitude"].astype(np.float32)
-        return History(counts, first_mjds, magnitudes, alerts["readout_time"] <= earliest_pending_time)
+        magnitudes, band_magnitudes = previous["magnitude"].T.astype(np.float32, order="C")
+        return History(
+            counts, first_mjds, magnitudes, band_magnitudes, alerts["readout_time"] <= earliest_pending_time
+        )
 
     def _describe_images(self, source: Source, selection: BatchSelection) -> Any:
         table = source.images

@@ -20,29 +20,33 @@ from xxhash import xxh3_64_intdigest
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.index_files import ROW_GROUP_SIZE, IndexFile, detect_corruption
 from polaris_relay.search.sources import Source
-from polaris_relay.search.tables import CELL, IMAGE_ID
+from polaris_relay.search.tables import CELL, IMAGE_ID, DictionaryColumn
 
 logger = logging.getLogger(__name__)
 
 DIRECTORY_NAME = "search-history"
-_ROW = np.dtype([("dec", "<f8"), ("ra", "<f8"), ("mjd", "<f8"), ("magnitude", "<f4"), ("image", "<i4")])
-"""`image` is an index into the ImageTable of the source."""
+_ROW = np.dtype(
+    [("dec", "<f8"), ("ra", "<f8"), ("mjd", "<f8"), ("magnitude", "<f4"), ("image", "<i4"), ("band", "<u4")]
+)
+"""`image` is an index into the ImageTable of the source, and `band` is a checksum."""
 _ENTRY = np.dtype([("offset", "<u8"), ("row_count", "<u8"), ("checksum", "<u8")])
 """The file starts with one for each block."""
 _COLUMNS = {"dec": "dec", "ra": "ra", "mjd": "midpointMjdTai", "magnitude": "magnitude"}
 
 Block = NDArray[np.void]
 """The alerts of one row group that have a position, by ascending declination."""
+EMPTY_BLOCK: Block = np.empty(0, _ROW)
 
 
 def _create_block(source: Source, group: int) -> Block:
-    table = source.read_group(group, [CELL, IMAGE_ID, *_COLUMNS.values()])
+    table = source.read_group(group, [CELL, IMAGE_ID, "band", *_COLUMNS.values()])
     rows = np.flatnonzero(table[CELL].to_numpy() >= 0)
     rows = rows[np.argsort(table["dec"].to_numpy()[rows])]
     block = np.empty(len(rows), _ROW)
     for name, column in _COLUMNS.items():
         block[name] = table[column].to_numpy()[rows]
     block["image"] = source.images.find_indexes(table[IMAGE_ID])[rows]
+    block["band"] = DictionaryColumn(table["band"].combine_chunks()).compute_checksums()[rows]
     return block
 
 
@@ -56,6 +60,10 @@ class HistoryFiles:
     def __init__(self, data_directory: Path, index: AlertIndex) -> None:
         self._directory = data_directory / DIRECTORY_NAME
         self._index = index
+
+    def has_directory(self) -> bool:
+        """Whether this gateway has computed histories before."""
+        return self._directory.exists()
 
     def _get_path(self, file: IndexFile) -> Path:
         return self._directory / file.path.stem
@@ -94,7 +102,7 @@ class HistoryFiles:
 
     def update_files(self, is_in_use: bool) -> bool:
         """Delete the obsolete files, and write one that is missing if `is_in_use`. Return False if idle."""
-        if not (is_in_use or self._directory.exists()):
+        if not (is_in_use or self.has_directory()):
             return False
         files, paths = (
             {self._get_path(file): file for file in self._index.files},

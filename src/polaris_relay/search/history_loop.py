@@ -13,8 +13,8 @@ _POLAR_DECLINATION = 89.9
 
 
 @compile_loop
-def match_block(block: Any, images: Any, alerts: Any, indexes: Any, block_number: int) -> None:
-    """Add the matches in `block` to the totals of `alerts[indexes]`. search.histories has the dtypes.
+def match_block(block: Any, images: Any, alerts: Any, previous: Any, indexes: Any, block_number: int) -> None:
+    """Add the matches in `block` to `alerts` and `previous` at `indexes`. search.histories has the dtypes.
 
     `indexes` may repeat an alert. `block_number` is positive, and differs from that of the previous calls.
     """
@@ -56,10 +56,9 @@ def match_block(block: Any, images: Any, alerts: Any, indexes: Any, block_number
                 continue
             alert["count"] += 1
             alert["first_mjd"] = min(alert["first_mjd"], row["mjd"])
-            if (row["mjd"], image["readout_time"], -haversine) > (
-                alert["previous_mjd"],
-                alert["previous_readout_time"],
-                -alert["previous_haversine"],
-            ):
-                alert["previous_mjd"], alert["previous_readout_time"] = row["mjd"], image["readout_time"]
-                alert["previous_haversine"], alert["previous_magnitude"] = haversine, row["magnitude"]
+            rank = row["mjd"], image["readout_time"], -haversine
+            for column in range(2 if row["band"] == alert["band"] else 1):
+                latest = previous[index, column]
+                if rank > (latest["mjd"], latest["readout_time"], -latest["haversine"]):
+                    latest["mjd"], latest["readout_time"] = row["mjd"], image["readout_time"]
+                    latest["haversine"], latest["magnitude"] = haversine, row["magnitude"]

@@ -17,7 +17,12 @@ import pyarrow as pa
 
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.scheduler import Steps
-from polaris_relay.gateway_api.geometry import compute_separations, convert_to_vectors, flag_contained
+from polaris_relay.gateway_api.geometry import (
+    compute_separations,
+    convert_to_vectors,
+    flag_contained,
+    is_in_box,
+)
 from polaris_relay.gateway_api.light_curves import (
     MAX_LIGHT_CURVE_POINTS,
     MAX_RADIUS_ARCSEC,
@@ -30,7 +35,7 @@ from polaris_relay.model.batch_outcome import get_status_label
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.supplements import get_supplement_prefix, is_supplement_id
-from polaris_relay.model.times import format_time
+from polaris_relay.model.times import decode_time, format_time
 from polaris_relay.search.alert_query import parse_number, parse_time_range
 from polaris_relay.search.coverage import cover_circle
 from polaris_relay.search.gaps import WHOLE_SKY_DEGREES
@@ -40,6 +45,7 @@ from polaris_relay.search.tables import IMAGE_ID, INDEX, RADIUS, RECORD
 from polaris_relay.storage.readers import BatchReader
 
 _AB_MAGNITUDE_OF_NANOJANSKY = 31.4
+_UNIX_EPOCH_MJD = 40_587
 _ALERT_COLUMNS = {
     "midpoint_mjd_tai": "midpointMjdTai",
     "band": "band",
@@ -131,6 +137,12 @@ class LightCurveSearch:
         )
         for row, separation, index in zip(*columns, strict=True):
             fields = {name: row[column] for name, column in _ALERT_COLUMNS.items()}
+            if fields["flux"] is None and fields["magnitude"] is not None:  # Before release 0.7.0.
+                flux = _convert_to_flux(fields["magnitude"])
+                fields["flux"] = -flux if fields["is_negative"] else flux
+                fields["flux_err"] = (
+                    fields["magnitude_err"] and flux * fields["magnitude_err"] * math.log(10) / 2.5
+                )
             fields["alert_id"] = format_alert_id(row[IMAGE_ID], row["detector"], row[INDEX])
             yield (
                 (-separation,),
@@ -157,10 +169,12 @@ class LightCurveSearch:
                 rank, reason = -is_possible, f"the detector is {get_status_label(item.status)}"
                 reason += ", and its corners are unknown" * is_possible
             elif self._is_in_any(item.unsearched_areas):
-                rank, reason = 1, "this part of the detector is undefined or outside the reference"
+                rank, reason = 1, "this part of the detector is undefined, obscured or outside the reference"
+            elif item.searched_box and not is_in_box(item.corners, item.searched_box, self._position):
+                rank, reason = 1, "the position is at the border of the detector or of the reference"
             else:
                 magnitude = item.limiting_magnitude
-                flux = None if magnitude is None else 10 ** (0.4 * (_AB_MAGNITUDE_OF_NANOJANSKY - magnitude))
+                flux = None if magnitude is None else _convert_to_flux(magnitude)
                 fields |= zip(_LIMIT_NAMES, (flux, magnitude, item.limiting_host_fraction), strict=True)
                 yield (2, magnitude or -math.inf), index, fields | {"status": PointStatus.LIMIT}
                 continue
@@ -198,11 +212,17 @@ class LightCurveSearch:
                 msgspec.structs.replace(point, image_id=find_exposure_id(batches, point.image_id))
                 for point in points.values()
             ]
-        if all(point.midpoint_mjd_tai for point in renamed):
-            return sorted(
-                renamed, key=lambda point: (point.midpoint_mjd_tai, point.readout_time, point.image_id)
-            )
-        return sorted(renamed, key=lambda point: (point.readout_time, point.image_id))
+        return sorted(renamed, key=_get_sort_key)
+
+
+def _convert_to_flux(magnitude: float) -> float:
+    return math.pow(10, 0.4 * (_AB_MAGNITUDE_OF_NANOJANSKY - magnitude))
+
+
+def _get_sort_key(point: LightCurvePoint) -> tuple[float, str, str]:
+    """Only a point without a time is sorted by its readout, which may be the time of the ingest."""
+    mjd = point.midpoint_mjd_tai or _UNIX_EPOCH_MJD + decode_time(point.readout_time) / 86_400
+    return mjd, point.readout_time, point.image_id
 
 
 def find_exposure_id(batches: BatchReader, image_id: str) -> str:

@@ -41,6 +41,7 @@ class FootprintRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unsearched_areas: tuple[Corners, ...] = ()
     other_corners: tuple[Corners, ...] = ()
     """Without `corners`, where the detector does not lie."""
+    searched_box: tuple[float, ...] | None = None
 
 
 class RecordRow(NamedTuple):
@@ -53,7 +54,7 @@ class RecordRow(NamedTuple):
 def list_record_rows(manifest: BatchManifest, batch: Batch) -> Iterator[RecordRow]:
     """An image's circle is NaN without detectors, and the whole sky if none of them has corners."""
     encode, exposure = msgspec.msgpack.encode, manifest.exposure
-    # A detector without a result has no time and no band of its own.
+    # A detector without a result has no band of its own, and may have no time.
     default_time = next(filter(None, (result.midpoint_mjd_tai for result in batch.results)), None)
     default_band = next(filter(None, (result.band for result in batch.results)), exposure.band)
     footprints = [
@@ -66,9 +67,10 @@ def list_record_rows(manifest: BatchManifest, batch: Batch) -> Iterator[RecordRo
             item.limiting_magnitude,
             item.limiting_host_fraction,
             item.unsearched_areas,
+            searched_box=stored.searched_box,
         )
         for result in batch.results
-        for item in list_footprints([result])
+        for item, stored in zip(list_footprints([result]), result.footprints, strict=False)
         if item.corners
     ]
     image_circle: Circle = (np.nan, np.nan, np.nan)

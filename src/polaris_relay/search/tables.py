@@ -113,7 +113,7 @@ class _LoadingDict(dict[str, Any]):
         return self.setdefault(name, self._load(name))
 
 
-class _DictionaryColumn(TextColumn):
+class DictionaryColumn(TextColumn):
     def __init__(self, array: pa.Array) -> None:
         array = array.dictionary_encode()
         self._codes_by_text = {text: code for code, text in enumerate(array.dictionary.to_pylist())}
@@ -125,7 +125,7 @@ def _convert_operand(array: pa.Array) -> Any:
         return array.to_numpy(zero_copy_only=False)
     if pa.types.is_boolean(array.type):
         return TRUE * array.to_numpy(zero_copy_only=False)
-    return _DictionaryColumn(array)
+    return DictionaryColumn(array)
 
 
 class _TableExtras(ExtraColumns):

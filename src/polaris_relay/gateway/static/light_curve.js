@@ -11,8 +11,6 @@ const STRIP_Y = 222;
 const HEIGHT_PX = 254;
 const TIME_LABEL_WIDTH_PX = 72;
 const MAGNITUDE_TICK_COUNT = 5;
-const UNIX_EPOCH_MJD = 40587;
-const DAY_MS = 86400000;
 const BAND_COLORS = new Map(
   Object.entries({ u: "#62a8ff", g: "#4fd6a0", r: "#ff7080", i: "#f5b750", z: "#ad93ff", y: "#d9a58a" }),
 );
@@ -25,7 +23,7 @@ const MARKERS = {
   not_searched: { label: "not searched", path: "m-4-4l8 8m0-8l-8 8" },
 };
 
-const getMjd = (point) => point.midpoint_mjd_tai ?? UNIX_EPOCH_MJD + Date.parse(point.readout_time) / DAY_MS;
+const getMjd = (point) => point.midpoint_mjd_tai;
 const getMarker = (point) => (point.is_negative ? "negative" : point.status);
 const getMagnitude = (point) =>
   ({ detected: point.magnitude, limit: point.limiting_magnitude })[point.status] ?? null;
@@ -177,6 +175,8 @@ export function renderLightCurve({ points, warning }, width) {
     `${formatInteger(countPoints("not_searched"))} not searched`,
   ];
   const colors = assignColors(points);
+  const datedPoints = points.filter((point) => getMjd(point) !== null);
+  const undatedCount = points.length - datedPoints.length;
   return [
     note,
     createElement(
@@ -185,7 +185,9 @@ export function renderLightCurve({ points, warning }, width) {
       createElement("b", { role: "status" }, counts.join(" · ")),
       createElement("small", {}, "difference magnitude against MJD"),
     ),
-    renderPlot(points, colors, width),
+    datedPoints.length > 0 && renderPlot(datedPoints, colors, width),
+    undatedCount > 0 &&
+      createElement("p", { class: "caution" }, `The plot omits ${formatCount(undatedCount, "exposure")} without an MJD.`),
     renderLegend(colors),
     renderTable(points),
   ];

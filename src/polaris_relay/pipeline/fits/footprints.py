@@ -38,6 +38,10 @@ class SkyMapping:
         world = self._locate_pixels(_UNIT_CORNERS * size + start)
         return tuple(map(tuple, world.tolist())) if np.isfinite(world).all() else None
 
+    def normalize_box(self, box: Column) -> tuple[float, ...]:
+        """Convert (x_min, y_min, x_max, y_max) from pixels to fractions of the image's width and height."""
+        return tuple(((box.reshape(2, 2) + 0.5) / self._size).ravel().tolist())
+
     def convert_to_arcseconds(self, pixels: Coordinates, distances: Column) -> Column:
         """Convert `distances` from `pixels`. They have no direction, so non-square pixels give NaN."""
         points = np.concatenate([pixels + offset for offset in ((0, 0), (1, 0), (0, 1))])

@@ -1,0 +1,30 @@
+# K635 to K637: a light curve stated limits that did not hold, and lost times
+
+An independent tester found all three with frames rendered from sky positions. `tests/search/test_light_curve_limits.py` has the tests.
+
+## K635: under a cloud
+
+A source of magnitude 21 under 3.5 magnitudes of cloud in one corner had the limit 21.97. The limit was the detector's, at its typical flux scale.
+
+The first guess was to read the transparency from `Match.flux_variation`. That surface was absent for all four clouds that were tried (1 to 3.5 magnitudes, sigma 25 to 80
+of 256 pixels). With three of them the stars under the cloud became 7 to 21 negative alerts instead. The fourth had no alert, and its scatter raised the limit to 9,100 counts from about 900.
+
+`clouds.py` therefore measures the transparency from the difference: the share that remains of the brightest star in each of 16 by 16 cells. A faded star counts only if one of its
+three neighbors has faded too, and a position gets the lowest value of its three nearest stars, times any fitted surface. Below 0.5 the area is unsearched. Elsewhere the lowest
+value divides the limit. The scan runs only with three or more alerts of faded sources.
+
+A cloud that covers fewer than three stars cannot be told from variable stars, and still leaves the detector's limit. The negative alerts under a cloud are unchanged.
+
+## K636: at the border
+
+The pipeline reports no peak within 1.5 pixels of the border if the images differ in offset or seeing, and a source merges with its mirror image into a peak that is nearer to it.
+The footprint included that margin, and also a strip outside the reference that was narrower than 1/32 of the detector, which is 128 pixels of 4,096.
+
+Four thin `unsearched_boxes` would have made every detector "partly searched", with four more rows in the index and four more calls of the WCS. `Footprint.searched_box`
+has four fractions instead. Only light curves use it: a search's warnings and the covered probability still ignore the margin.
+
+## K637: exposures without a time
+
+A failed detector or one without a reference had no MJD, and one such row put the whole curve into readout order. The job that reads its corners now reads its time too. A row
+that still has none is sorted by its readout, alone, and no plot shows it. Listings still take the MJD from processed detectors only: with the new time,
+`images --min-mjd` listed a reprocessed exposure twice.
