@@ -4,9 +4,15 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.custody.relay.instructions import RunTask
+from polaris_relay.ledger.ingest import pairing
 from polaris_relay.testbed.simulation import camera, relay_process
 from polaris_relay.testbed.simulation.cluster import BASE, MAIN, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
+
+
+@pytest.fixture(autouse=True)
+def fix_placement(monkeypatch):
+    monkeypatch.setattr(pairing, "_choose_placement_offset", lambda key, file_count: 1)
 
 
 def delay_tasks(cluster, relay, delay_s):

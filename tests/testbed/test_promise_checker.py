@@ -180,7 +180,7 @@ def test_timing_names_the_last_relay_and_covers_only_the_time_until_delivery():
 @pytest.mark.parametrize(
     ("stored_mb", "fault_events"),
     [
-        ([0, 0, 0, 0, 10, 20, 30, 40, 50], []),
+        ([0, 0, 0, 0, 10, 20, 30, 40, 50], [RunEvent(2.5, "restore", True)]),
         ([0, 10, 10, 10, 10, 20, 30, 40, 50], [RunEvent(1.5, "cut", False), RunEvent(3.5, "restore", True)]),
     ],
     ids=["outage", "outage-during-an-image"],
@@ -191,6 +191,14 @@ def test_goodput_excludes_the_outage_before_the_catch_up(stored_mb, fault_events
         for time_s, size in enumerate(stored_mb)
     ]
     assert compute_goodput_mbps(samples, fault_events) == 80
+
+
+def test_goodput_includes_a_stall_after_the_link_returns():
+    samples = [
+        DiskSample(time_s, {"base": 50 * 10**6, "main": size * 10**6}, {})
+        for time_s, size in enumerate([0] * 6 + [10, 20, 30, 40, 50])
+    ]
+    assert compute_goodput_mbps(samples, [RunEvent(0.0, "restore", True)]) == 40
 
 
 def test_lost_tail_duplicates_after_one_cut_do_not_hide_a_resend_after_another():

@@ -378,3 +378,23 @@ async def test_equal_pixels_of_another_instrument_after_a_lost_journal(observato
         await observatory.kill_watcher()
         shutil.rmtree(observatory.journal_path.parent)
     assert list_published_ids(observatory) == (["A-1", "B-1"] if history == "replay" else ["A-1"])
+
+
+async def test_proposer_withholds_only_the_repeated_file_of_a_manifest(observatory):
+    await add_reference(observatory, "a.fits", "b.fits")
+    await observatory.start_watcher()
+    await submit_files(observatory, {"a.fits": encode_fits(draw_pixels(1), {"OBSID": "1"})})
+    await observatory.kill_watcher()
+    shutil.rmtree(observatory.journal_path.parent)
+    isolate_emptied_summit(observatory)
+    await observatory.start_watcher()
+    await observatory.advance_clock(3)
+    observatory.notices.clear()
+    repeated, new = (encode_fits(draw_pixels(index), {"OBSID": "2"}) for index in (1, 2))
+    contents = {"a.fits": repeated, "b.fits": new}
+    paths = [write_file(observatory.directory / name, content) for name, content in contents.items()]
+    await wait_for_manifests(observatory, "2")
+    observatory.set_link_state(True)
+    await wait_for_notices(observatory, *paths)
+    assert observatory.list_withheld_files() == {blake3(repeated).digest(): "repeated_pixels"}
+    assert observatory.list_batches()["2"] == [blake3(new).digest()]

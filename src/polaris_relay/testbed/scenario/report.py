@@ -211,8 +211,8 @@ def _count_resent_in_window(samples: list[DuplicateSample], start_s: float, stop
 def compute_goodput_mbps(samples: list[DiskSample], fault_events: list[RunEvent]) -> float | None:
     """Return the rate at which complete files appeared at main during its largest catch-up.
 
-    A catch-up lasts while base holds more than main and no fault begins or ends. It is timed from 5% to 95%
-    of its bytes.
+    A catch-up lasts while base holds more than main and no fault begins or ends. It is timed from its start
+    to 95% of its bytes, so a stall after a link's return counts.
     """
     groups = itertools.groupby(
         samples,
@@ -230,7 +230,7 @@ def compute_goodput_mbps(samples: list[DiskSample], fault_events: list[RunEvent]
         return None
     points = max(periods, key=lambda points: points[-1][1] - points[0][1])
     margin_bytes = (points[-1][1] - points[0][1]) // 20
-    start_s, start_bytes = next(point for point in points if point[1] >= points[0][1] + margin_bytes)
+    start_s, start_bytes = points[0]
     stop_s, stop_bytes = next(point for point in points if point[1] >= points[-1][1] - margin_bytes)
     if stop_s - start_s < _MIN_GOODPUT_WINDOW_S:
         return None
