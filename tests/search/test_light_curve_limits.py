@@ -33,7 +33,10 @@ def apply_cloud(sources, extinction_magnitudes, sigma_pixels):
     return np.column_stack([sources[:, :2], sources[:, 2] * 10 ** (-0.4 * extinction_magnitudes * profile)])
 
 
-@pytest.mark.parametrize("cloud", [(3.5, 45), (2, 45), (5, 25), (4, 80)])
+SMALL_CLOUD = pytest.param((3, 10), marks=pytest.mark.xfail(strict=True, reason="K645: it covers no star"))
+
+
+@pytest.mark.parametrize("cloud", [(3.5, 45), (2, 45), (5, 25), (4, 80), SMALL_CLOUD])
 def test_source_under_a_cloud_is_not_brighter_than_the_limit(tmp_path, cloud):
     stars, flux = create_star_grid(), 3000
     sources = apply_cloud(np.array([*stars, (*CLOUD_CENTER, flux)]), *cloud)

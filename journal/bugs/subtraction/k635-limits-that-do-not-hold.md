@@ -13,7 +13,7 @@ of 256 pixels). With three of them the stars under the cloud became 7 to 21 nega
 three neighbors has faded too, and a position gets the lowest value of its three nearest stars, times any fitted surface. Below 0.5 the area is unsearched. Elsewhere the lowest
 value divides the limit. The scan runs only with three or more alerts of faded sources.
 
-A cloud that covers fewer than three stars cannot be told from variable stars, and still leaves the detector's limit. The negative alerts under a cloud are unchanged.
+A cloud that covers fewer than three stars cannot be told from variable stars, and still leaves the detector's limit (K645, an expected failure). The negative alerts under a cloud are unchanged.
 
 ## K636: at the border
 
