@@ -195,7 +195,7 @@ def test_goodput_excludes_the_outage_before_the_catch_up(stored_mb, fault_events
 
 def test_goodput_includes_a_stall_after_the_link_returns():
     samples = [
-        DiskSample(time_s, {"base": 50 * 10**6, "main": size * 10**6}, {})
+        DiskSample(time_s, {"base": 60 * 10**6, "main": size * 10**6}, {})
         for time_s, size in enumerate([0] * 6 + [10, 20, 30, 40, 50])
     ]
     assert compute_goodput_mbps(samples, [RunEvent(0.0, "restore", True)]) == 40
