@@ -113,3 +113,11 @@ def test_request_and_estimate_examine_only_the_objects_that_have_changed(free_by
             grants.request_grant(request, [free_bytes], index / 1000)
         assert grants.estimate_upload_bytes(index / 1000) == (index + 1) * IMAGE_BYTES
     assert len(examined_keys) == 1000
+
+
+def test_image_whose_last_file_exceeds_the_free_space_keeps_its_grant_until_the_eviction(summit):
+    """K595: a file of the mean size fits, but neither the missing file nor another whole image does."""
+    summit.stored_file_bytes, summit.missing_counts[0] = 50, 1
+    for now in range(30):
+        assert summit.list_granted([0, 1], 500, now) == [0]
+    assert summit.list_granted([1, 0], 1500, now=30) == [0]

@@ -98,12 +98,10 @@ class SpaceGrants:
         self._entries: dict[ObjectKey, _Entry] = {}
         self._queue: list[tuple[_QueueOrder, ObjectKey]] = []
         """The entries without a grant, sorted."""
-        self._file_sizes: list[float] = []
-        """The `file_bytes` of every entry, sorted."""
+        self._queued_sizes: list[int] = []
+        """Their `missing_bytes`, sorted."""
         self._changed_keys: dict[ObjectKey, None] = {}
         self._timeouts, self._sibling_checks = Timers[ObjectKey](), Timers[ObjectKey]()
-        self._full_time = -math.inf
-        """When a request last found no relay with space for a file of any entry."""
         self._granted_bytes, self._missing_count = _Sum(), _Sum()
         self._requested_bytes = _Sum()
         """The missing files of the open objects that have an entry."""
@@ -157,7 +155,7 @@ class SpaceGrants:
         if not request.missing_count:
             return
         self._apply_changes(now)
-        self._expire_entries(max(relay_free_bytes, default=math.inf), now)
+        self._expire_entries(relay_free_bytes or [math.inf], now)
         if request.total_bytes is not None:
             self.record_file_size(request.total_bytes / request.file_count)
         self.record_change(key)
@@ -183,16 +181,16 @@ class SpaceGrants:
         self._set_entry(key, replace(entry, is_granted=True))
 
     def _set_entry(self, key: ObjectKey, entry: _Entry | None) -> None:
-        if previous := self._entries.pop(key, None):
-            del self._file_sizes[bisect.bisect_left(self._file_sizes, previous.file_bytes)]
-            if not previous.is_granted:
-                del self._queue[bisect.bisect_left(self._queue, (previous.queue_order, key))]
+        if (previous := self._entries.pop(key, None)) and not previous.is_granted:
+            del self._queued_sizes[bisect.bisect_left(self._queued_sizes, previous.missing_bytes)]
+            del self._queue[bisect.bisect_left(self._queue, (previous.queue_order, key))]
         self._granted_bytes.set_value(key, entry.missing_bytes if entry and entry.is_granted else 0)
         if entry:
             self._entries[key] = entry
-            bisect.insort(self._file_sizes, entry.file_bytes)
-            self._timeouts.schedule_item(key, entry.activity_time + REQUEST_TIMEOUT_S)
+            delay_s = _CHECK_INTERVAL_S if entry.is_granted else REQUEST_TIMEOUT_S
+            self._timeouts.schedule_item(key, entry.activity_time + delay_s)
             if not entry.is_granted:
+                bisect.insort(self._queued_sizes, entry.missing_bytes)
                 bisect.insort(self._queue, (entry.queue_order, key))
 
     def _apply_changes(self, now: float) -> None:
@@ -221,19 +219,22 @@ class SpaceGrants:
         self._recent_bytes += written_bytes
         self._set_entry(key, updated if missing_count else None)
 
-    def _expire_entries(self, max_free_bytes: float, now: float) -> None:
-        if self._file_sizes and max_free_bytes < self._file_sizes[0]:
-            self._full_time = now
+    def _expire_entries(self, relay_free_bytes: Collection[float], now: float) -> None:
+        """A grant that waits for an eviction does not expire, unless a queued object fits without one."""
+        max_free_bytes = max(relay_free_bytes)
+        is_queue_blocked = not self._queued_sizes or self._queued_sizes[0] > sum(relay_free_bytes)
         for key in self._timeouts.take_due_items(now):
             if (entry := self._entries.get(key)) is None:
                 continue
-            deadline = entry.activity_time + REQUEST_TIMEOUT_S
-            if entry.is_granted:
-                deadline = max(deadline, self._full_time + REQUEST_TIMEOUT_S)
-            has_upload_time = entry.is_granted and entry.file_bytes <= max_free_bytes
-            if now <= deadline + has_upload_time * entry.file_bytes / _MIN_UPLOAD_BYTES_PER_S:
-                self._timeouts.schedule_item(key, max(deadline, now + _CHECK_INTERVAL_S))
-                continue
-            queued = replace(entry, is_granted=False, expiry_time=now, activity_time=now)
-            self._set_entry(key, queued if entry.is_granted else None)
-            self.record_change(key)
+            # At least one missing file is this large, and at least one is no larger.
+            file_bytes = entry.missing_bytes / entry.request.missing_count
+            has_space = file_bytes <= max_free_bytes
+            upload_s = file_bytes / _MIN_UPLOAD_BYTES_PER_S if entry.is_granted and has_space else 0.0
+            if entry.is_granted and not has_space and is_queue_blocked:
+                self._set_entry(key, replace(entry, activity_time=now))
+            elif now <= entry.activity_time + REQUEST_TIMEOUT_S + upload_s:
+                self._timeouts.schedule_item(key, now + _CHECK_INTERVAL_S)
+            else:
+                queued = replace(entry, is_granted=False, expiry_time=now, activity_time=now)
+                self._set_entry(key, queued if entry.is_granted else None)
+                self.record_change(key)
