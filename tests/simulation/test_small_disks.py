@@ -23,6 +23,7 @@ from polaris_relay.protocol.custody_messages import (
     VerificationReply,
     VerificationRequest,
 )
+from polaris_relay.protocol.publication_messages import AcceptRequest
 from polaris_relay.storage.space import get_burst_bytes, get_capacity_for_burst
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.relay_store import MemoryFileStore
@@ -582,3 +583,28 @@ def test_one_round_evicts_many_small_images():
     cluster.scheduler.advance_clock(10.0)
     assert cluster.checker.eviction_count >= 36
     assert len({item[2].request_id for item in messages if isinstance(item[2], VerificationRequest)}) == 1
+
+
+@pytest.mark.parametrize(("commit_delay_s", "expected_round_count"), [(10.0, 1), (90.0, 2)])
+def test_full_summit_verifies_an_image_during_its_commit_and_keeps_it_until_the_batch(
+    commit_delay_s, expected_round_count
+):
+    """K595. A verification that is older than ROUND_TIMEOUT_S at the commit is repeated."""
+    cluster = create_cluster()
+    cluster.network.add_filter(AcceptRequest)
+    [file, *_] = files = list(cluster.submit_object().files.values())
+    cluster.wait_until(lambda: count_files(cluster, "archive", files) == len(files), "the copies")
+    messages = record_messages(cluster)
+    limit_capacity(cluster, "summit", 0)
+
+    def count_rounds():
+        return len({item[2].request_id for item in messages if isinstance(item[2], VerificationRequest)})
+
+    cluster.scheduler.advance_clock(commit_delay_s)
+    assert count_rounds() == 1 and not cluster.checker.published
+    summit = cluster.ledgers[SUMMIT].machine
+    assert summit.manifests.list_sequences(file.object_key)[0] in summit.holdings.receipts
+    assert count_files(cluster, "summit", files) == len(files)
+    cluster.network.filters.clear()
+    cluster.wait_until(lambda: not count_files(cluster, "summit", files), "the eviction", 20.0)
+    assert count_rounds() == expected_round_count

@@ -4,6 +4,8 @@ Invariant: an image is released only after two other sites have read their copie
 answer to a request of this round. The standby counts only sites that never evict, so two concurrent
 evictions cannot rely on each other's copy.
 
+An image stays until this site has its batch. If only such images are left, a round verifies them meanwhile.
+
 An image is evicted with all of its manifests. It stays while a manifest that cannot be evicted lists one of
 its files. A partial image is evicted like any other, and its late files get manifests of their own.
 
@@ -127,6 +129,8 @@ class Evictor:
         """Manifests that could not be evicted. They wait until `_retry_time`, or until no other is left."""
         self._retry_time = 0.0
         self._withdrawn = EMPTY_SEQUENCES
+        self._verified_images: list[tuple[SequenceSet, float]] = []
+        """The manifests of each verified image that is not yet withdrawn, and the deadline of its round."""
         self._pending_releases: deque[_Release] = deque()
         self._unqueried = EMPTY_SEQUENCES
         """Those of `holdings.unclaimed` that the current pass has yet to query."""
@@ -152,6 +156,7 @@ class Evictor:
             self._share_queries.start_query(release.manifest, partial(self._release_image, release))
         is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
         is_short = is_evicting and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE) > 0
+        self._withdraw_verified_images(now, is_short=is_short)
         if is_short and not self._round and has_second_copies():
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
@@ -178,16 +183,27 @@ class Evictor:
         for key, sequences in list(current.images.items()):
             if sum(not sequences - verified for verified in current.verified) >= REQUIRED_COPY_COUNT:
                 del current.images[key]
-                if manifest := self._manifests.get_manifest(next(iter(sequences))):
-                    self._withdrawn |= sequences
-                    self._update_withdrawn()
-                    version = self._inventories.version + 1
-                    deadline = current.deadline + WITHDRAWAL_DELAY_S + self._inventories.timeout_s
-                    self._pending_releases.append(
-                        _Release(manifest, sequences, version, now + WITHDRAWAL_DELAY_S, deadline)
-                    )
+                self._verified_images.append((sequences, current.deadline))
+        self._withdraw_verified_images(now, is_short=True)
         if not current.pending_ledgers or not current.images:
             self._finish_round(current, now)
+
+    def _withdraw_verified_images(self, now: float, *, is_short: bool) -> None:
+        """An image whose batch arrives after its round's deadline is verified again."""
+        images, self._verified_images = self._verified_images, []
+        for sequences, round_deadline in images:
+            if sequences & self._images.without_local_batch:
+                self._verified_images.append((sequences, round_deadline))
+                continue
+            deadline = round_deadline + WITHDRAWAL_DELAY_S + self._inventories.timeout_s
+            manifest = self._manifests.get_manifest(next(iter(sequences)))
+            if manifest and is_short and now <= deadline:
+                self._withdrawn |= sequences
+                self._update_withdrawn()
+                version = self._inventories.version + 1
+                self._pending_releases.append(
+                    _Release(manifest, sequences, version, now + WITHDRAWAL_DELAY_S, deadline)
+                )
 
     def _is_due(self, release: _Release, now: float) -> bool:
         is_acknowledged = self._inventories.is_acknowledged(release.inventory_version, now)
@@ -211,9 +227,11 @@ class Evictor:
             if context.role is SiteRole.SOURCE or context.config.sites[site].role not in EVICTING_ROLES
         }
 
-    def _find_evictable(self) -> SequenceSet:
+    def _find_evictable(self, *, requires_batch: bool = True) -> SequenceSet:
         receipts = [self._inventories.get_inventory(site).receipts for site in self._list_verifiers()]
-        needed = self._manifests.references | self._images.without_local_batch | self._images.required
+        needed = self._manifests.references | self._images.required
+        if requires_batch:
+            needed |= self._images.without_local_batch
         return _find_replicated(receipts, self._manifests.sequences - needed)
 
     def _list_released_manifests(self, key: ObjectKey, evictable: SequenceSet) -> list[Manifest]:
@@ -228,7 +246,10 @@ class Evictor:
 
     def _start_round(self, now: float) -> None:
         self._holdings.unclaimed = self._find_unclaimed()
-        if not (images := self._select_oldest(self._find_evictable(), now)):
+        candidates = self._find_evictable()
+        if not candidates & self._holdings.stored and not self._verified_images:
+            candidates = self._find_evictable(requires_batch=False)
+        if not (images := self._select_oldest(candidates, now)):
             return
         request = VerificationRequest(self._context.rng.getrandbits(63), join_sequences(images.values()))
         self._next_round_time = deadline = now + max(ROUND_TIMEOUT_S, 2 * self._last_duration_s)
