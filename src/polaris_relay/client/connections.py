@@ -90,7 +90,8 @@ class ConnectionPool:
         self._executor = ThreadPoolExecutor(_MAX_CONCURRENT_REQUESTS, thread_name_prefix="polaris-request")
         self._idle: defaultdict[tuple[str, bool], list[Connection]] = defaultdict(list)
         """By node name, and whether the connections are for uploads."""
-        self._health_checks: dict[str, asyncio.Task[None]] = {}
+        self._health_checks: dict[tuple[str, float | None], asyncio.Task[None]] = {}
+        """By node name and timeout."""
         self._reply_times: defaultdict[str, float] = defaultdict(lambda: -math.inf)
         self._substitution_delay = AdaptiveTimeout(_MAX_SUBSTITUTION_DELAY_S)
         self._reload_time = -math.inf
@@ -200,24 +201,32 @@ class ConnectionPool:
         request = Request("GET", f"/v1/objects/{object_key}", query, timeout_s=timeout_s)
         return await self.request_json(ledger_name, request, ObjectStatus)
 
-    async def check_health(self, node_name: str) -> None:
-        timeout_s, start_time = self._config.settings.link_timeout_s, time.monotonic()
+    async def check_health(self, node_name: str, timeout_s: float | None = None) -> None:
+        timeout_s, start_time = timeout_s or self._config.settings.link_timeout_s, time.monotonic()
         await self.send_request(node_name, Request("GET", "/healthz", timeout_s=timeout_s))
         self._substitution_delay.record_reply(start_time, time.monotonic())
 
     async def wait_while_healthy(
-        self, node_name: str, task: "asyncio.Task[T]", interval_s: float, substitute: str | None = None
+        self,
+        node_name: str,
+        task: "asyncio.Task[T]",
+        interval_s: float,
+        substitute: str | None = None,
+        timeout_s: float | None = None,
     ) -> T:
         """Return the result of `task`. Cancel it and raise RetryableError if a health check fails first.
 
         This tells a paused or powered-off node from one that is busy with a slow request. The check fails
         well before its timeout if `substitute`, a node that could take over the request, passes one.
+        `timeout_s` is that of a check, by default `link_timeout_s`.
         """
         try:
             while not task.done():
                 start_time = time.monotonic()
                 if not (await asyncio.wait([task], timeout=interval_s))[0]:
-                    probe = asyncio.create_task(self.require_reply(node_name, start_time, substitute))
+                    probe = asyncio.create_task(
+                        self.require_reply(node_name, start_time, substitute, timeout_s)
+                    )
                     try:
                         await asyncio.wait([task, probe], return_when=asyncio.FIRST_COMPLETED)
                         if not task.done():
@@ -229,11 +238,13 @@ class ConnectionPool:
             raise
         return task.result()
 
-    async def require_reply(self, node_name: str, start_time: float, substitute: str | None) -> None:
+    async def require_reply(
+        self, node_name: str, start_time: float, substitute: str | None, timeout_s: float | None = None
+    ) -> None:
         """Make one health check of `wait_while_healthy`. Any reply after `start_time` passes it."""
         if self._reply_times[node_name] > start_time:
             return
-        health_check, delay_s = self._start_health_check(node_name), None
+        health_check, delay_s = self._start_health_check(node_name, timeout_s), None
         if substitute is not None:
             delay_s = self._substitution_delay.get_timeout_s(_SUBSTITUTION_DELAY_S, time.monotonic())
         await asyncio.wait([health_check], timeout=delay_s)
@@ -247,11 +258,11 @@ class ConnectionPool:
                 raise self.convert_error(node_name, TimeoutError())
             health_check.result()
 
-    def _start_health_check(self, node_name: str) -> "asyncio.Task[None]":
+    def _start_health_check(self, node_name: str, timeout_s: float | None = None) -> "asyncio.Task[None]":
         """Callers share one check, which outlives them: cancelling it would close its connection."""
-        health_check = self._health_checks.get(node_name)
+        health_check = self._health_checks.get(key := (node_name, timeout_s))
         if health_check is None or health_check.done():
-            health_check = self._health_checks[node_name] = asyncio.create_task(self.check_health(node_name))
+            health_check = self._health_checks[key] = asyncio.create_task(self.check_health(*key))
             # Marks the exception as retrieved, in case every caller has been cancelled.
             health_check.add_done_callback(lambda task: task.cancelled() or task.exception())
         return health_check

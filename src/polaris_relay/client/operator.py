@@ -210,8 +210,8 @@ class AsyncOperatorClient(AsyncClient):
         siblings = [ledger for ledger in self._list_ledgers(site) if ledger != selected]
         sibling_problems = [asyncio.create_task(self._list_batch_problems(name, body)) for name in siblings]
         try:
-            request = Request.with_json("POST", "/v1/verify", body, timeout_s=None)
-            report = await self._send_slow_request(site, request, VerifyReport, selected)
+            send_request = partial(self._request_verification, body)
+            report = await self.call_ledger(site, send_request, ledger=selected, hedge_delay_s=None)
             known = {(problem.subject, problem.problem) for problem in report.problems}
             for problems in await asyncio.gather(*sibling_problems):
                 report.problems += [item for item in problems if (item.subject, item.problem) not in known]
@@ -240,15 +240,25 @@ class AsyncOperatorClient(AsyncClient):
         send_request = partial(self._request_while_healthy, request, reply_type)
         return await self.call_ledger(site, send_request, ledger=ledger, hedge_delay_s=None)
 
-    async def _request_while_healthy(self, request: Request, reply_type: type[T], ledger: str) -> T:
+    async def _request_while_healthy(
+        self, request: Request, reply_type: type[T], ledger: str, health_timeout_s: float | None = None
+    ) -> T:
         task = asyncio.create_task(self.connections.request_json(ledger, request, reply_type))
-        return await self.connections.wait_while_healthy(ledger, task, _HEALTH_CHECK_INTERVAL_S)
+        return await self.connections.wait_while_healthy(
+            ledger, task, _HEALTH_CHECK_INTERVAL_S, timeout_s=health_timeout_s
+        )
+
+    async def _request_verification(self, body: VerifyRequest, ledger: str) -> VerifyReport:
+        """A ledger that has replied recently may be silent for `watchdog_timeout_s`, because it is busy."""
+        timeout_s = self.config.settings.watchdog_timeout_s
+        await self.connections.require_reply(ledger, time.monotonic() - timeout_s, None)
+        request = Request.with_json("POST", "/v1/verify", body, timeout_s=None)
+        return await self._request_while_healthy(request, VerifyReport, ledger, timeout_s)
 
     async def _list_batch_problems(self, ledger: str, body: VerifyRequest) -> list[VerifyProblem]:
         """Have a replica read its own batches. One that does not answer is a matter for the site's status."""
-        request = Request.with_json("POST", "/v1/verify", replace(body, batches_only=True), timeout_s=None)
         try:
-            report = await self._request_while_healthy(request, VerifyReport, ledger)
+            report = await self._request_verification(replace(body, batches_only=True), ledger)
         except (NotFoundError, RetryableError):
             return []
         return [replace(item, cause=ledger) for item in report.problems if item.subject.startswith("batch/")]

@@ -62,6 +62,10 @@ class Verification:
     """Those whose batches have yet to be read."""
     unchecked_load: float = 0.0
 
+    def cancel(self) -> None:
+        """Start no further object. `callback` follows the running ones."""
+        self.remaining = iter(())
+
 
 def _list_storage_problems(result: ShareQueryResult) -> list[VerifyProblem]:
     """Return one problem for each relay that could not access a path of the object."""

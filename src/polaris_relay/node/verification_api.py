@@ -1,6 +1,7 @@
 """The routes of `polaris verify` on a ledger."""
 
 import asyncio
+import contextlib
 
 from aiohttp import web
 
@@ -11,6 +12,8 @@ from polaris_relay.model.api import VerifyProblem, VerifyProgress, VerifyReport,
 from polaris_relay.node.http_server import read_json_body, require_role
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.runtime.http import create_json_response
+
+_DISCONNECTION_CHECK_INTERVAL_S = 0.5
 
 
 class VerificationApi:
@@ -46,8 +49,13 @@ class VerificationApi:
         verification, total_count = await self._driver.call_core(start_verification)
         self._total_counts[verification] = total_count
         try:
-            return create_json_response(await reports.get())
+            while request.transport is not None:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(_DISCONNECTION_CHECK_INTERVAL_S):
+                        return create_json_response(await reports.get())
+            raise ConnectionResetError("the client has disconnected")
         finally:
+            self._driver.post_event(lambda core, now: verification.cancel())
             del self._total_counts[verification]
 
     async def _get_progress(self, request: web.Request) -> web.Response:
