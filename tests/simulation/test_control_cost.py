@@ -158,7 +158,7 @@ def test_claims_of_eight_relays_do_not_grow_with_single_file_images_and_their_se
     for image_index in range(3000):
         index = _choose_placement_offset(ObjectKey(ObjectKind.REFERENCE, f"field-{rng.randrange(100)}"), 1)
         index = spreader.choose_index(index, f"image-{image_index}") if image_index % 2 else index
-        sequence = allocator.create_sequence(needs_batch=True, entries=[Mock(placement_index=index)])
+        sequence = allocator.create_sequence(None, needs_batch=True, entries=[Mock(placement_index=index)])
         for site in config.sites if image_index > 2 * MAX_OWNER_CHANGES else ():
             claims[frozenset(placement.rank_relays(site, index)[:2])].append(sequence)
     assert len({sequence.epoch for sequences in claims.values() for sequence in sequences}) <= 40
