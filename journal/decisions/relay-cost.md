@@ -91,6 +91,43 @@ After the link came up, the relays had a view at 0.45 s, the first answer to a q
 allowed 700 to 1,000 files a second. Twice the 218 Mb/s of 32 rsync processes means 1.8 s in all, of which the link needs 0.8 s, so no saving in the relays can reach it. Sending the
 first files without a query would gain one round trip, and was not built.
 
+### No regression, and no single limit
+
+One profiled run gave 44 to 53 Mb/s, which looked like a regression. We could not reproduce it: with `py-spy --nonblocking` on four nodes, c1400de1 reached 113.
+The versions alternated on five cores of the shared machine (load average 48 to 89), with two relays a site, 1 Gb/s, 150 ms, 1% loss and MTU 1500. Every copy was compared. Mb/s:
+
+| Mover | RAM disk, overall | Sustained | ext4, one run |
+| --- | --- | --- | --- |
+| 4434a9d | 101, 113, 87 | 144, 167, 136 | Not run |
+| 88467ca7 | 130, 104, 120 | 249, 177, 216 | 85 (147) |
+| c1400de1 | 124, 124, 125 | 209, 240, 209 | 105 (188) |
+| rsync, 32 processes | 155, 145, 153 | 599, 611, 608 | Not run |
+
+**The ramp alone rules out the target.** Twice rsync means 2.6 s here. The same 100 MB in 16 files took 3.9 and 3.6 s (203 and 224 Mb/s). After the link comes up, a channel has its session
+at 0.6 s, one data stream at 1.0 s, 8 at 1.2 s, 16 at 1.5 s and 32 only after 3 s. rsync has also delivered only 1 MB after 1.5 s.
+
+**The other 2.7 s are mostly CPU time.** A run costs about 25 core-seconds, nearly all after the first second, so the five cores are almost saturated: the emulator has 5 (2.6 for rsync), the relays of `base` and
+`main` 12 (0.6 ms a file at each end), their ledgers 2.6, and the summit, which is still making second copies, 4.6. The profiles are flat. The last receipt follows the last stored byte by up to 1 s.
+
+A trace of one channel showed that from 2 s on, its read-ahead (4.2 MB, or 420 files) was full of unfinished reads while streams were writable. Frames had 7 files, because the chunk size follows the
+measured rate, which the reads held down. So we tried to remove each limit, in throwaway patches. One run each, with tracing on:
+
+| Change | Overall | Sustained | Observation |
+| --- | --- | --- | --- |
+| None, 2 s after the ingest | 106 | 191 | |
+| Read and hash small files without releasing the interpreter lock | 109 | 187 | Reads still lag. A thread gets one call of 128 files for each iteration of the loop, which is the likelier cause. |
+| Bulk chunks of at least 320 KiB above 2.5 MB/s, and so five times the read-ahead | 118 | 192 | The sender has nothing to send at 3.8 s, probably because of `QUERY_WINDOW_FILES`. |
+| No probe padding | 115 | 202 | The emulator saves about 1.5 core-seconds. |
+| None, 10 s after the ingest, when the summit is almost idle | 140 | 222 | |
+| The last three together, with windows of 8,192 queried and 12,000 requested files | 143 | 292 | A third of the frames, and the same CPU time in the relays. |
+
+No overall gain exceeds the variation between runs, so none was kept. The sustained rate of the last row suggests that larger frames and windows would help a longer backlog on more cores, which
+was not run. They would also put more bulk ahead of a batch, so measure `link-faults` with them.
+
+**Images of 189 files** are limited by CPU time too. `image_cost.py capacity --file-count 189` left 0.06 of the five cores idle. With nine nodes under the profiler it reached 0.67 images a second,
+at 5.5 core-seconds an image: relays 2.6, ledgers 1.8, workers 0.9, gateways 0.3. Five images a second allow 1.0. The largest item of a relay was `send`, mostly for control frames, which
+is the preemption described above.
+
 ## Large files
 
 16 files of 32 MB as a calibration frame, one relay a site, MTU 65,000: 1.06, 1.32 and 1.38 core-seconds at `summit`, `base` and `main`, or 13, 16 and 17 for 6 GB. As a fresh frame with two relays
