@@ -28,7 +28,7 @@ async def test_services_close_after_the_mesh_and_the_driver_loops_have_stopped(m
     api = mock.Mock(close=mock.AsyncMock(), list_routes=list)
     monkeypatch.setattr(relay_server, "RelayDriver", create_driver)
     monkeypatch.setattr(relay_server, "RelayApi", mock.Mock(return_value=api))
-    for name in ("record_process_metrics", "add_monitoring_routes", "serve_application"):
+    for name in ("FileAuthorizer", "record_process_metrics", "add_monitoring_routes", "serve_application"):
         monkeypatch.setattr(relay_server, name, mock.MagicMock())
 
     task = asyncio.create_task(relay_server.serve_relay(mock.Mock(), "relay", mock.Mock(), None, mock.Mock()))

@@ -49,8 +49,10 @@ async def test_blocks_of_a_file_that_failed_its_digest_are_not_forwarded(open_st
 
 
 async def test_unread_blocks_expire(open_store, monkeypatch):
-    monkeypatch.setattr(chunk_cache, "BLOCK_TIMEOUT_S", 0)
+    clock = Mock(monotonic=Mock(return_value=0.0))
+    monkeypatch.setattr(chunk_cache, "time", clock)
     store = await open_store()
     await write_and_cache_chunk(store, *SampleFile(size=2 * BLOCK_BYTES).create_chunk(0, 1))
     assert store._cache.used_bytes
+    clock.monotonic.return_value = chunk_cache.BLOCK_TIMEOUT_S + 0.1
     await wait_until(lambda: not store._cache.used_bytes)
