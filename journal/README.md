@@ -122,6 +122,7 @@
 - [A client that installs in under 100 MB](decisions/small-client.md)
 - [Announcements from a standby gateway](decisions/standby-announcements.md)
 - [Hot standby or processing on demand](decisions/standby-mode.md)
+- [The pauses between a ledger's steps](decisions/step-pacing.md)
 - [A stream that stops, and a link that completes no image](decisions/stopped-streams.md)
 - [Storage errors and refused files](decisions/storage-errors.md)
 - [The storage half of the data path](decisions/storage-path.md)
@@ -230,6 +231,7 @@
 - [K547: `late` stayed false after a stall while connecting](bugs/delivery/k547-first-heartbeat-waits-in-the-socket.md)
 - [K590: a subscriber needed 5 s to leave a gateway that fell behind](bugs/delivery/k590-slow-to-leave-a-lagging-gateway.md)
 - [K605: lagging streams collapsed a gateway](bugs/delivery/k605-lagging-streams-collapse-a-gateway.md)
+- [K638 and K639: a repeated packet download kept stale files](bugs/delivery/k638-stale-packet-files.md)
 
 ## bugs/ingest
 
@@ -349,6 +351,7 @@
 - [K369: The cluster was healthy while a processing site could not vote](bugs/operations/k369-abstaining-ledger-is-healthy.md)
 - [K398: status and the dashboard did not say which image was affected](bugs/operations/k398-affected-images.md)
 - [K551-K554: `fetch` and `reference list` succeed without saved data](bugs/operations/k551-fetch-omits-saved-files.md)
+- [K651: `polaris verify` abandoned a ledger that was busy verifying](bugs/operations/k651-verify-abandons-a-busy-ledger.md)
 
 ## bugs/references
 
@@ -440,8 +443,10 @@
 - [K498: A steady stream of images paused bulk for good](bugs/storage/k498-steady-images-starve-bulk.md)
 - [K505: after a burst and a fault, images were saved at 1.5 a second](bugs/storage/k505-saving-collapses.md)
 - [K560: a backlog drained slowly while fresh images kept arriving](bugs/storage/k560-backlog-under-a-steady-stream.md)
+- [K595, K650: a backlog misses its deadline at a summit with space for one image](bugs/storage/k595-backlog-at-a-summit-with-space-for-one-image.md)
 - [K600: small images waited for a mosaic at the receiver's disk](bugs/storage/k600-small-images-wait-for-a-mosaic.md)
 - [K606: small images waited behind a mosaic in every channel](bugs/storage/k606-small-images-wait-in-the-channel.md)
+- [K618: with eight relays a site, each step of a ledger grew with the history](bugs/storage/k618-fragmented-claims.md)
 - [L14 and L15: copies that seemed to be missing](bugs/storage/l14-l15-copies-that-seemed-missing.md)
 
 ## bugs/subtraction
@@ -499,6 +504,8 @@
 - [K460 to K468: Open finds after the variance model](bugs/subtraction/k460-finds-after-the-variance-model.md)
 - [K460, K466: The local scatter of the flux scale](bugs/subtraction/k460-scatter-of-the-flux-scale.md)
 - [K465, K467, K103: Fluxes of blends and of unusual profiles; K485: halos; K468 is open](bugs/subtraction/k465-blends-and-asymmetric-profiles.md)
+- [K480, K490: Gain steps of small amplifiers, and small padded patches](bugs/subtraction/k480-k490-gain-steps-and-small-patches.md)
+- [K635 to K637: a light curve stated limits that did not hold, and lost times](bugs/subtraction/k635-limits-that-do-not-hold.md)
 
 ## bugs/tests
 

@@ -43,8 +43,70 @@ All 8,279 images were saved and committed on time, through all faults. The expec
 
 Buffered writes to these machines' disks ran at 0.3 GB/s, and direct ones at 1.4 to 3.0 GB/s, so the disks are not the limit.
 
-## A third run, on 34 machines: the question, written first
+## The full run on 60 machines (fe6cf69a, 1,200 s)
+
+`docs/benchmarks.md` has the layout and the result. It cost about 200 core-hours. The ocean was cut at 152, 177, 207, 224 and 615 s, and ran at 1 Gb/s from 307 to 487 s. The burst began at 600 s. Hosts were destroyed at
+743 (`base`), 813 (`main`), 883 (`summit`), 953 (`archive`) and 1,028 s (a gateway). All 50,000 checksums were right, for 1.42 billion deliveries of 3.7 million alerts. No node exited.
+
+| Readouts | `survey`, first subscriber: p50, p99 | Last subscriber: p50, p99 | Mosaic, first and last subscriber, worst of three |
+| --- | --- | --- | --- |
+| 0 to 100 s, healthy | 0.9, 2.4 | 1.6, 5.1 | 10.9, 13.5 |
+| 100 to 300 s, cuts | 0.9, 3.0 to 4.1 | 1.9, 7.1 to 10.6 | 9.0, 16.4 |
+| 300 to 500 s, 1 Gb/s | 1.1, 3.1 to 3.5 | 1.9, 8.8 to 11.6 | 6.6, 16.0 |
+| 600 to 700 s, burst | 15.3, 35.3 | 21.0, 53.8 | 10.4, 26.7 |
+| 700 to 800 s, the host of `base` dies | 0.7, 2.6 | 1.5, 6.4 | 5.9, 11.4 |
+| 800 to 900 s, those of `main` and `summit` die | 1.1, 31.6 | 2.1, 44.9 | 6.9, 11.9 |
+| 1,000 to 1,100 s, a gateway dies | 2.1, 17.4 | 4.9, 25.4 | 10.8, 28.2 |
+
+| Stage | Measured | Limit | Why |
+| --- | --- | --- | --- |
+| Mosaic to `base` | Median 5.2 s | Plain TCP: 1.9 to 7.3 s by pair of hosts | At the machines' limit. A relay sends to several peers, so it beats the slowest pair. |
+| From there to the commit | 1.1 s | About 0.3 s | 0.4 s for the last detectors, and 0.7 s in busy ledgers. |
+| First to last subscriber of a mosaic | 1.2 to 2.5 s for 5,000 or 10,000 alerts, 4 to 10 s for 40,000, and more after faults; the mean subscriber follows the first by 0.6 s | About 1 s and 4 s: 3.5 and 14 GB through 14 hosts at 0.25 GB/s | The tail is presumably the unfiltered tenth, at gateways whose hypervisor took up to 3.9 of 8 cores. Deliveries are not recorded by gateway. |
+| Small images behind that batch | The p99 at the last subscriber follows the 40,000-alert batch | | A stream is ordered, so a small batch waits behind a large one. **A p99 of 3 s is impossible on these gateways while one image in three has 40,000 alerts.** |
+| Small images while the mosaic moves | Saved in 0.3 s, p99 1.5 to 2.6 s | 0.2 s | [K606](../bugs/storage/k606-small-images-wait-in-the-channel.md) |
+| Burst, and the summit host's death | Commits after up to 36 and 32 s | 2.5 s in the rehearsal | The active ledgers ran at 0.85 to 1.0 cores: [K618](../bugs/storage/k618-fragmented-claims.md). The rehearsal, with four relays a site and a quarter of the history, had not shown it. |
+
+The gateways recovered from the burst within a minute, so the fix of K605 held. A gateway used 2.1 cores and a subscriber host 4 for 3,570 streams. The rehearsal's four gateways had used 1.8 to 2.4 for 4,000 each,
+so the cost of a stream did not grow with the number of gateways. That is the only evidence on their scaling: their capacity was not driven to its limit at two sizes.
+
+The first `verify` took 265 s, and listed the files of the dead hosts. Their 600 s had passed at the second, which took 137 s and read 226 GB without a problem at three sites. Both gave up on the archive, whose ledgers were saturated by
+large share replies ([K651](../bugs/operations/k651-verify-abandons-a-busy-ledger.md)). Its status listed every image as held, but its copies were never read again, so this run does not show P2 there.
+
+Also seen, and not investigated: uvloop logged "Fatal error on SSL protocol" at 7 of the 14 subscriber hosts, for a write to a closed transport, and relays replaced "data streams that stopped" about 70 times, also without a fault.
+The hard links change a file's modification time, so relays hashed those files again: 2% of their samples.
+
+## A third run, on 35 machines: the question, written first
 
 The full run below ended with ledgers at a whole core, because the relays' claims had fragmented (K618). That needs eight relays a site and minutes of history, which one machine
 cannot carry at this rate. Does the fix hold, through a burst and dead hosts, and does `verify` then finish? The relay hosts of the full run are wiped and reused, with two gateways and 3,500 subscribers.
 Before it, the same hosts answer question 2 for relays.
+
+The sites of 2, 4 and 8 relays carried 2.4, 4.8 and 7.5 times the mean of one relay. The single relays ran first, on cold hosts, which flatters the ratios.
+
+Two starts were wasted, about 65 core-hours with the idle time between them. In the first, a cached pickle of the frames no longer matched the code, and nobody read the cameras' error output. In the second, each host computed the start time
+by itself, and one rounded differently. Pass one number, and read the first records before leaving a run alone.
+
+### Its result (7c60368e, 660 s)
+
+The ocean was cut at 80 and 334 s, and ran at 1 Gb/s from 130 to 250 s. The burst began at 315 s, and the hosts died at 428, 480, 533 and 593 s. The two gateways had 1,750 streams each, half as many as in the full run.
+
+| Seconds from readout, first 600 s | Full run (all 1,200 s) | This run |
+| --- | --- | --- |
+| `survey`, first subscriber: p50, p99, maximum | 1.2, 30.6, 36.5 | 0.8, 3.4, 7.6 |
+| The same p99 in the burst, and around the summit host's death | 35.3, 31.6 | 4.0, 2.7 |
+| `survey`, last subscriber: p50, p99 | 2.3, 50.4 | 1.5, 27.1 |
+| `fast`, last subscriber: p50, p99 | 2.3, 18.9 | 1.6, 18.9 |
+| Mosaic, first subscriber: p50, maximum | 6.5, 10.9 | 5.7, 7.1 |
+| Mosaic, last subscriber: p50, maximum | 11.4, 28.2 | 7.7, 31.4 |
+| Cores of the ledger that took over at the summit | 0.95 to 1.0 | 0.51 to 0.55 |
+| `verify` of all sites | Never reached the archive | 92 and 66 s for 125 GB a site |
+
+**The fix of K618 holds,** and the path up to the first subscriber is now near its target. The ledgers still rose by about a third in the first five minutes, and then fell again. Other changes landed between the runs, so K618 does not get all the credit.
+What remains is from the first to the last subscriber: 6 to 9 s for a 40,000-alert batch, and up to 25 s in the burst. The subscriber host needs about 4 of its 8 cores at 22 batches a second, so it cannot follow 100. Whether it or the
+gateways set that tail was not measured. A next run needs cheaper load subscribers or three times their cores, and deliveries recorded by gateway and by filter.
+
+**The deliveries of this run were not checked.** The subscribers' `--timeout-s` ran from their start, which was six minutes early, so they stopped at 629 s and their checksums cover an unknown part. All 16,353 batches had the right detections.
+
+`verify` found the missing files of the dead hosts twice, and said that the sites were fetching them. They were not: a site waits `relay_replacement_timeout_s` for a relay whose files three other sites hold, whatever `verify` finds (K660, open).
+The machines were returned before that timeout, so this run did not end with an intact cluster either.
