@@ -245,8 +245,8 @@ async def test_pool_ends_all_processes_of_a_command_and_names_a_missing_program(
         await wait_until(lambda: not any(Path("/proc", item).exists() for item in process_ids))
         with pytest.raises(RetryableError, match="'polaris-absent-program' is not on the relay's PATH"):
             await pool.run_task(create_task(*pair, "absent-1"), *pair, (0, 0.0))
-        errors = await pool.check_pipelines()
-    assert errors.keys() == {"absent-1", "builtin-1", "text-1"}
+        errors, concurrent_errors = await asyncio.gather(pool.check_pipelines(), pool.check_pipelines())
+    assert errors.keys() == concurrent_errors.keys() == {"absent-1", "builtin-1", "text-1"}
     assert "a plug-in has this ID" in errors["builtin-1"]
     assert "command must be a list" in errors["text-1"]
 

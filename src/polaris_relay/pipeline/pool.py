@@ -121,6 +121,7 @@ class WorkerPool:
         """By pipeline ID, the cause of its latest import or job if that was UNAVAILABLE."""
         self.counters: Counter[str] = Counter()
         self._is_closed = False
+        self._check_lock = asyncio.Lock()
         self.is_ready = False
         """True once a worker has started."""
 
@@ -142,14 +143,15 @@ class WorkerPool:
     async def check_pipelines(self) -> dict[str, str]:
         """Import each installed pipeline in a short-lived worker, and return the errors by pipeline ID."""
         worker = WorkerProcess(self._fork_server, len(self._workers))
-        for pipeline_id in self.pipeline_ids:
-            try:
-                reply = await worker.import_pipeline(pipeline_id, self._parameters.get(pipeline_id, {}))
-            except RetryableError as error:
-                return dict.fromkeys(self.pipeline_ids, str(error))
-            finally:
-                worker.disconnect()
-            self._record_error(pipeline_id, reply.reason if reply.failure else None)
+        async with self._check_lock:  # Checks share a worker index, so one would end the worker of another.
+            for pipeline_id in self.pipeline_ids:
+                try:
+                    reply = await worker.import_pipeline(pipeline_id, self._parameters.get(pipeline_id, {}))
+                except RetryableError as error:
+                    return dict.fromkeys(self.pipeline_ids, str(error))
+                finally:
+                    worker.disconnect()
+                self._record_error(pipeline_id, reply.reason if reply.failure else None)
         return self.get_errors()
 
     async def close(self) -> None:
