@@ -33,6 +33,7 @@ from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from polaris_relay.testbed.sky.scoring import score_results
 
 MIN_SCORE = 0.99
+ANNOUNCEMENT_LEAD_S = 20.0
 REFERENCE_TIME, CAMERA_ID = 1.7e9, "camera"
 """The hosts of one camera must send identical declarations, or the summit treats them as rivals."""
 DETECTOR_FILE_BYTES = 32_000_000
@@ -105,6 +106,9 @@ def run_camera(
 
     async def submit_image(client, index):
         readout_time = start_time + index * cadence_s
+        if host_index == 0:
+            await asyncio.sleep(readout_time - ANNOUNCEMENT_LEAD_S - time.time())
+            await client.announce_field(reference_id=reference_id)
         await asyncio.sleep(readout_time - time.time())
         key = ObjectKey(ObjectKind.IMAGE, f"{prefix}-{index:03}")
         declaration = Declaration(key, Exposure(readout_time), files, reference_id, camera_id=CAMERA_ID)

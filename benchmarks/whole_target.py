@@ -3,25 +3,28 @@
 1. `configure` writes a deployment with the scenario beside it. Run `polaris init` there, and start the nodes.
 2. Run `mosaic` for each --host-index, `arrays` for each --process-index, and `subscribe` on each subscriber
    host. All get the same --start-time, except with --prepare, which only generates and adds the references.
+   Where the disks are too small for the run, also run `deduplicate` on each relay's host.
 3. Inject faults by any means. Each command prints JSON lines as it goes, which whole_target_report.py reads.
 4. Run `batches` for each --process-index, and `polaris verify`.
 """
 
 import asyncio
 import contextlib
+import filecmp
 import math
 import os
 import pickle
 import time
 from pathlib import Path
 from typing import Annotated
+from uuid import uuid4
 
 import msgspec
 import typer
 import uvloop
 from blake3 import blake3
 from msgspec.structs import replace
-from multi_host import REFERENCE_TIME, fetch_batch, fetch_stage_ages, list_host_detectors
+from multi_host import ANNOUNCEMENT_LEAD_S, REFERENCE_TIME, fetch_batch, fetch_stage_ages, list_host_detectors
 from whole_night import print_record
 from whole_target_tally import (
     SCENARIO_FILE_NAME,
@@ -54,13 +57,13 @@ from polaris_relay.testbed.sky.scoring import score_results
 from polaris_relay.testbed.subscriber_load.mix import create_standard_mix
 from polaris_relay.testbed.subscriber_load.oracle import BatchOracle
 
-ANNOUNCEMENT_LEAD_S = 20.0
 MOSAIC_REFERENCE_ID = "mosaic"
 TRACE_DELAY_S = 15.0
 TRACE_STRIDE = 32
 """One in this many images of an array is traced."""
 RECORD_INTERVAL_S = 5.0
 FETCH_TASK_COUNT = 4
+DEDUPLICATION_AGE_S = 25.0
 
 app = typer.Typer(add_completion=False, help=__doc__)
 DirectoryArgument = Annotated[Path, typer.Argument(help="The deployment.")]
@@ -283,6 +286,24 @@ def run_arrays(
     uvloop.run(run_cameras())
 
 
+@app.command("deduplicate")
+def deduplicate_files(data_root: Path):
+    """Replace each stored file of the mosaic with a hard link to an equal one, until interrupted."""
+    originals = {}
+    while True:
+        for path in data_root.glob("*/images/*/mosaic-*/*.fz"):
+            with contextlib.suppress(FileNotFoundError):  # The relay has evicted the file.
+                status = path.stat()
+                if status.st_nlink == 1 and time.time() - status.st_mtime > DEDUPLICATION_AGE_S:
+                    original = originals.setdefault((path.name, status.st_size), data_root / uuid4().hex)
+                    if not original.exists():
+                        original.hardlink_to(path)
+                    elif filecmp.cmp(original, path, shallow=False):
+                        (link := data_root / "link").hardlink_to(original)
+                        link.replace(path)
+        time.sleep(RECORD_INTERVAL_S)
+
+
 @app.command("statuses")
 def record_statuses(directory: DirectoryArgument):
     """Print each site's counts, until interrupted."""
@@ -305,7 +326,7 @@ def run_subscribers(
     host_index: int = 0,
     host_count: int = 1,
     process_count: int = 8,
-    timeout_s: float = 3600.0,
+    timeout_s: Annotated[float, typer.Option(help="Counted from the connection.")] = 3600.0,
 ):
     """Run this host's share of the standard mix, until each subscriber has every batch."""
     scenario = load_run_scenario(directory)

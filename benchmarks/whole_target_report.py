@@ -35,12 +35,14 @@ class CameraRun:
             ]
             return times - (start_time + self.readout_s)
 
-        self.first_s, self.mean_s, self.last_s = map(reduce_times, (min, np.mean, max), (1, 2, 3))
+        self.first_s, self.mean_s, self.last_filtered_s, self.last_s = map(
+            reduce_times, (min, np.mean, max, max), (1, 2, 3, 4)
+        )
         self.saved_s = [saved_times.get(item, np.inf) for item in self.image_ids] - (
             start_time + self.readout_s
         )
-        self.late_counts = np.array([sum(row[4] for row in item) for item in rows])
-        self.sites = np.array([item[0][5] if item else "" for item in rows])
+        self.late_counts = np.array([sum(row[5] for row in item) for item in rows])
+        self.sites = np.array([item[0][6] if item else "" for item in rows])
         self.deadline_s = table.deadline_s or Settings().deadline_s
 
 
@@ -51,7 +53,8 @@ def format_percentiles(values):
 
 def print_latencies(cameras, interval_s):
     header = "".join(
-        f"{name:>21}" for name in ("saved", "first subscriber", "mean subscriber", "last subscriber")
+        f"{name:>21}"
+        for name in ("saved", "first subscriber", "mean subscriber", "last with a filter", "last subscriber")
     )
     print(f"Seconds from readout: p50, p99, maximum\n{'':14}{'images':>7}{header}  from main")
     for camera in cameras:
@@ -59,7 +62,7 @@ def print_latencies(cameras, interval_s):
         selections = {camera.table.name: windows >= 0}
         selections |= {f"  from {index * interval_s:g} s": windows == index for index in np.unique(windows)}
         for name, is_selected in selections.items():
-            columns = camera.saved_s, camera.first_s, camera.mean_s, camera.last_s
+            columns = camera.saved_s, camera.first_s, camera.mean_s, camera.last_filtered_s, camera.last_s
             cells = "".join(format_percentiles(values[is_selected]) for values in columns)
             print(
                 f"{name:14}{is_selected.sum():7}{cells}{np.mean(camera.sites[is_selected] == 'main'):11.0%}"

@@ -42,6 +42,8 @@ class ImageTally(msgspec.Struct, gc=False):
 
     first_time: float
     last_time: float = 0.0
+    last_filtered_time: float = 0.0
+    """Of the subscribers with a filter, which get a small part of the bytes."""
     total_time: float = 0.0
     delivery_count: int = 0
     late_count: int = 0
@@ -50,6 +52,7 @@ class ImageTally(msgspec.Struct, gc=False):
     def merge_tally(self, other):
         self.first_time = min(self.first_time, other.first_time)
         self.last_time = max(self.last_time, other.last_time)
+        self.last_filtered_time = max(self.last_filtered_time, other.last_filtered_time)
         self.total_time += other.total_time
         self.delivery_count += other.delivery_count
         self.late_count += other.late_count
@@ -68,6 +71,8 @@ class TallyWorker(LoadWorker):
         if (tally := self._images.get(envelope.image_id)) is None:
             tally = self._images[envelope.image_id] = ImageTally(now, site=envelope.processing_site)
         tally.last_time = now
+        if log.load_filter.kind:
+            tally.last_filtered_time = now
         tally.total_time += now
         tally.delivery_count += 1
         tally.late_count += envelope.late
@@ -107,7 +112,8 @@ class TallyLoad(SubscriberLoad):
         for image_id, tally in list(self._images.items()):
             if tally.delivery_count >= self._subscriber_count:
                 del self._images[image_id]
-                times = tally.first_time, tally.total_time / tally.delivery_count, tally.last_time
+                mean_time = tally.total_time / tally.delivery_count
+                times = tally.first_time, mean_time, tally.last_filtered_time, tally.last_time
                 rows.append((image_id, *(round(item, 2) for item in times), tally.late_count, tally.site))
         return rows
 

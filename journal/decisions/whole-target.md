@@ -110,3 +110,12 @@ gateways set that tail was not measured. A next run needs cheaper load subscribe
 
 `verify` found the missing files of the dead hosts twice, and said that the sites were fetching them. They were not: a site waits `relay_replacement_timeout_s` for a relay whose files three other sites hold, whatever `verify` finds (K660, open).
 The machines were returned before that timeout, so this run did not end with an intact cluster either.
+
+## The last runs: the questions, written first
+
+1. On 22 machines: how long does a 6 GB image take to the last of 5,000 subscribers beside plain TCP, alternating with release 0.6.0? One machine cannot say, because its memory bandwidth is the limit.
+2. On the same machines: does the time for one batch stay the same when gateways and subscribers double together?
+3. On 60 machines: does the whole run end with an intact cluster, now that K618, K651 and K660 are fixed, and is the tail at the gateways or at the subscribers' hosts?
+
+These runs use an MTU of 60,000. At 9,000 the machines' user-space tunnels set the limit at 2 Gb/s a host, which a network card with segmentation offload does not have.
+The larger packets also make a loss of 1% cheaper, so no difference from the earlier runs counts as a gain.
