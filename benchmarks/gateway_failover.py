@@ -46,7 +46,7 @@ from cpu_time import GATEWAY_QUERY_MODULE, read_cpu_time
 from msgspec.structs import replace
 
 from polaris_relay.client.subscriber import AsyncSubscriber, GatewayAccess
-from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.client.subscription.tls_sessions import TlsContexts
 from polaris_relay.config.cluster import NodeConfig
 from polaris_relay.model.batch import DetectorStatus, Problem
 from polaris_relay.model.sequence import SequenceNumber

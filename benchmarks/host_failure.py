@@ -34,10 +34,10 @@ from pathlib import Path
 
 import aiohttp
 
-from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
+from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.gateway_api.stream import BATCH_PATH
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind

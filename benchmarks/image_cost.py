@@ -28,7 +28,7 @@ from cpu_time import list_process_tree, read_cpu_time, read_process_cpu_time
 from image_cost_load import ImageLoad
 
 from polaris_relay.client import AsyncIngestClient
-from polaris_relay.client.report import compute_percentile
+from polaris_relay.client.operations.report import compute_percentile
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.runtime.host import raise_open_file_limit

@@ -16,10 +16,10 @@ from typing import Annotated
 import typer
 import uvloop
 
-from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.config.file import load_config
 from polaris_relay.custody.placement import interleave_index, rank_positions
 from polaris_relay.gateway_api.stream import BATCH_PATH

@@ -21,8 +21,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from polaris_relay.client.download import download_object
 from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.config.cluster import ObjectStoreConfig

@@ -24,7 +24,7 @@ import uvloop
 from fanout import list_processes, log_progress, measure_processes
 from scipy.spatial import KDTree
 
-from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.gateway_api.stream import (
     BINARY_QUERY,
     SCHEMA_VERSION_HEADER,

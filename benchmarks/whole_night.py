@@ -21,10 +21,10 @@ import typer
 import uvloop
 from multi_host import ConfigOption, fetch_batch, fetch_stage_ages
 
-from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Milestone, SiteStatus
 from polaris_relay.model.batch import DetectorStatus

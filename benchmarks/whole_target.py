@@ -34,10 +34,10 @@ from whole_target_tally import (
     load_run_scenario,
 )
 
-from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.ingest import AsyncIngestClient
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import get_gateway_access
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.config.file import load_config, write_config
 from polaris_relay.deployment.layout import HostLayout, create_config, select_listen_host
 from polaris_relay.gateway_api.stream import BATCH_PATH

@@ -3,10 +3,10 @@
 The packages were written in parallel, and each had been tested mostly by itself. A model that had written none of them
 read the Python source, following one chunk and one batch, and ran `vulture` and a duplicate-line search.
 
-- **A chunk:** `client/upload.py`, `node/relay_api.py`, `storage/file_store.py`, `custody/relay/` (`core`, `sender`,
+- **A chunk:** `client/camera/upload.py`, `node/relay_api.py`, `storage/file_store.py`, `custody/relay/` (`core`, `sender`,
   `transfer_queue`), `transport/` (`scheduler`, `channel`, `stream`, `chunk_receiver`), and the next relay's store and core.
 - **A batch:** `pipeline/pool.py`, `custody/relay/task_scheduler.py`, `publication/` (`publisher`, `assembly`, `proposer`,
-  `acceptor`, `replication`), `gateway/` (`replica`, `feed`, `subscription`), `client/event_stream.py`.
+  `acceptor`, `replication`), `gateway/` (`replica`, `feed`, `subscription`), `client/subscription/event_stream.py`.
 
 On both paths a sync precedes every custody signal and vote. All three bugs were where two packages meet.
 

@@ -18,9 +18,9 @@ import aiohttp
 from aiohttp import WSMessage, WSMsgType
 from blake3 import blake3
 
-from polaris_relay.client.event_stream import EventStream
-from polaris_relay.client.gateways import GatewayPool
-from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.client.subscription.event_stream import EventStream
+from polaris_relay.client.subscription.gateways import GatewayPool
+from polaris_relay.client.subscription.tls_sessions import TlsContexts
 from polaris_relay.gateway.announcer import Announcer
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.stream_socket import StreamSocket

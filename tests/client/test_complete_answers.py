@@ -8,9 +8,9 @@ import pytest
 from blake3 import blake3
 
 from polaris_relay.cli import fetch, reference
-from polaris_relay.client import download
 from polaris_relay.client.connections import UnreachableError
-from polaris_relay.client.listing import Listing
+from polaris_relay.client.operations import download
+from polaris_relay.client.operations.listing import Listing
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.errors import NotFoundError, RetryableError

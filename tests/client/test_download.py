@@ -11,7 +11,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import make_mocked_request
 
-from polaris_relay.client.download import _download_file, _rank_status, _Source, download_object
+from polaris_relay.client.operations.download import _download_file, _rank_status, _Source, download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
 from polaris_relay.model.manifest import LateFilesManifest
@@ -21,7 +21,7 @@ from tests.storage.samples import SampleFile
 KILLED_DOWNLOAD = """
 import os, signal, sys
 from pathlib import Path
-from polaris_relay.client.download import _create_file
+from polaris_relay.client.operations.download import _create_file
 
 with _create_file(Path(sys.argv[1], "complete")) as descriptor:
     os.write(descriptor, b"pixels")

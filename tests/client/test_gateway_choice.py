@@ -6,10 +6,10 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from polaris_relay.client import gateway_ranking, standby
-from polaris_relay.client.gateway_ranking import GatewayRanking
-from polaris_relay.client.gateways import GatewayPool
-from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.client.subscription import gateway_ranking, standby
+from polaris_relay.client.subscription.gateway_ranking import GatewayRanking
+from polaris_relay.client.subscription.gateways import GatewayPool
+from polaris_relay.client.subscription.tls_sessions import TlsContexts
 from polaris_relay.gateway_api.socket_messages import Announcement
 from polaris_relay.gateway_api.stream import Heartbeat
 from polaris_relay.model.errors import RetryableError

@@ -2,8 +2,8 @@ from unittest.mock import Mock
 
 import pytest
 
-from polaris_relay.client import gateway_clock
-from polaris_relay.client.gateway_clock import GatewayClock
+from polaris_relay.client.subscription import gateway_clock
+from polaris_relay.client.subscription.gateway_clock import GatewayClock
 from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 
 ENVELOPE = BatchEnvelope("image", "00", "t0", "t1", False, "main", 0, 0, "00", [], None)

@@ -1,6 +1,6 @@
 import time
 
-from polaris_relay.client.hedging import HedgePolicy
+from polaris_relay.client.subscription.hedging import HedgePolicy
 from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 
 BATCH_BYTES = 400_000

@@ -12,12 +12,12 @@ import pytest
 from aiohttp import web
 from blake3 import blake3
 
+from polaris_relay.client.camera.journal import get_journal_path
+from polaris_relay.client.camera.upload import MAX_UPLOADS_PER_RELAY
+from polaris_relay.client.camera.upload_guard import CLOSING_WATCH_DURATION_S, WATCH_DURATION_S
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient, IngestClient
-from polaris_relay.client.journal import get_journal_path
-from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
-from polaris_relay.client.upload_guard import CLOSING_WATCH_DURATION_S, WATCH_DURATION_S
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.model import api
@@ -158,7 +158,7 @@ async def summit(serve_node, serve_relay) -> ScriptedSummit:
 @pytest.fixture
 def unbatched_uploads(monkeypatch):
     """Each file takes an upload slot, as a large one does."""
-    monkeypatch.setattr("polaris_relay.client.upload.MAX_BATCH_FILES", 1)
+    monkeypatch.setattr("polaris_relay.client.camera.upload.MAX_BATCH_FILES", 1)
 
 
 @pytest.fixture
@@ -213,7 +213,7 @@ async def test_slow_relay_loses_files_only_to_a_sibling_that_has_finished_a_shar
 
 
 async def test_client_that_waits_for_a_milestone_holds_no_upload_stream(client, summit, paths, monkeypatch):
-    monkeypatch.setattr("polaris_relay.client.upload.STREAM_RELEASE_DELAY_S", 0.05)
+    monkeypatch.setattr("polaris_relay.client.camera.upload.STREAM_RELEASE_DELAY_S", 0.05)
     ingest = asyncio.create_task(client.ingest_image(paths, "image-1", wait=api.Milestone.SAVED))
     await wait_until(lambda: len(summit.contents) == len(paths) and not summit.relay._streams)
     assert not ingest.done()
@@ -346,7 +346,7 @@ async def test_overlapping_images_share_upload_slots_and_one_health_check(
 ):
     # No timer may give up the blocked relay before the requests are counted.
     monkeypatch.setattr("polaris_relay.client.connections._SUBSTITUTION_DELAY_S", 600.0)
-    monkeypatch.setattr("polaris_relay.client.upload._STALL_TIMEOUT_S", 600.0)
+    monkeypatch.setattr("polaris_relay.client.camera.upload._STALL_TIMEOUT_S", 600.0)
     msgspec.structs.force_setattr(client.config.settings, "link_timeout_s", 600.0)
     request_counts, is_released = Counter(), asyncio.Event()
 
@@ -443,7 +443,7 @@ async def test_closing_client_watches_a_large_image_only_while_it_can_leave_the_
             await asyncio.Event().wait()
         return web.Response(status=204)
 
-    monkeypatch.setattr("polaris_relay.client.upload_guard._MIN_FORWARDING_BYTES_PER_S", 1.0)
+    monkeypatch.setattr("polaris_relay.client.camera.upload_guard._MIN_FORWARDING_BYTES_PER_S", 1.0)
     base_state = api.CopyState.MISSING if is_base_reachable else api.CopyState.UNKNOWN
     summit.copies = {"summit": api.CopyState.HELD, "base": base_state}
     await serve_relay(RELAYS[0], summit.store_file, check_health)
@@ -464,7 +464,7 @@ async def test_failure_timeout_restarts_when_a_file_is_stored(
             raise RetryableError("the connection was reset")
         await summit.store_file(ticket, content, digest)
 
-    monkeypatch.setattr("polaris_relay.client.retries.FAILURE_TIMEOUT_S", 0.0)
+    monkeypatch.setattr("polaris_relay.client.camera.retries.FAILURE_TIMEOUT_S", 0.0)
     await serve_relay(RELAYS[0], store_one_file_per_attempt, summit.get_incarnation)
     summit.rank_relays = lambda name: RELAYS[:1]
     await client.ingest_image(paths, "image-1")

@@ -9,7 +9,7 @@ import confluent_kafka
 import pytest
 from confluent_kafka import KafkaError
 
-from polaris_relay.client import kafka_export
+from polaris_relay.client.subscription import kafka_export
 from polaris_relay.model.errors import PolarisError
 
 PRODUCE, ADD_PARTITIONS_TO_TRANSACTION = 0, 24

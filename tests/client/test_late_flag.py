@@ -9,9 +9,9 @@ import pytest
 from aiohttp import web
 from blake3 import blake3
 
-from polaris_relay.client import gateway_clock
-from polaris_relay.client.event_stream import EventStream
-from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.subscription import gateway_clock
+from polaris_relay.client.subscription.event_stream import EventStream
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.stream_codec import encode_event
 from tests.client.simulated_gateways import CODEC, CONTEXTS, HEADER, TIME
@@ -57,7 +57,8 @@ async def test_stall_while_connecting_makes_only_expired_batches_late(
         return await connect(*arguments, **keywords)
 
     monkeypatch.setattr(aiohttp.TCPConnector, "connect", connect_after_stall)
-    monkeypatch.setattr("polaris_relay.client.gateways.parse_gateway_url", str)  # Allows plain HTTP.
+    # Allows plain HTTP.
+    monkeypatch.setattr("polaris_relay.client.subscription.gateways.parse_gateway_url", str)
     async with contextlib.AsyncExitStack() as stack, asyncio.timeout(60):
         await (runner := web.ServerRunner(web.Server(handle_request), shutdown_timeout=0.1)).setup()
         stack.push_async_callback(runner.cleanup)

@@ -11,10 +11,10 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client import retries
+from polaris_relay.client.camera import retries
+from polaris_relay.client.camera.journal import IngestJournal
+from polaris_relay.client.camera.submission_handle import SubmissionHandle
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.journal import IngestJournal
-from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.ledger.ingest.space_grants import REQUEST_TIMEOUT_S
 from polaris_relay.model.api import Milestone
@@ -65,8 +65,8 @@ async def test_image_costs_one_ledger_three_requests(client, ledgers, tmp_path, 
         return handle_request(request)
 
     for module in ("summit", "wait_sessions"):
-        monkeypatch.setattr(f"polaris_relay.client.{module}.HEDGE_DELAY_S", 600.0)
-    monkeypatch.setattr("polaris_relay.client.upload_guard.HEALTH_CHECK_INTERVAL_S", 600.0)
+        monkeypatch.setattr(f"polaris_relay.client.camera.{module}.HEDGE_DELAY_S", 600.0)
+    monkeypatch.setattr("polaris_relay.client.camera.upload_guard.HEALTH_CHECK_INTERVAL_S", 600.0)
     kinds, (first, sibling) = [], ledgers
     first.handle_request = partial(record_request, first.handle_request)
     first.milestones = [Milestone.HELD, Milestone.SAVED]
@@ -77,7 +77,7 @@ async def test_image_costs_one_ledger_three_requests(client, ledgers, tmp_path, 
 
 
 async def test_wait_that_one_ledger_never_ends_goes_to_the_other(client, ledgers, tmp_path, monkeypatch):
-    monkeypatch.setattr("polaris_relay.client.summit.HEDGE_DELAY_S", 600.0)
+    monkeypatch.setattr("polaris_relay.client.camera.summit.HEDGE_DELAY_S", 600.0)
     ledgers[0].create_update = lambda wait: None
     paths = write_files(tmp_path, "file")
     status = await client.ingest_image(paths, "image-1", timeout_s=30)
@@ -96,8 +96,8 @@ async def test_wait_is_sent_again_on_a_new_stream(client, ledgers):
 
 async def test_wait_fails_when_every_ledger_has_become_silent(client, ledgers, monkeypatch):
     for name in ("_TICK_INTERVAL_S", "_MIN_PROBE_INTERVAL_S", "DEFAULT_TIMEOUT_S"):
-        monkeypatch.setattr(f"polaris_relay.client.ledger_stream.{name}", 0.01)
-    monkeypatch.setattr("polaris_relay.client.retries.FAILURE_TIMEOUT_S", 0.0)
+        monkeypatch.setattr(f"polaris_relay.client.camera.ledger_stream.{name}", 0.01)
+    monkeypatch.setattr("polaris_relay.client.camera.retries.FAILURE_TIMEOUT_S", 0.0)
     await client.open_connections()
     for ledger in ledgers:
         ledger.is_silent = True

@@ -3,8 +3,8 @@ from msgspec.structs import replace
 
 from polaris_relay.cli.report import _print_instruments
 from polaris_relay.cli.time_range import parse_time_range
-from polaris_relay.client.listing import Listing, merge_summaries
-from polaris_relay.client.report import create_report
+from polaris_relay.client.operations.listing import Listing, merge_summaries
+from polaris_relay.client.operations.report import create_report
 from polaris_relay.config.cluster import InstrumentConfig
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary

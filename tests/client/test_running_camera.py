@@ -7,10 +7,10 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from polaris_relay.client.camera.submission_handle import SubmissionHandle
+from polaris_relay.client.camera.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.submission_handle import SubmissionHandle
-from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.client.watch.heartbeat import send_heartbeats
 from polaris_relay.config.file import load_config, write_config
 from polaris_relay.model.api import Milestone
@@ -104,9 +104,9 @@ async def test_fresh_image_overtakes_one_that_has_become_late(
         declaration = create_declaration(KEY, paths, readout_time=time.time() - age_s)
         return asyncio.create_task(upload_once(client, declaration, paths))
 
-    monkeypatch.setattr("polaris_relay.client.upload.MAX_BATCH_FILES", 1)
+    monkeypatch.setattr("polaris_relay.client.camera.upload.MAX_BATCH_FILES", 1)
     monkeypatch.setattr(
-        "polaris_relay.client.delivery._is_fresh",
+        "polaris_relay.client.camera.delivery._is_fresh",
         lambda exposure, _: time.time() - exposure.readout_time < 1000 or not has_passed_deadline.is_set(),
     )
     summit, started_names = ScriptedSummit(), []
@@ -128,8 +128,8 @@ async def test_waiting_images_share_one_stream_and_are_sent_once(
     config, serve_node, serve_relay, tmp_path, monkeypatch
 ):
     monkeypatch.setattr("polaris_relay.client.connections._MAX_CONCURRENT_REQUESTS", 16)
-    monkeypatch.setattr("polaris_relay.client.ledger_stream._TICK_INTERVAL_S", 0.005)
-    monkeypatch.setattr("polaris_relay.client.ledger_stream._MIN_PROBE_INTERVAL_S", 0.001)
+    monkeypatch.setattr("polaris_relay.client.camera.ledger_stream._TICK_INTERVAL_S", 0.005)
+    monkeypatch.setattr("polaris_relay.client.camera.ledger_stream._MIN_PROBE_INTERVAL_S", 0.001)
     summit = ScriptedSummit()
     await serve_node("summit-ledger", summit.routes)
     await serve_relay(RELAYS[0], summit.store_file, summit.get_incarnation)

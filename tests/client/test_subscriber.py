@@ -15,9 +15,9 @@ from blake3 import blake3
 from polaris_relay.cli.fetch import _select_images
 from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.image_selection import ImageOptions
-from polaris_relay.client import event_stream
-from polaris_relay.client.cursor_file import CursorFile
 from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber, read_token_file
+from polaris_relay.client.subscription import event_stream
+from polaris_relay.client.subscription.cursor_file import CursorFile
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.stream_codec import encode_event, encode_header, encode_packet
@@ -180,7 +180,9 @@ async def test_gateway_without_standby_connections_is_polled_and_its_connection_
 async def test_subscriber_returns_to_its_first_gateway_without_gap_or_duplicate(
     access, gateways, monkeypatch
 ):
-    monkeypatch.setattr("polaris_relay.client.event_stream._BALANCING_INTERVAL_RANGE_S", (0.05, 0.05))
+    monkeypatch.setattr(
+        "polaris_relay.client.subscription.event_stream._BALANCING_INTERVAL_RANGE_S", (0.05, 0.05)
+    )
     first, second = gateways
     first.is_current, first.batch_count = False, 0
     deliveries = []

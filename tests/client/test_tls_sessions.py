@@ -4,9 +4,9 @@ from unittest.mock import Mock
 import pytest
 from aiohttp import web
 
-from polaris_relay.client import tls_sessions
-from polaris_relay.client.gateways import GatewayPool
-from polaris_relay.client.tls_sessions import list_offered_groups, should_offer_x25519
+from polaris_relay.client.subscription import tls_sessions
+from polaris_relay.client.subscription.gateways import GatewayPool
+from polaris_relay.client.subscription.tls_sessions import list_offered_groups, should_offer_x25519
 from polaris_relay.security.credentials import create_server_context, get_ca_path
 
 SECP256R1, SECP384R1, X25519, X25519_MLKEM768 = 23, 24, 29, 4588

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY, UploadClass, UploadScheduler
+from polaris_relay.client.camera.upload import MAX_UPLOADS_PER_RELAY, UploadClass, UploadScheduler
 
 
 async def test_waiting_uploads_start_by_readout_and_a_cancelled_one_keeps_no_slot():

@@ -3,7 +3,7 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from polaris_relay.client import verification
+from polaris_relay.client.operations import verification
 from polaris_relay.model.api import BatchSummary, VerifyProgress, VerifyReport, VerifyRequest
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster

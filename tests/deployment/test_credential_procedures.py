@@ -5,9 +5,9 @@ import contextlib
 
 import pytest
 
+from polaris_relay.client.camera.journal import get_journal_path
 from polaris_relay.client.connections import Request
-from polaris_relay.client.download import download_object
-from polaris_relay.client.journal import get_journal_path
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.config.file import load_config

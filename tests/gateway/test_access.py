@@ -8,7 +8,7 @@ import pytest
 from typer.testing import CliRunner
 
 from polaris_relay.cli.token import app
-from polaris_relay.client.gateways import EXPIRY_PATTERN
+from polaris_relay.client.subscription.gateways import EXPIRY_PATTERN
 from polaris_relay.deployment.certificates import revoke_reader
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.tokens import issue_token, read_revocations

@@ -13,9 +13,9 @@ import zstandard
 from msgspec.structs import astuple
 
 from polaris_relay.cli.batch_formats import format_batch_table
-from polaris_relay.client.alert_batch import AlertBatch
-from polaris_relay.client.kafka_messages import MessageFormat
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.subscription.alert_batch import AlertBatch
+from polaris_relay.client.subscription.kafka_messages import MessageFormat
 from polaris_relay.gateway_api.stream import BINARY_QUERY
 from polaris_relay.gateway_api.stream_codec import StreamDecoder
 from polaris_relay.model.alert_fields import SCHEMA_VERSION

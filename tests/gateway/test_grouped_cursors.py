@@ -4,8 +4,8 @@ import contextlib
 
 import pytest
 
-from polaris_relay.client.cursor_file import CursorFile
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.subscription.cursor_file import CursorFile
 
 pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
 

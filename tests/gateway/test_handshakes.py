@@ -14,7 +14,7 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from polaris_relay.client.gateways import GatewayPool
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.deployment import authority
 from polaris_relay.deployment.certificates import create_credentials, issue_certificates
 from polaris_relay.gateway import handshakes

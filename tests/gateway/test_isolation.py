@@ -64,7 +64,7 @@ async def test_batch_that_waits_in_a_socket_past_its_deadline_is_late_whatever_t
             assert not (await reader.read_until("batch"))["late"]
         await wait_until(lambda: time.monotonic() > deadline + 1)
         wall_time = time.time() - 3600
-        monkeypatch.setattr("polaris_relay.client.alert_batch.time.time", lambda: wall_time)
+        monkeypatch.setattr("polaris_relay.client.subscription.alert_batch.time.time", lambda: wall_time)
         batch = await asyncio.wait_for(anext(batches), TIMEOUT_S)
     assert (batch.image_id, batch.late, batch.lag_s < 0) == ("buffered", True, True)
 

@@ -16,7 +16,7 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec, rsa
 from msgspec.structs import replace
 
-from polaris_relay.client.observer import fetch_health
+from polaris_relay.client.operations.observer import fetch_health
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import PublicCertificateConfig, Settings
 from polaris_relay.config.file import load_config, write_config

@@ -11,8 +11,8 @@ import pytest
 import pytest_asyncio
 from astropy.table import Table
 
-from polaris_relay.client import event_stream
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.subscription import event_stream
 from polaris_relay.gateway.peer_gateways import PeerGateways
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.gateway_messages import GatewayStatus, RevocationQuery

@@ -14,7 +14,7 @@ from unittest.mock import Mock, patch
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway import group_replay, interned_cursors, round_plans, stream_groups

@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.gateway.encoding import EncodedBatch, get_avro_format
 from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.scheduler import run_steps

@@ -11,8 +11,8 @@ from msgspec.structs import replace
 
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.download import download_object
 from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.api import (
     DIGEST_HEADER,

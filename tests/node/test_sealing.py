@@ -9,13 +9,13 @@ from pathlib import Path
 
 import pytest
 
+from polaris_relay.client.camera.submission_handle import SubmissionHandle
+from polaris_relay.client.camera.upload import FileUploader
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.download import download_object
 from polaris_relay.client.ingest import AsyncIngestClient
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
-from polaris_relay.client.upload import FileUploader
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind

@@ -25,8 +25,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from polaris_relay.client.camera.journal import IngestJournal
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.ledger.durable_sets import DurableSets

@@ -4,8 +4,8 @@ import asyncio
 import gzip
 import shutil
 
-from polaris_relay.client.download import download_object
-from polaris_relay.client.upload_guard import UploadGuard
+from polaris_relay.client.camera.upload_guard import UploadGuard
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.client.watch import delivery
 from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind

@@ -8,10 +8,10 @@ import pytest
 from astropy.io import fits
 from msgspec.structs import replace
 
+from polaris_relay.client.camera.upload import FileUploader
 from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.reprocessing import reprocess_image
-from polaris_relay.client.upload import FileUploader
 from polaris_relay.fits.keywords import KeywordMap
 from polaris_relay.model.api import DeclaredFile, Milestone
 from polaris_relay.model.errors import InvalidInputError

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.download import download_object
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.api import Abandonment, CopyState, ObjectStatus

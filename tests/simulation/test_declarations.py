@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.listing import merge_summaries
+from polaris_relay.client.operations.listing import merge_summaries
 from polaris_relay.ledger.manifest_offers import ManifestOffers
 from polaris_relay.ledger.status import get_site_status, list_objects
 from polaris_relay.model.api import Declaration, DeclaredFile, Milestone

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.download import _list_files, choose_paths
+from polaris_relay.client.operations.download import _list_files, choose_paths
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError

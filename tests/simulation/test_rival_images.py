@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from polaris_relay.client.listing import merge_summaries
+from polaris_relay.client.operations.listing import merge_summaries
 from polaris_relay.ledger.ingest.tickets import decode_ticket
 from polaris_relay.ledger.status import get_object_status
 from polaris_relay.ledger.supplements.sealing import SupplementSealer

@@ -2,8 +2,8 @@
 
 import pytest
 
-from polaris_relay.client.gateways import _race_urls
-from polaris_relay.client.selection_uploads import SelectionUploader
+from polaris_relay.client.subscription.gateways import _race_urls
+from polaris_relay.client.subscription.selection_uploads import SelectionUploader
 from polaris_relay.gateway_api.sky_selections import SelectionKind, SkySelection
 from polaris_relay.model.errors import (
     InvalidInputError,

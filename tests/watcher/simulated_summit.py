@@ -6,9 +6,9 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from polaris_relay.client.camera.journal import IngestJournal
+from polaris_relay.client.camera.submission_handle import SubmissionHandle
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.journal import IngestJournal
-from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.client.watch.inspection import WatchOptions
 from polaris_relay.client.watch.watcher import open_watcher
 from polaris_relay.config.cluster import Settings

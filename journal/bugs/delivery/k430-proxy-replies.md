@@ -7,7 +7,7 @@ page with status 400 at the first URL ended `subscribe`, `alerts` and `fetch --b
 
 **Cause.** The fix of K394 listed the statuses that a proxy sends, and believed every other reply. An absent `Polaris-Complete` meant complete.
 
-**Fix.** `client/gateway_replies.py` lists what a gateway sends instead: `Polaris-Complete` on a search or listing, the content type of a batch
+**Fix.** `client/subscription/gateway_replies.py` lists what a gateway sends instead: `Polaris-Complete` on a search or listing, the content type of a batch
 or cutout, and an `ErrorBody` for an error. Any other reply is a retryable failure of that URL.
 
 **Rejected.** A new identifying header, because gateways of 0.6.0 lack it. Their CORS headers, because proxies add and remove those.

@@ -13,8 +13,8 @@ from polaris_relay.cli.ingest import (
     print_submission,
 )
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
+from polaris_relay.client.camera.submission_handle import SubmissionHandle
 from polaris_relay.client.ingest import IngestClient
-from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.config.file import load_config
 from polaris_relay.model.api import Milestone
 from polaris_relay.model.errors import ConflictError

@@ -21,7 +21,7 @@ from polaris_relay.model.times import format_time
 from polaris_relay.runtime.durable import write_atomically
 
 if TYPE_CHECKING:
-    from polaris_relay.client.search_results import SearchResult
+    from polaris_relay.client.subscription.search_results import SearchResult
 
 app = create_app()
 
@@ -90,8 +90,8 @@ def search_alerts(
     alert_options: AlertOptions,
 ) -> None:
     """Search all published alerts, and list those that match, oldest first."""
-    from polaris_relay.client.search_results import SearchResult
     from polaris_relay.client.subscriber import Subscriber
+    from polaris_relay.client.subscription.search_results import SearchResult
 
     default_format = _FORMATS_BY_SUFFIX.get(output_path.suffix.lower()) if output_path else None
     output_format = OutputFormat.JSON if as_json else output_format or default_format or OutputFormat.TABLE

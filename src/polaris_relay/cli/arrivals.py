@@ -15,7 +15,7 @@ from polaris_relay.cli.batch_formats import open_stdout
 from polaris_relay.cli.options import ConfigOption, create_app
 from polaris_relay.cli.signals import run_until_signal
 from polaris_relay.cli.time_range import SinceOption, UntilOption, parse_time_range
-from polaris_relay.client.arrivals import AsyncArrivalFeed
+from polaris_relay.client.operations.arrivals import AsyncArrivalFeed
 from polaris_relay.model.times import format_time
 
 app = create_app()

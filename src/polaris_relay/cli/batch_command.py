@@ -8,7 +8,7 @@ import tempfile
 from collections.abc import Iterator
 
 from polaris_relay.cli.batch_formats import BatchFormat, write_single_batch
-from polaris_relay.client.alert_batch import AlertBatch
+from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.model.errors import PolarisError
 
 

@@ -22,7 +22,7 @@ from polaris_relay.model.identifiers import validate_identifier
 from polaris_relay.runtime.durable import write_atomically
 
 if TYPE_CHECKING:
-    from polaris_relay.client.alert_batch import AlertBatch
+    from polaris_relay.client.subscription.alert_batch import AlertBatch
 
 DEFAULT_MAX_ROWS = 10
 _MATCH_FIELDS = [

@@ -9,8 +9,8 @@ from polaris_relay.cli.batch_formats import format_batch_table
 from polaris_relay.cli.gateway_options import GatewayOptions, StartOption
 from polaris_relay.cli.options import create_app, expand_option_groups
 from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption, InstrumentsOption
-from polaris_relay.client.kafka_messages import MessageFormat
 from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.client.subscription.kafka_messages import MessageFormat
 from polaris_relay.model.errors import InvalidInputError, PolarisError
 
 app = create_app("Copy the alert stream to another system.")
@@ -54,7 +54,7 @@ def export_to_kafka(
     """Write one Avro message per alert, keyed by alert ID, with the cursor in the same transaction."""
     if importlib.util.find_spec("confluent_kafka") is None:
         raise PolarisError("the Kafka export needs confluent-kafka: install the extra `kafka`")
-    from polaris_relay.client.kafka_export import KafkaExporter
+    from polaris_relay.client.subscription.kafka_export import KafkaExporter
 
     access = gateway.resolve_access()
     selections = alert_options.read_selections()

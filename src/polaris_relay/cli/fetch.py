@@ -24,7 +24,7 @@ from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption
-from polaris_relay.client.download import download_object
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.config.file import load_config
 from polaris_relay.gateway_api.stream import ImageListing
 from polaris_relay.model.errors import (

@@ -45,7 +45,7 @@ class GatewayOptions:
         `is_operator` prefers the token that has every program. A command that forwards alerts must not.
         """
         # Deferred, because aiohttp and numpy would delay `--help` and the download of an image.
-        from polaris_relay.client.operator_access import get_operator_access
+        from polaris_relay.client.operations.operator_access import get_operator_access
         from polaris_relay.client.subscriber import GatewayAccess, get_gateway_access, read_token_file
 
         token = self.token if self.token_file is None else read_token_file(self.token_file)

@@ -73,7 +73,7 @@ def _parse_angle(name: str, text: str, sexagesimal_unit: str) -> float:
         return float(text)
     from astropy.table import Table
 
-    from polaris_relay.client.table_positions import read_degrees
+    from polaris_relay.client.selections.table_positions import read_degrees
 
     try:
         return float(read_degrees(Table({name: [text]}), name, sexagesimal_unit)[0])
@@ -107,8 +107,8 @@ def show_light_curve(
     gateway: GatewayOptions,
 ) -> None:
     """List every exposure of a position as detected, a limit or not searched, oldest first."""
-    from polaris_relay.client.light_curves import plot_light_curve
     from polaris_relay.client.subscriber import Subscriber
+    from polaris_relay.client.subscription.light_curves import plot_light_curve
 
     ra, dec = _parse_angle("RA", ra_text, "hourangle"), _parse_angle("DEC", dec_text, "deg")
     suffix = output_path.suffix.lower() if output_path else ""

@@ -27,9 +27,9 @@ from polaris_relay.cli.options import (
 )
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
 from polaris_relay.client.ingest import IngestClient
-from polaris_relay.client.listing import Listing, list_cluster_objects
+from polaris_relay.client.operations.listing import Listing, list_cluster_objects
+from polaris_relay.client.operations.retirement import request_retirement
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.config.file import load_config
 from polaris_relay.model.api import CopyState, Milestone

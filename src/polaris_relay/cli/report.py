@@ -10,7 +10,7 @@ from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, format_cell, print_json, print_table
 from polaris_relay.cli.selection_options import InstrumentsOption
 from polaris_relay.cli.time_range import NightOption, SinceOption, UntilOption, parse_time_range
-from polaris_relay.client.report import REPORTED_PERCENTILES, NightReport, fetch_report
+from polaris_relay.client.operations.report import REPORTED_PERCENTILES, NightReport, fetch_report
 from polaris_relay.config.file import load_config
 from polaris_relay.health.problems import format_names
 from polaris_relay.health.publishing import describe_failover

@@ -11,8 +11,8 @@ from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_json
 from polaris_relay.client import reprocessing
+from polaris_relay.client.operations.operator_access import get_operator_access
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.client.operator_access import get_operator_access
 from polaris_relay.config.file import load_config
 from polaris_relay.gateway_api.stream import FrameType
 from polaris_relay.health.problems import format_count

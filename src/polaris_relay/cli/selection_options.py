@@ -6,7 +6,7 @@ from typing import Annotated, TypedDict
 
 import typer
 
-from polaris_relay.client.sky_selections import read_region, read_watchlist
+from polaris_relay.client.selections.sky_selections import read_region, read_watchlist
 from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.model.errors import InvalidInputError
 

@@ -10,8 +10,8 @@ import typer
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, format_cell, print_json, print_table
-from polaris_relay.client.object_details import ObjectDetails, fetch_object_details
-from polaris_relay.client.observer import fetch_health
+from polaris_relay.client.operations.object_details import ObjectDetails, fetch_object_details
+from polaris_relay.client.operations.observer import fetch_health
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import load_config
 from polaris_relay.health.cluster import ClusterHealth, LinkHealth

@@ -30,8 +30,8 @@ from polaris_relay.cli.batch_formats import (
 from polaris_relay.cli.gateway_options import GatewayOptions, StartOption
 from polaris_relay.cli.options import create_app, expand_option_groups
 from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption, InstrumentsOption
-from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 
 _PIPE_POLL_INTERVAL_S = 0.005

@@ -8,7 +8,7 @@ from polaris_relay.cli.operator_session import run_operator_query, warn_of_unrea
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, print_table, show_progress
 from polaris_relay.cli.time_range import SinceOption
-from polaris_relay.client.verification import ClusterVerification, verify_cluster
+from polaris_relay.client.operations.verification import ClusterVerification, verify_cluster
 from polaris_relay.config.file import load_config
 from polaris_relay.health.problems import format_names
 from polaris_relay.model.api import VerifyRequest

@@ -7,20 +7,20 @@ import importlib
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from polaris_relay.client.alert_batch import AlertBatch as AlertBatch
-    from polaris_relay.client.arrivals import ArrivalFeed as ArrivalFeed
-    from polaris_relay.client.arrivals import AsyncArrivalFeed as AsyncArrivalFeed
+    from polaris_relay.client.camera.submission_handle import SubmissionHandle as SubmissionHandle
+    from polaris_relay.client.camera.submission_handle import SubmissionStatus as SubmissionStatus
     from polaris_relay.client.ingest import AsyncIngestClient as AsyncIngestClient
     from polaris_relay.client.ingest import IngestClient as IngestClient
-    from polaris_relay.client.light_curves import plot_light_curve as plot_light_curve
+    from polaris_relay.client.operations.arrivals import ArrivalFeed as ArrivalFeed
+    from polaris_relay.client.operations.arrivals import AsyncArrivalFeed as AsyncArrivalFeed
     from polaris_relay.client.operator import AsyncOperatorClient as AsyncOperatorClient
-    from polaris_relay.client.sky_selections import read_region as read_region
-    from polaris_relay.client.sky_selections import read_watchlist as read_watchlist
-    from polaris_relay.client.submission_handle import SubmissionHandle as SubmissionHandle
-    from polaris_relay.client.submission_handle import SubmissionStatus as SubmissionStatus
+    from polaris_relay.client.selections.sky_selections import read_region as read_region
+    from polaris_relay.client.selections.sky_selections import read_watchlist as read_watchlist
     from polaris_relay.client.subscriber import AsyncSubscriber as AsyncSubscriber
     from polaris_relay.client.subscriber import IncompleteListingError as IncompleteListingError
     from polaris_relay.client.subscriber import Subscriber as Subscriber
+    from polaris_relay.client.subscription.alert_batch import AlertBatch as AlertBatch
+    from polaris_relay.client.subscription.light_curves import plot_light_curve as plot_light_curve
     from polaris_relay.config.file import load_config as load_config
     from polaris_relay.gateway_api.image_selection import ImageSelection as ImageSelection
     from polaris_relay.model.alerts import ALERT_SCHEMA as ALERT_SCHEMA
@@ -41,13 +41,13 @@ if TYPE_CHECKING:
     from polaris_relay.model.manifest import Exposure as Exposure
 
 _NAMES_BY_MODULE = {
-    "client.alert_batch": ("AlertBatch",),
-    "client.arrivals": ("ArrivalFeed", "AsyncArrivalFeed"),
+    "client.subscription.alert_batch": ("AlertBatch",),
+    "client.operations.arrivals": ("ArrivalFeed", "AsyncArrivalFeed"),
     "client.ingest": ("AsyncIngestClient", "IngestClient"),
-    "client.light_curves": ("plot_light_curve",),
+    "client.subscription.light_curves": ("plot_light_curve",),
     "client.operator": ("AsyncOperatorClient",),
-    "client.sky_selections": ("read_region", "read_watchlist"),
-    "client.submission_handle": ("SubmissionHandle", "SubmissionStatus"),
+    "client.selections.sky_selections": ("read_region", "read_watchlist"),
+    "client.camera.submission_handle": ("SubmissionHandle", "SubmissionStatus"),
     "client.subscriber": ("AsyncSubscriber", "IncompleteListingError", "Subscriber"),
     "model.alerts": ("ALERT_SCHEMA", "Alert", "Packet"),
     "model.api": ("Declaration", "DeclaredFile", "Milestone"),

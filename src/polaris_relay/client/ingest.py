@@ -13,6 +13,16 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
+from polaris_relay.client.camera.delivery import Deliveries
+from polaris_relay.client.camera.journal import IngestJournal, get_journal_path
+from polaris_relay.client.camera.retries import Retries
+from polaris_relay.client.camera.submission_handle import (
+    SubmissionHandle,
+    SubmissionStatus,
+    create_submission_status,
+)
+from polaris_relay.client.camera.summit import Summit, Token, add_token
+from polaris_relay.client.camera.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.client.connections import ConnectionPool, Request
 from polaris_relay.client.declaration import (
     InputPaths,
@@ -20,17 +30,7 @@ from polaris_relay.client.declaration import (
     create_declaration,
     list_input_files,
 )
-from polaris_relay.client.delivery import Deliveries
-from polaris_relay.client.journal import IngestJournal, get_journal_path
 from polaris_relay.client.progress import ProgressCallback
-from polaris_relay.client.retries import Retries
-from polaris_relay.client.submission_handle import (
-    SubmissionHandle,
-    SubmissionStatus,
-    create_submission_status,
-)
-from polaris_relay.client.summit import Summit, Token, add_token
-from polaris_relay.client.upload import MAX_UPLOADS_PER_RELAY
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.announcements import ANNOUNCEMENTS_PATH, Announcement, AnnouncementReply
 from polaris_relay.model.api import Abandonment, Declaration, Milestone, ObjectStatus

@@ -24,8 +24,8 @@ from typing import BinaryIO, NamedTuple, TypeVar
 import fastavro
 import msgspec
 
-from polaris_relay.client.alert_batch import ENVELOPE_METADATA_KEY, AlertBatch
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.subscription.alert_batch import ENVELOPE_METADATA_KEY, AlertBatch
 from polaris_relay.gateway_api.cutout_groups import MAX_GROUP_SIZE
 from polaris_relay.gateway_api.stream import BINARY_QUERY, ImageListing
 from polaris_relay.model.alerts import CUTOUT_FIELDS, define_packet_schema, parse_alert_id

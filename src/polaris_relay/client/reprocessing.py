@@ -8,9 +8,9 @@ from typing import Generic, TypeVar
 import msgspec
 
 from polaris_relay.client.connections import Request
-from polaris_relay.client.migration import read_late_detectors, read_unpaired_detectors
+from polaris_relay.client.operations.migration import read_late_detectors, read_unpaired_detectors
+from polaris_relay.client.operations.retirement import request_retirement
 from polaris_relay.client.operator import AsyncOperatorClient, select_replies
-from polaris_relay.client.retirement import request_retirement
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.fits.keywords import get_detector_keyword
 from polaris_relay.model.api import BatchSummary, ObjectStatus

@@ -19,15 +19,15 @@ from urllib.parse import quote
 
 import msgspec
 
-from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
-from polaris_relay.client.cursor_file import CursorFile
-from polaris_relay.client.event_stream import EventStream
-from polaris_relay.client.gateway_clock import GatewayClock
-from polaris_relay.client.gateways import FileToken, GatewayPool, QueryResult, parse_header_value
-from polaris_relay.client.light_curves import create_light_curve_table
-from polaris_relay.client.search_results import SearchResult
-from polaris_relay.client.sky_selections import compute_coverage, read_region, resolve_selection
+from polaris_relay.client.selections.sky_selections import compute_coverage, read_region, resolve_selection
+from polaris_relay.client.subscription.alert_batch import AlertBatch
+from polaris_relay.client.subscription.cursor_file import CursorFile
+from polaris_relay.client.subscription.event_stream import EventStream
+from polaris_relay.client.subscription.gateway_clock import GatewayClock
+from polaris_relay.client.subscription.gateways import FileToken, GatewayPool, QueryResult, parse_header_value
+from polaris_relay.client.subscription.light_curves import create_light_curve_table
+from polaris_relay.client.subscription.search_results import SearchResult
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.gateway_api import stream
 from polaris_relay.gateway_api.alert_search import (

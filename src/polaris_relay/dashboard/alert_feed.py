@@ -9,10 +9,10 @@ from operator import attrgetter
 import msgspec
 from cachetools import LRUCache
 
-from polaris_relay.client.alert_batch import AlertBatch
-from polaris_relay.client.operator_access import get_operator_access
-from polaris_relay.client.search_results import SearchResult
+from polaris_relay.client.operations.operator_access import get_operator_access
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.client.subscription.alert_batch import AlertBatch
+from polaris_relay.client.subscription.search_results import SearchResult
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.dashboard.snapshot import AlertView
 from polaris_relay.gateway_api.alert_search import ResultFormat

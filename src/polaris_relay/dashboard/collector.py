@@ -6,7 +6,7 @@ from collections import defaultdict, deque
 
 from msgspec.structs import replace
 
-from polaris_relay.client.observer import NEWEST_IMAGE_COUNT, HealthObserver
+from polaris_relay.client.operations.observer import NEWEST_IMAGE_COUNT, HealthObserver
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.dashboard import estimates

@@ -8,7 +8,7 @@ from typing import cast
 import msgspec
 from aiohttp import web
 
-from polaris_relay.client.object_details import fetch_object_details
+from polaris_relay.client.operations.object_details import fetch_object_details
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.dashboard.alert_feed import AlertFeed
 from polaris_relay.dashboard.collector import Collector

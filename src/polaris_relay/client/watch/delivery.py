@@ -17,8 +17,8 @@ from collections.abc import Callable, Collection, Coroutine
 from cachetools import LRUCache
 from msgspec.structs import replace
 
+from polaris_relay.client.camera.submission_handle import SubmissionHandle
 from polaris_relay.client.ingest import AsyncIngestClient
-from polaris_relay.client.submission_handle import SubmissionHandle
 from polaris_relay.client.watch.inspection import WatchOptions
 from polaris_relay.client.watch.intake import PendingFile
 from polaris_relay.config.cluster import ClusterConfig

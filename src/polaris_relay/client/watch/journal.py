@@ -15,7 +15,7 @@ from typing import Any
 
 import msgspec
 
-from polaris_relay.client.journal import IngestJournal
+from polaris_relay.client.camera.journal import IngestJournal
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile
 from polaris_relay.fits.exposure_key import ExposureKey
 from polaris_relay.fits.pixel_samples import PixelSample

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from polaris_relay.client.observer import HealthObserver
+from polaris_relay.client.operations.observer import HealthObserver
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.deployment.doctor.results import CheckResult, Severity

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 
 import msgspec
 
-from polaris_relay.client.report import compute_percentile
+from polaris_relay.client.operations.report import compute_percentile
 from polaris_relay.testbed.scenario.checker import CHECKS, compute_alert_latencies
 from polaris_relay.testbed.scenario.definition import Bounds
 from polaris_relay.testbed.scenario.record import (

@@ -8,7 +8,7 @@ from collections.abc import Collection, Iterator
 
 import msgspec
 
-from polaris_relay.client.report import compute_percentile
+from polaris_relay.client.operations.report import compute_percentile
 from polaris_relay.testbed.scenario.record import ImageRecord, ProcessSample, RunRecord
 
 _FINISHED_CPU_SHARE = 0.98

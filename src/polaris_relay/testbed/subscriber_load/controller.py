@@ -9,8 +9,8 @@ from collections.abc import Iterable, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from typing import Self
 
-from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.gateway_api.stream import BATCH_PATH, PACKET_STREAM_PATH, STREAM_PATH
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.runtime.rpc import RpcChannel

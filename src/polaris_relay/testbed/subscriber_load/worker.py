@@ -16,10 +16,10 @@ from typing import Any
 import msgspec
 from blake3 import blake3
 
-from polaris_relay.client.event_stream import EventStream
-from polaris_relay.client.gateways import GatewayPool
 from polaris_relay.client.subscriber import GatewayAccess
-from polaris_relay.client.tls_sessions import TlsContexts
+from polaris_relay.client.subscription.event_stream import EventStream
+from polaris_relay.client.subscription.gateways import GatewayPool
+from polaris_relay.client.subscription.tls_sessions import TlsContexts
 from polaris_relay.gateway_api.stream import BINARY_QUERY, BatchDelivery, BatchEnvelope
 from polaris_relay.model.alerts import Packet
 from polaris_relay.model.errors import PolarisError

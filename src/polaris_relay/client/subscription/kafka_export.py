@@ -23,9 +23,9 @@ from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaExcepti
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
 
-from polaris_relay.client.alert_batch import AlertBatch
-from polaris_relay.client.kafka_messages import MessageFormat, Records
 from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.client.subscription.alert_batch import AlertBatch
+from polaris_relay.client.subscription.kafka_messages import MessageFormat, Records
 from polaris_relay.model.errors import PolarisError
 
 logger = logging.getLogger(__name__)

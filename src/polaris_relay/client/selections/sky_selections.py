@@ -29,7 +29,7 @@ def read_watchlist(
     name of a column, where detection fails.
     """
     with _convert_errors("watch list", source) as resolved_source:
-        from polaris_relay.client.watchlist_files import encode_watchlist
+        from polaris_relay.client.selections.watchlist_files import encode_watchlist
 
         document = encode_watchlist(resolved_source, radius_arcsec, columns or {})
     return SkySelection(SelectionKind.WATCHLIST, document)
@@ -41,7 +41,7 @@ def read_region(source: "str | Path | bytes | MOC", *, credible_level: float | N
     `source` is a MOC, the path of a file, or the content of a file.
     """
     with _convert_errors("region", source) as resolved_source:
-        from polaris_relay.client.region_files import encode_region
+        from polaris_relay.client.selections.region_files import encode_region
 
         return SkySelection(SelectionKind.REGION, encode_region(resolved_source, credible_level))
 
@@ -51,8 +51,8 @@ def compute_coverage(
 ) -> list[tuple[float, float]]:
     """Return `coverage.compute_probabilities` for arguments that `read_region` has accepted."""
     with _convert_errors("region", source) as resolved_source:
-        from polaris_relay.client.coverage import compute_probabilities
-        from polaris_relay.client.region_files import read_weighted_ranges
+        from polaris_relay.client.selections.coverage import compute_probabilities
+        from polaris_relay.client.selections.region_files import read_weighted_ranges
 
         return compute_probabilities(read_weighted_ranges(resolved_source, credible_level), exposures)
 

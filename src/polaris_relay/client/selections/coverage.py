@@ -4,7 +4,7 @@ import numpy as np
 from cdshealpix.nested import healpix_to_lonlat
 from numpy.typing import NDArray
 
-from polaris_relay.client.region_files import WeightedRanges
+from polaris_relay.client.selections.region_files import WeightedRanges
 from polaris_relay.gateway_api.geometry import convert_to_vectors, enclose_polygons, flag_contained
 from polaris_relay.gateway_api.light_curves import ExposureCoverage
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 import msgspec
 
-from polaris_relay.client.table_columns import create_column
+from polaris_relay.client.subscription.table_columns import create_column
 from polaris_relay.gateway_api.sky_selections import WatchlistMatch
 from polaris_relay.gateway_api.stream import BatchDelivery, BatchEnvelope
 from polaris_relay.gateway_api.stream_codec import check_records

@@ -7,7 +7,7 @@ from collections.abc import Collection, Container, Sequence
 
 import msgspec
 
-from polaris_relay.client.listing import Listing, list_cluster_objects
+from polaris_relay.client.operations.listing import Listing, list_cluster_objects
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.health.timeliness import (

@@ -17,15 +17,15 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from polaris_relay.client.camera.journal import IngestJournal
+from polaris_relay.client.camera.retries import Retries
+from polaris_relay.client.camera.submission_handle import SubmissionHandle
+from polaris_relay.client.camera.summit import Summit
+from polaris_relay.client.camera.upload import FileUploader, UploadClass, UploadScheduler
+from polaris_relay.client.camera.upload_guard import UploadGuard
+from polaris_relay.client.camera.wait_sessions import WaitSessions
 from polaris_relay.client.connections import ConnectionPool, Request
-from polaris_relay.client.journal import IngestJournal
 from polaris_relay.client.progress import ProgressCallback
-from polaris_relay.client.retries import Retries
-from polaris_relay.client.submission_handle import SubmissionHandle
-from polaris_relay.client.summit import Summit
-from polaris_relay.client.upload import FileUploader, UploadClass, UploadScheduler
-from polaris_relay.client.upload_guard import UploadGuard
-from polaris_relay.client.wait_sessions import WaitSessions
 from polaris_relay.model.api import Declaration, Milestone, ObjectStatus, UploadPlan
 from polaris_relay.model.errors import ConflictError, NotFoundError, PolarisError, UploadRequiredError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind

@@ -7,8 +7,8 @@ from typing import Any
 import fastavro
 import msgspec
 
-from polaris_relay.client.alert_batch import AlertBatch
 from polaris_relay.client.subscriber import Subscriber
+from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.model.alert_fields import EXTRAS_SCHEMA_VERSION, SCHEMA_VERSION
 from polaris_relay.model.alerts import Packet, define_alert_schema, define_packet_schema
 from polaris_relay.model.avro import SYNC_MARKER, encode_long

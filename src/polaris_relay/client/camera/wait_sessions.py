@@ -15,9 +15,9 @@ from functools import partial
 
 import msgspec
 
-from polaris_relay.client.ledger_stream import LedgerStream
+from polaris_relay.client.camera.ledger_stream import LedgerStream
+from polaris_relay.client.camera.summit import Summit
 from polaris_relay.client.ledgers import HEDGE_DELAY_S
-from polaris_relay.client.summit import Summit
 from polaris_relay.model.api import Milestone, SummitIdentity
 from polaris_relay.model.errors import NODE_ERRORS, PolarisError, RetryableError, merge_node_errors
 from polaris_relay.model.submissions import Wait, WaitState, WaitUpdate

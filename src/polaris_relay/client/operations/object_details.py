@@ -4,7 +4,7 @@ import contextlib
 
 import msgspec
 
-from polaris_relay.client.listing import merge_summaries
+from polaris_relay.client.operations.listing import merge_summaries
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.health.notes import describe_outcome

@@ -9,9 +9,9 @@ from typing import TypeVar
 
 import msgspec
 
+from polaris_relay.client.camera.journal import IngestJournal
+from polaris_relay.client.camera.ledger_stream import LedgerStream
 from polaris_relay.client.connections import ConnectionPool, Request
-from polaris_relay.client.journal import IngestJournal
-from polaris_relay.client.ledger_stream import LedgerStream
 from polaris_relay.client.ledgers import HEDGE_DELAY_S, LedgerSelector
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import ClockComparison, Declaration, SummitIdentity, UploadPlan

@@ -12,8 +12,8 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Collection, Iterator
 from dataclasses import dataclass
 
+from polaris_relay.client.camera.upload import HEALTH_CHECK_INTERVAL_S, FileUploader
 from polaris_relay.client.connections import ConnectionPool, UnreachableError
-from polaris_relay.client.upload import HEALTH_CHECK_INTERVAL_S, FileUploader
 from polaris_relay.model.api import CopyState, ObjectStatus
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import BinaryIO
 
-from polaris_relay.client.gateways import parse_header_value
+from polaris_relay.client.subscription.gateways import parse_header_value
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.runtime.durable import create_directory, write_atomically
 

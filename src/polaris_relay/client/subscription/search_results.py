@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple, Self
 
 import msgspec
 
-from polaris_relay.client.table_columns import create_column
+from polaris_relay.client.subscription.table_columns import create_column
 from polaris_relay.gateway_api.alert_search import ResultField
 from polaris_relay.model.errors import PolarisError, ProtocolError
 

@@ -13,10 +13,10 @@ import random
 import time
 from collections.abc import Callable
 
-from polaris_relay.client.gateway_ranking import ADVERTISEMENT_LAG_S
-from polaris_relay.client.gateway_socket import GatewaySocket
-from polaris_relay.client.gateways import GatewayPool, StreamRequest
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
+from polaris_relay.client.subscription.gateway_ranking import ADVERTISEMENT_LAG_S
+from polaris_relay.client.subscription.gateway_socket import GatewaySocket
+from polaris_relay.client.subscription.gateways import GatewayPool, StreamRequest
 from polaris_relay.gateway_api.socket_messages import STANDBY_INTERVAL_S, Announcement, StandBy
 from polaris_relay.gateway_api.stream import CURSOR_HEADER, OVERLOAD_DELAY_S
 from polaris_relay.model.errors import PolarisError, RetryableError

@@ -22,15 +22,15 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from polaris_relay.client.connection_delays import ConnectionDelays
-from polaris_relay.client.gateway_clock import read_local_clock
-from polaris_relay.client.gateway_ranking import GatewayRanking
-from polaris_relay.client.gateway_replies import is_gateway_error, is_gateway_result
-from polaris_relay.client.gateway_socket import GatewaySocket
 from polaris_relay.client.racing import race_requests
-from polaris_relay.client.selection_uploads import SelectionUploader
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
-from polaris_relay.client.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
+from polaris_relay.client.subscription.connection_delays import ConnectionDelays
+from polaris_relay.client.subscription.gateway_clock import read_local_clock
+from polaris_relay.client.subscription.gateway_ranking import GatewayRanking
+from polaris_relay.client.subscription.gateway_replies import is_gateway_error, is_gateway_result
+from polaris_relay.client.subscription.gateway_socket import GatewaySocket
+from polaris_relay.client.subscription.selection_uploads import SelectionUploader
+from polaris_relay.client.subscription.tls_sessions import TlsContexts, TlsPeer, is_handshake_refused
 from polaris_relay.gateway_api.alert_search import COMPLETE_HEADER, WARNING_HEADER
 from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER

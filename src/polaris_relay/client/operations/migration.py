@@ -6,7 +6,7 @@ import tempfile
 from pathlib import Path
 
 from polaris_relay.client.declaration import create_declaration
-from polaris_relay.client.download import download_object
+from polaris_relay.client.operations.download import download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.fits.keywords import get_detector_keyword
 from polaris_relay.model.api import ObjectStatus

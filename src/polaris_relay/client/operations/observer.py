@@ -8,7 +8,7 @@ import time
 import msgspec
 
 from polaris_relay.client.connections import Request, UnreachableError, UntrustedNodeError
-from polaris_relay.client.listing import list_site_objects, merge_listings
+from polaris_relay.client.operations.listing import list_site_objects, merge_listings
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.cluster import CA_NAME, CLIENT_NAMES
 from polaris_relay.health.cluster import TIMELINESS_RANGE_S, ClusterHealth, evaluate_health

@@ -12,8 +12,8 @@ from astropy.coordinates import SkyCoord
 from astropy.table import Table
 from numpy.typing import NDArray
 
-from polaris_relay.client.table_files import read_tables
-from polaris_relay.client.table_positions import (
+from polaris_relay.client.selections.table_files import read_tables
+from polaris_relay.client.selections.table_positions import (
     DEC_PATTERN,
     EQUINOX_PATTERN,
     FRAME_PATTERN,

@@ -11,11 +11,11 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from polaris_relay.client.arrival_files import ArrivalFetcher
 from polaris_relay.client.blocking import AsyncClient, BlockingClient, create_blocking_method
 from polaris_relay.client.connections import Request
-from polaris_relay.client.cursor_file import CursorFile
+from polaris_relay.client.operations.arrival_files import ArrivalFetcher
 from polaris_relay.client.operator import AsyncOperatorClient
+from polaris_relay.client.subscription.cursor_file import CursorFile
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import load_config
 from polaris_relay.config.toml_tables import suggest_choice

@@ -7,7 +7,7 @@ import zlib
 from collections.abc import Collection
 from pathlib import Path
 
-from polaris_relay.client.download import choose_paths, ensure_file, list_sources
+from polaris_relay.client.operations.download import choose_paths, ensure_file, list_sources
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.arrivals import Arrival, ArrivedFile
 from polaris_relay.model.errors import ConflictError, InvalidInputError

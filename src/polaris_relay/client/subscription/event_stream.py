@@ -17,12 +17,17 @@ import random
 import time
 from collections.abc import AsyncGenerator, Callable, Mapping
 
-from polaris_relay.client.gateway_clock import GatewayClock, StallMeter, read_local_clock
-from polaris_relay.client.gateway_socket import GatewaySocket
-from polaris_relay.client.gateways import GatewayPool, StreamConnection, StreamRequest, convert_early_expiry
-from polaris_relay.client.hedging import HedgePolicy
 from polaris_relay.client.stall_timeout import StallTolerantTimeout
-from polaris_relay.client.standby import Standby
+from polaris_relay.client.subscription.gateway_clock import GatewayClock, StallMeter, read_local_clock
+from polaris_relay.client.subscription.gateway_socket import GatewaySocket
+from polaris_relay.client.subscription.gateways import (
+    GatewayPool,
+    StreamConnection,
+    StreamRequest,
+    convert_early_expiry,
+)
+from polaris_relay.client.subscription.hedging import HedgePolicy
+from polaris_relay.client.subscription.standby import Standby
 from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S, Activate, SetHeartbeats
 from polaris_relay.gateway_api.stream import (
     CURSOR_HEADER,

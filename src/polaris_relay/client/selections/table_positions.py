@@ -12,7 +12,7 @@ from astropy.coordinates import FK4, FK5, FK4NoETerms, SkyCoord
 from astropy.table import Table
 from numpy.typing import NDArray
 
-from polaris_relay.client.table_files import FRAME_KEY, UNIT_KEY, list_header_frames
+from polaris_relay.client.selections.table_files import FRAME_KEY, UNIT_KEY, list_header_frames
 from polaris_relay.model.errors import InvalidInputError
 
 Floats = NDArray[np.float64]

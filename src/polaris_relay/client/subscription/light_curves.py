@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any
 
 import msgspec
 
-from polaris_relay.client.search_results import SearchResult
+from polaris_relay.client.subscription.search_results import SearchResult
 from polaris_relay.gateway_api.alert_search import ResultField
 from polaris_relay.gateway_api.light_curves import LightCurvePoint, PointStatus
 from polaris_relay.model.errors import PolarisError

@@ -10,7 +10,7 @@ from functools import partial
 
 import msgspec
 
-from polaris_relay.client.listing import generate_object_pages
+from polaris_relay.client.operations.listing import generate_object_pages
 from polaris_relay.client.operator import AsyncOperatorClient, list_unreachable_sites, select_replies
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.model.api import BatchSummary, ObjectSummary, VerifyProblem, VerifyReport, VerifyRequest

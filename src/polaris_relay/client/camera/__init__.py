@@ -1,0 +1,1 @@
+"""The parts of the ingest client: its journal, its requests to the summit, and its uploads."""
