@@ -100,8 +100,12 @@ async def test_retirement_names_waiting_images_while_a_proposer_is_silent(start_
     await survey.publish_image("published")
     await survey.wait_for_reference_id("summit", "published")
     await survey.wait_for_reference_id("archive", "published")
+    # Rule 10 of docs/commit.md: after its restart, the summit commits no resubmission until `main` returns.
     await survey.cluster.kill_nodes("main-ledger")
+    await survey.cluster.kill_nodes("summit-ledger")
+    await survey.cluster.start_nodes("summit-ledger")
     await survey.ingest_image("waiting", resubmit=True)
     retirement = await survey.read_json("reference", "retire", "first")
     assert (retirement["pending_sites"], retirement["affected_image_ids"]) == (["main"], ["waiting"])
     assert "published with it: waiting" in (await survey.run_command("reference", "retire", "first")).stderr
+    assert (await survey.get_status("summit", "waiting")).committed_sequence is None

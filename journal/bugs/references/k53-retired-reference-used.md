@@ -16,3 +16,7 @@ asks every ledger, and names the images with such a value. If a ledger of a proc
 **Cost.** `retire` waits for the request timeout of a silent ledger.
 
 **A fault of the first fix.** A waiting image of release 0.3.0 was never resolved again, so its withdrawn result had no successor. It now gets an empty batch, which `reprocess` can complete.
+
+**A fault of the cluster test.** It failed once on overloaded cores, with no affected image. That answer was right: the image did not wait. With only `main` down, `base` committed it
+after 1.2 s, and every ledger had the batch after 2.4 s, so the test passed only while both commands were faster. A run that waits for the batch first gives the same empty list.
+The test now restarts the summit's ledger too, after which a resubmission waits for `main` without limit, and it checks that the image has no batch.
