@@ -26,9 +26,9 @@ from polaris_relay.protocol.custody_messages import ProcessResults
 from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox
 from polaris_relay.protocol.wire import decode_message, encode_message
 from polaris_relay.publication.assembly import encode_batch
+from polaris_relay.publication.gateway_replication import GatewayReplicator
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.publication.publisher import Publisher
-from polaris_relay.publication.replication import BatchReplicator
 from polaris_relay.security.generations import GenerationTable, MembershipRecords
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.register_store import FileRegisterStore
@@ -58,9 +58,9 @@ class Node:
         self.step_time = self.tick_time = 0.0
         self.is_scheduled = False
         self.registers = FileRegisterStore(directory / name, 64_000_000)
-        self.machine: Publisher | BatchReplicator
+        self.machine: Publisher | GatewayReplicator
         if config.nodes[name].role is NodeRole.GATEWAY:
-            self.machine = BatchReplicator(config, name, self.batches, self.outbox)
+            self.machine = GatewayReplicator(config, name, self.batches, self.outbox)
             return
         records = MembershipRecords(config)
         records.directory = directory / name / "membership"

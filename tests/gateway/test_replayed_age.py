@@ -9,7 +9,7 @@ from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import BatchRequest
-from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.ledger_replication import LedgerReplicator
 from polaris_relay.storage import batch_store
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
@@ -65,7 +65,7 @@ def test_restarted_ledger_sends_the_age_of_a_batch_that_it_knows_to_be_on_time(
     monkeypatch.setattr(time, "monotonic", lambda: now)
     batch, outbox = store_batch(tmp_path, monkeypatch, age_s, has_rebooted), Outbox()
     store = FileBatchStore(tmp_path)
-    replicator = BatchReplicator(plan_cluster(ClusterOptions()).config, "base-ledger", store, outbox)
+    replicator = LedgerReplicator(plan_cluster(ClusterOptions()).config, "base-ledger", store, outbox)
     replicator.handle_message(Envelope(NAME, BatchRequest([batch.manifest.sequence]), now), now)
     store.close()
     (outgoing,) = outbox.take_messages()

@@ -304,10 +304,10 @@ def test_only_the_gateway_that_gets_new_batches_has_partial_evidence():
     assert_never_current(cluster, BASE_GATEWAY)
     cluster.publish_image([BASE_GATEWAY])
     base, main = (cluster.gateways[name].machine for name in (BASE_GATEWAY, MAIN_GATEWAY))
-    assert base.partial_evidence_expiry_time > cluster.scheduler.now > main.partial_evidence_expiry_time
+    assert base.evidence.partial_expiry_time > cluster.scheduler.now > main.evidence.partial_expiry_time
     stop_sites(cluster, "summit")
     cluster.scheduler.advance_clock(1.0)
-    assert base.partial_evidence_expiry_time < cluster.scheduler.now
+    assert base.evidence.partial_expiry_time < cluster.scheduler.now
 
 
 def test_active_ledger_reports_a_value_that_only_its_siblings_have_accepted():

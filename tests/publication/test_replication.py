@@ -7,7 +7,8 @@ from polaris_relay.model.batch import Batch
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import Envelope, Outbox
 from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchRequest, BatchTransfer
-from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.gateway_replication import GatewayReplicator
+from polaris_relay.publication.ledger_replication import LedgerReplicator
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_committed_batch
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
@@ -183,7 +184,7 @@ def test_emptied_gateway_is_not_current_by_an_advertisement_for_its_previous_pro
     cluster.advance_past_failover()
     with contextlib.closing(FileBatchStore(tmp_path)) as store:
         replicator, now = (
-            BatchReplicator(cluster.config, MAIN_GATEWAY, store, Outbox()),
+            GatewayReplicator(cluster.config, MAIN_GATEWAY, store, Outbox()),
             cluster.scheduler.now,
         )
         replicator.handle_message(Envelope(MAIN, get_last_advertisement(cluster), now), now)
@@ -247,7 +248,7 @@ def test_new_batch_overtakes_the_backlog_although_supplements_have_a_later_epoch
         for name, outbox in outboxes.items():
             (tmp_path / name).mkdir()
             store = stack.enter_context(contextlib.closing(FileBatchStore(tmp_path / name)))
-            replicators[name] = BatchReplicator(cluster.config, name, store, outbox)
+            replicators[name] = LedgerReplicator(cluster.config, name, store, outbox)
         for counter in range(2):
             batch = Batch(image_id=f"old+supp{counter + 1}", results=())
             for replicator in replicators.values():

@@ -21,7 +21,7 @@ from polaris_relay.protocol.batch_listing import get_exposure
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.protocol.publication_messages import BatchTransfer
 from polaris_relay.protocol.timers import get_next_period_time
-from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.gateway_replication import GatewayReplicator
 from polaris_relay.security.access import extract_terms
 from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
 from polaris_relay.storage.batch_store import FileBatchStore
@@ -64,7 +64,7 @@ class BatchReplica:
         self._marker_path = directory / "batches" / "complete"
         """Exists if the store has once held every committed batch."""
         self._knows_old_epochs = self._has_marker = await asyncio.to_thread(self._marker_path.exists)
-        self._replicator = BatchReplicator(self._config, self._node_name, self._store, self._outbox)
+        self._replicator = GatewayReplicator(self._config, self._node_name, self._store, self._outbox)
 
     async def close(self) -> None:
         await self.query_store(FileBatchStore.commit)
@@ -150,8 +150,8 @@ class BatchReplica:
             # Without the rounding, each advertisement would send the state to every worker.
             value // _EXPIRY_RESOLUTION_S * _EXPIRY_RESOLUTION_S if value > now else -math.inf
             for value in (
-                replicator.evidence_expiry_time if replicator.is_current else -math.inf,
-                replicator.partial_evidence_expiry_time,
+                replicator.evidence.expiry_time if replicator.is_current else -math.inf,
+                replicator.evidence.partial_expiry_time,
             )
         )
         self._record_completeness()

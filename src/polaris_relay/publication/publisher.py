@@ -33,10 +33,11 @@ from polaris_relay.protocol.publication_messages import (
 from polaris_relay.protocol.timers import RateLimit, Timers
 from polaris_relay.publication.assembly import EarlyResults, ImageResults, encode_batch
 from polaris_relay.publication.failover import FailoverPolicy
+from polaris_relay.publication.ledger_replication import LedgerReplicator
 from polaris_relay.publication.open_image import OpenImage
 from polaris_relay.publication.peers import get_recheck_time
 from polaris_relay.publication.replicas import ReplicaMonitor
-from polaris_relay.publication.replication import REPLICATION_MESSAGES, BatchReplicator
+from polaris_relay.publication.replication import REPLICATION_MESSAGES
 from polaris_relay.publication.result_choice import Offer, count_crashes
 from polaris_relay.publication.voter import Voter
 from polaris_relay.publication.waits import explain_commit_wait, explain_quorum_wait
@@ -85,7 +86,7 @@ class Publisher:
         self._result_sources = {node_name, *self._relays}
         self._live_relays: list[str] = []
         self.replicas = ReplicaMonitor(config, node_name, incarnation, outbox)
-        self._replicator = BatchReplicator(config, node_name, batches, outbox, self.replicas)
+        self._replicator = LedgerReplicator(config, node_name, batches, outbox, self.replicas)
         self.camera_clock = self._replicator.camera_clock
         self._policy = FailoverPolicy(config, self.replicas, outbox)
         self._early_results = EarlyResults()
@@ -119,7 +120,7 @@ class Publisher:
             )
         self._catch_ups = self._voter.catch_ups if self._voter else {}
         self.vote_log = self._voter.vote_log if self._voter else None
-        self._record = self._replicator.record = self._voter.batch_record if self._voter else None
+        self._record = self._replicator.evidence.record = self._voter.batch_record if self._voter else None
 
     @property
     def unrecovered_sites(self) -> list[str]:

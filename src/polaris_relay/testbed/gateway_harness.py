@@ -25,7 +25,7 @@ from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.protocol.network import Envelope, LinkEstimate, NetworkView, Outbox, Priority
 from polaris_relay.protocol.publication_messages import BatchAdvertisement, ResultPreview
 from polaris_relay.protocol.revocations import RevocationSet
-from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.ledger_replication import LedgerReplicator
 from polaris_relay.security.credentials import get_ca_path
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster import READINESS_POLL_INTERVAL_S
@@ -50,7 +50,7 @@ class _MockLedger:
         directory = Path(self._config.nodes[self._name].data_directory)
         directory.mkdir(parents=True, exist_ok=True)
         self._store = stack.enter_context(contextlib.closing(FileBatchStore(directory)))
-        self._replicator = BatchReplicator(self._config, self._name, self._store, self._outbox)
+        self._replicator = LedgerReplicator(self._config, self._name, self._store, self._outbox)
         self._mesh = Mesh(
             self._config, self._name, on_message=self._handle_message, on_view=self._handle_view
         )

@@ -1,4 +1,4 @@
-"""The simulated drivers of a ledger's core and of a gateway's BatchReplicator."""
+"""The simulated drivers of a ledger's core and of a GatewayReplicator."""
 
 import contextlib
 import copy
@@ -14,7 +14,7 @@ from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.partner import Partner, encode_token
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.network import Envelope, Outgoing
-from polaris_relay.publication.replication import BatchReplicator
+from polaris_relay.publication.gateway_replication import GatewayReplicator
 from polaris_relay.security.generations import GenerationTable
 from polaris_relay.testbed.simulation.commit_core import CommitCore
 from polaris_relay.testbed.simulation.ledger_stores import (
@@ -59,12 +59,12 @@ class BatchHolderProcess(SimulatedProcess[LedgerDisk]):
 
 
 class GatewayProcess(BatchHolderProcess):
-    machine: BatchReplicator
+    machine: GatewayReplicator
 
     def _create_machine(self, rng: random.Random) -> None:
         self._open_batches()
         self._scrub_batches()
-        self.machine = BatchReplicator(self._environment.config, self.name, self.batches, self._outbox)
+        self.machine = GatewayReplicator(self._environment.config, self.name, self.batches, self._outbox)
 
     def _record_disk_loss(self, replacement: LedgerDisk) -> None:
         """No promise counts a gateway's copies."""
