@@ -54,7 +54,6 @@ def _print_verification(verification: ClusterVerification) -> None:
     if kinds - {"partial", "differs"}:
         typer.echo(
             "\nReachable sites are fetching their missing and corrupt copies. Run verify again to confirm."
-            "\nFiles of a relay that is down may wait for relay_replacement_timeout_s: see `polaris status`."
         )
 
 

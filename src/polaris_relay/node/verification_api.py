@@ -35,6 +35,8 @@ class VerificationApi:
 
         def start_verification(core: LedgerCore, now: float) -> tuple[Verification, int]:
             def send_report(verification: Verification, now: float) -> None:
+                # Every replica gets the operator's request, so the repair survives a takeover.
+                core.acquirer.request_repairs(sequences)
                 verification.report.problems += ledger_status.list_partial_images(core, verify_request)
                 if not core.inventories.reachable_sites:
                     # Without a peer's inventory, this site cannot tell which manifests it lacks.
