@@ -169,6 +169,7 @@ def format_batch_table(batch: "AlertBatch", max_rows: int) -> str:
     summary = [
         batch.image_id,
         batch.parent_image_id and f"supplements {batch.parent_image_id}",
+        batch.withdrawn_by and f"WITHDRAWN by {batch.withdrawn_by}",
         _format_withdrawal(batch),
         f"{batch.alert_count:,} of {batch.total_alert_count:,} alerts",
         f"readout {batch.readout_time}",

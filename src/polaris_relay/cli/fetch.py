@@ -40,6 +40,7 @@ from polaris_relay.runtime.durable import write_atomically
 
 if TYPE_CHECKING:
     from polaris_relay.client.subscriber import AsyncSubscriber, Subscriber
+    from polaris_relay.client.subscription.alert_batch import AlertBatch
 
 _RATE_LIMIT_DELAY_S = 1.0
 """The gateway's Retry-After."""
@@ -127,6 +128,13 @@ def _select_images(
     return [image for image in images if image.batch_digest or not is_batch], error
 
 
+def _fetch_batch(subscriber: "Subscriber", image_id: str) -> "AlertBatch":
+    batch = _retry_after_rate_limit(partial(subscriber.fetch_batch, image_id))
+    if batch.withdrawn_by:
+        typer.echo(f"Warning: image {image_id} is withdrawn by {batch.withdrawn_by}", err=True)
+    return batch
+
+
 def _fetch_batches(
     subscriber: "Subscriber",
     image_ids: list[str],
@@ -138,7 +146,7 @@ def _fetch_batches(
         raise InvalidInputError(
             f"invalid --format {format_name!r} for a batch: expected table, jsonl or avro"
         )
-    batches = (_retry_after_rate_limit(partial(subscriber.fetch_batch, image_id)) for image_id in image_ids)
+    batches = (_fetch_batch(subscriber, image_id) for image_id in image_ids)
     if output_directory is not None:
         for batch in batches:
             typer.echo(save_batch(batch, BatchFormat(format_name), output_directory))

@@ -41,7 +41,6 @@ from polaris_relay.model.errors import (
     get_first_error,
 )
 from polaris_relay.model.identifiers import validate_identifier
-from polaris_relay.model.times import decode_time, format_time
 from polaris_relay.runtime.durable import create_directory, open_descriptor, sync_directory, sync_file
 
 COMPLETE_SUFFIX = ".packets.avro"
@@ -151,22 +150,15 @@ class _PacketDownloader:
             batch = await _retry_request(partial(self._subscriber.fetch_batch, image_id))
         result = PacketFile(image_id, PacketFileState.PRESENT, str(path), batch.alert_count)
         try:
-            is_withdrawn = isinstance(image, str) and await _retry_request(partial(self._is_withdrawn, batch))
             if self._count_stored_alerts(path, batch.batch_digest, batch.alerts_digest) is None:
                 path.unlink(missing_ok=True)  # It is damaged, or the history has changed.
                 result = await self._write_file(batch)
         except RetryableError as error:
             return PacketFile(image_id, PacketFileState.UNAVAILABLE, problem=str(error))
-        if not (is_withdrawn and result.path):
+        if not (batch.withdrawn_by and result.path):
             return result
         path = Path(result.path).replace(self._get_path(image_id, _WITHDRAWN_SUFFIX))
         return msgspec.structs.replace(result, state=PacketFileState.WITHDRAWN, path=str(path))
-
-    async def _is_withdrawn(self, batch: AlertBatch) -> bool:
-        readout_time = decode_time(batch.readout_time)  # It is rounded to 1 ms.
-        time_range = format_time(max(readout_time - 0.001, 0)), format_time(readout_time + 0.001)
-        images = await self._subscriber.list_images(*time_range, None, allow_partial=True)
-        return any(image.withdrawn_by for image in images if image.image_id == batch.image_id)
 
     def _resolve_from_listing(self, image: ImageListing, path: Path) -> PacketFile | None:
         """Return the result of an image that needs no request."""

@@ -299,10 +299,12 @@ class AsyncSubscriber(AsyncClient):
         validate_identifier(image_id, "image ID")
         clock = GatewayClock()
         clock.add_sample(0.0)
-        body = await self._gateways.fetch_body(stream.BATCH_PATH.format(image_id=image_id), self.batch_query)
+        path = stream.BATCH_PATH.format(image_id=image_id)
+        body, headers = await self._gateways.fetch_reply(path, self.batch_query)
         for event in StreamDecoder().decode_events(body):
             if isinstance(event, BatchDelivery):
-                return AlertBatch.from_delivery(clock.update_late_flag(event))
+                batch = AlertBatch.from_delivery(clock.update_late_flag(event))
+                return msgspec.structs.replace(batch, withdrawn_by=headers.get(stream.WITHDRAWN_BY_HEADER))
         raise ProtocolError(f"the gateway's reply holds no batch: image_id={image_id} size={len(body)}")
 
     async def fetch_cutout(

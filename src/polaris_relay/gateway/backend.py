@@ -19,6 +19,7 @@ from polaris_relay.gateway.state import Advertisement, ServedBatch, StoreSnapsho
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import NotFoundError, RetryableError
 from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.repairs import find_withdrawal
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.batch_listing import get_exposure
 from polaris_relay.protocol.gateway_messages import AlertPosition, GatewayStatus
@@ -122,6 +123,16 @@ class GatewayBackend:
         if header is None or not is_visible(self._config, principal, get_exposure(header), Resource.ALERTS):
             raise NotFoundError(f"this gateway has no batch for image {image_id[:140]!r}")
         return header.sequence
+
+    async def find_withdrawing_id(self, image_id: str) -> str | None:
+        def find_in_store(store: FileBatchStore) -> str | None:
+            withdrawal = find_withdrawal(
+                image_id,
+                lambda later_id: summary.outcome if (summary := store.get_summary(later_id)) else None,
+            )
+            return withdrawal[0] if withdrawal else None
+
+        return await self.replica.query_store(find_in_store)
 
     async def find_sequences_before(self, claims: TokenClaims, readout_time: float) -> SequenceSet:
         async with self._limiter.acquire_query_slot(claims):

@@ -160,7 +160,7 @@ _PATHS = {
     },
     stream.BATCH_PATH: _describe_get(
         "getBatch",
-        "The batch of one image.",
+        f"The batch of one image. If it is withdrawn, {stream.WITHDRAWN_BY_HEADER} names the withdrawal.",
         _describe_json({"allOf": [_refer_to_type(stream.BatchEnvelope), _ALERTS]})
         | _AVRO
         | {"application/octet-stream": {}},

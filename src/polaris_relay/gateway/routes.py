@@ -282,21 +282,23 @@ async def _handle_batch(request: web.Request) -> web.Response:
         raise InvalidInputError(
             "format=record is the whole committed batch and takes no filter, selection or extras"
         )
-    sequence = await worker.find_sequence(request.match_info["image_id"], claims.principal)
+    sequence = await worker.find_sequence(image_id := request.match_info["image_id"], claims.principal)
+    withdrawing_id = await worker.backend.call_method(GatewayBackend.find_withdrawing_id, image_id)
+    headers = {stream.WITHDRAWN_BY_HEADER: withdrawing_id} if withdrawing_id else {}
     async with worker.histories.bulk_slots if selector.needs_history else account.acquire_bulk_slot():
         batch = await worker.get_batch(sequence)
         if query["format"] == "record":
-            return web.Response(body=batch.served.data)
+            return web.Response(body=batch.served.data, headers=headers)
         selector = await worker.histories.bind_selector(selector, [batch])
         selected = await account.run_steps(batch.select_alerts(selector))
         if query["format"] == "json":
             steps = batch.encode_json(selected, worker.is_late(batch))
-            return web.json_response(body=await account.run_steps(steps))
+            return web.json_response(body=await account.run_steps(steps), headers=headers)
         avro_format = _choose_avro_format(request, query)
         payload = await account.run_steps(avro_format.encode_batch(batch, selected, worker.is_late(batch)))
     checkpoint = stream.Checkpoint("", 0, time.monotonic() - request_time + worker.get_remaining_s(batch))
     body = avro_format.preamble + payload + avro_format.encode_event(checkpoint)
-    return web.Response(body=body, headers=avro_format.headers)
+    return web.Response(body=body, headers={**avro_format.headers, **headers})
 
 
 async def _forward_query(request: web.Request, admission: _Admission, method_name: str) -> web.StreamResponse:

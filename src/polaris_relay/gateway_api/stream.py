@@ -44,6 +44,8 @@ CURSOR_HEADER = "Last-Event-ID"
 """Resumes either form of the stream, and overrides `start`. A cursor is opaque ASCII."""
 SCHEMA_VERSION_HEADER = "Polaris-Schema-Version"
 """The latest schema version that the client reads. It is a header because gateways ignore unknown headers."""
+WITHDRAWN_BY_HEADER = "Polaris-Withdrawn-By"
+"""In a reply of BATCH_PATH, the supplementary image that has withdrawn the batch. The body never changes."""
 STREAM_VERSION = 6
 """The latest value of that header. It adds the columnar form of a batch, and suffixes in place of cursors."""
 DEFAULT_STREAM_VERSION = 5

@@ -38,6 +38,8 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     schema_version: int = SCHEMA_VERSION
     """The version of `records`. It depends on the gateway's release, and on extra fields."""
     is_columnar: bool = False
+    withdrawn_by: str | None = None
+    """The image that has withdrawn a batch of `fetch_batch`. A stream delivers that image's batch instead."""
 
     @classmethod
     def from_delivery(cls, delivery: BatchDelivery) -> Self:
@@ -111,7 +113,8 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
         return split_records(self.data, self.alert_count, self.schema_version)
 
     def get_envelope(self) -> dict[str, object]:
-        return {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
+        envelope = {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
+        return envelope | {"withdrawn_by": self.withdrawn_by} if self.withdrawn_by else envelope
 
     def to_avro_metadata(self) -> dict[str, str]:
         """Return the metadata of an Avro file with this batch: its envelope as JSON."""

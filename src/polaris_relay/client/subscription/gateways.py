@@ -216,6 +216,11 @@ class GatewayPool:
         _, body = await self._race_with_discovery(lambda url: self._read_body(url, path, query))
         return body
 
+    async def fetch_reply(self, path: str, query: Mapping[str, str]) -> tuple[bytes, Mapping[str, str]]:
+        """Return the body and the headers."""
+        _, reply = await self._race_with_discovery(lambda url: self._read_reply(url, path, query))
+        return reply
+
     async def fetch_query_result(self, path: str, query: Mapping[str, str]) -> QueryResult:
         """Return a search or a listing, and log its warnings. It is incomplete only if every reply is."""
         incomplete_replies: list[tuple[str, aiohttp.ClientResponse, bytes]] = []
@@ -421,10 +426,15 @@ class GatewayPool:
                 await response.read()
 
     async def _read_body(self, url: str, path: str, query: Mapping[str, str]) -> bytes:
+        return (await self._read_reply(url, path, query))[0]
+
+    async def _read_reply(
+        self, url: str, path: str, query: Mapping[str, str]
+    ) -> tuple[bytes, Mapping[str, str]]:
         timeout = _NO_TIMEOUT if path == STATUS_PATH else _TIMEOUT
         with self.convert_errors(url):
             async with await self._open_response(url, path, query, {}, timeout) as response:
-                return await response.read()
+                return await response.read(), response.headers
 
     async def _open_response(
         self,
