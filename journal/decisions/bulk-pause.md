@@ -57,6 +57,43 @@ Three mechanisms in two packages held bulk back: this pause, the link reservatio
 after each fresh chunk, which covers a stand-in file's run, and real-size images reach the 3 s limit either way. The summit needs no pause of its own, since it has one link.
 The receiver's limits stay separate, because they protect another node's memory.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+Classes are strict: `CONTROL`, `ALERT`, `FRESH`, `BULK`. Within a class, messages precede chunks. A frame is given
+only to a stream that has almost nothing unsent, so urgent data waits for at most one chunk.
+
+Files and pipeline runs are served in the order of their *scheduling key* (`protocol/scheduling.py`): first by urgency, then
+by readout time, oldest first. An image is `FRESH` until it has a batch or reaches `deadline_s`, and its chunks are `BULK`
+from then on. So an image overtakes an earlier one only if that one is already late, or if the receiver refuses its files or
+leaves queries about them unanswered for 12 s.
+
+On an overloaded link, each image would stop being fresh before it is complete, and the next would preempt it. So when an image is
+demoted with unsent files, four times the bytes that it has used go to the oldest images, ahead of fresh ones.
+
+One policy (`transport/bulk_policy.py`) decides when pixels give way. Each of the first two pauses has a budget of 3 s, which only time without urgent work refills, at half its length.
+So they take at most a third of the time, and end under a steady stream of images.
+
+| While | Effect |
+| --- | --- |
+| A relay has received a fresh chunk in the last 0.25 s, within 3 s of the image's readout | That relay starts no bulk chunk to any peer, which keeps its event loop free for the image. It starts no chunk at all on a long link below 40 Mb/s, which the image's batch is about to need. |
+| Any relay of the site has unacknowledged `ALERT` or `FRESH` data on a link | Bulk pauses on that link. On a long link of at least 40 Mb/s, fresh chunks pause it only until 0.15 s after the last one was written. From `main` to an archive, where no alert waits for a file, fresh chunks only go first. |
+| An `ALERT` message of 64 KiB or more is unacknowledged on a slow long link | The streams that carry chunks, fresh ones too, are paced at 2 Mb/s for the whole link, and at one packet in 0.4 s or more each. This also holds back what TCP already has, so a batch finds an empty link right after the rate has collapsed. It needs rate control. |
+
+- Fresh chunks take the cheapest live link, unless another has measured four times faster. Bulk chunks take every live link.
+- Urgent messages use only streams without chunks. A fast long link keeps 16 streams for that. On a link that has measured slow, `ALERT`
+  fragments are written at the measured rate, so that a batch does not overflow the link's queue.
+- Empty frames follow urgent data and the end of bulk data, so that TCP detects the loss of a last packet
+  without a timeout. They are sent every 20 ms, and at most 250 a second on a channel that carries only chunks.
+- A fresh chunk that is unacknowledged after 3.5 round trips is sent once more, unless other fresh chunks occupy every
+  stream or more than two streams are late. On a short link that happens after 0.25 s, if only one stream has
+  unacknowledged data. Both waits grow by twice the queueing delay, so an overloaded peer gets no duplicates.
+- A sender asks about a chunk that the receiver has not confirmed as stored after 15 s, but not while the receiver is
+  still confirming the chunks around it.
+- A receiver stops bulk chunks when 96 MiB await its disk, and fresh chunks at 256 MiB. It refuses chunks 160 MiB
+  past those limits. A node queues at most 96 MiB of messages of each class.
+
 ## New images during a drain, on one machine
 
 One run at 0d7d944, with all four sites on ten cores: 36 images of 60 MB, 1.5 s apart, and the ocean cut during the first 22. Alerts took 0.75 to 1.2 s

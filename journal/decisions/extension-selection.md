@@ -43,6 +43,20 @@ before it starts it. The announcement restarts the timeout, or a slow file would
 third failure on, the announced extension is excluded and the job runs again. Eight exclusions bound the delay at eleven
 attempts. The healthy extensions before the faulty one are computed again in each attempt.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+| Not searched | How it is recognized |
+| --- | --- |
+| A plane that is named as one | `EXTNAME`, `EXTTYPE` or `HDUCLAS2` names an error, variance, weight, mask, preview or distortion table. |
+| Any other plane of an image | It has the shape of an earlier image, and the same WCS reference point or none. And it has no noise, like a mask; or it repeats that image's noise or sources, like a variance map; or it shows no source while that image does. |
+| A preview | It has at most a quarter of the pixels of the largest image. |
+
+The last two rules are guesses, so `detector_problems` names each HDU that they skip. They spare an HDU that has a digit in its name,
+`EXTVER`, or a *detector card* (`CCDNAME`, `CCDNUM`, `CCDID`, `CHIPID`, `DETECTOR`, `AMPNAME`, `AMPID` or `DETSEC`).
+If two searched HDUs have one WCS and different sources, an entry says that their `ra` and `dec` may be wrong.
+
 ## The detector of a file with several CCDs
 
 Dropping the first CCD's name, as for a lone file, would leave the file name, which changes with each exposure and so pairs

@@ -20,6 +20,18 @@ is compiled once, and the constants of a list become one set.
 A seeded test compares 4,500 filters without added parentheses with SQLite. The earlier property test had missed the `IS` fault
 because its templates put parentheses around the operand.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+A costly subscriber delays only itself. A stream worker, which is one of the gateway's processes, encodes a batch once for all equal subscriptions,
+and shares the result with the others. An encoding that exceeds 1 ms, or up to 10 ms for many alerts, continues in slices of 5 ms, each charged to a token. Fresh batches for tokens within
+their budget go first. Replays, single batches, cutouts and tokens beyond their budget share the remaining time, and pause for up to 1 s while a large fresh batch is delivered.
+Image listings and searches run in a separate query process. The lookup for `start=TIME` runs one at a time
+for each token, and waits whenever the token is beyond its budget. The metric
+`polaris_over_budget_slices_total` counts the deferred slices. Give each client its own token, because a budget is shared by
+all who use one.
+
 ## The scheduler
 
 Linear is not cheap: 150 `LIKE` predicates on 40,000 alert IDs still cost over a second.

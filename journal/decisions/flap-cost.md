@@ -34,6 +34,18 @@ The first row was measured with part of the second in place. The transport's cos
 With the whole product on three cores, the processor was the limit (267 Mb/s at 1 Gb/s, 221 at 400 Mb/s). There a low measured rate shrank the chunks to 64 KiB, whose cost
 kept the rate low: half of the streams were idle while 4 MB were loading. A minimum size for bulk chunks on a link that is not slow would end that loop. It was not tried.
 
+## Release 0.6.0 beside 92fe2a14
+
+The benchmarks page keeps only the later column.
+
+A flapping link of 1 Gb/s is cut silently for 3 s after each uptime. Cells are Mb/s of uptime, from **one run** each with two relays a site. The two versions ran concurrently on separate cores.
+
+| Command | Uptime | Release 0.6.0 | 92fe2a14 | Target |
+| --- | --- | --- | --- | --- |
+| `transport.py goodput --flap-s 10 --cut-s 3`, each cycle, without disks | 10 s | 796, 793, 795, 797, 800 | 809, **878, 875, 876, 865** | 850, from the second cut on |
+| The same with `--flap-s 5` | 5 s | 593, 523, 559, 560, 580 | 660, 758, 756, 752, 739 | 850, **missed** |
+| `goodput.py --flap-s 10 --cut-s 3 --file-count 160`: overall, and sustained | 10 s | 759, 813 | 820, **856** | 850, **missed** overall |
+
 ## Resumed streams
 
 BBR keeps the window of a stream that has nothing in flight, whereas a busy one restarts from one packet after a timeout. So both ends *park* the idle data streams when a session ends. The dialer's next successful TCP connection

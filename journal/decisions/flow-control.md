@@ -102,6 +102,54 @@ were read out, and waited for the others, so there is no tail. The machines were
 The audit's phases `burst` and `burst-with-faults` passed every check once on five cores, with 76 images and one ledger a site. The scenario `burst` on five cores delivered
 and archived all 240 images correctly, and **failed P4**: 28 were late, by up to 9 s. It has not run on more cores, and neither has the audit on eight.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+Within a class, instruments share each link and each relay's workers by `weight`, and each has its own `deadline_s`. Among those that are within their shares,
+the smallest `deadline_s` ÷ `weight` goes first. While an image of over 16 MiB is on a channel, images of up to 4 MiB of other instruments pass its queued chunks, with at most a third of the bytes. Their pipeline runs pass its runs too. Late images get a fifth of a queue once fresh ones have displaced them for their own deadline. An image whose runs have started keeps its class, and its queued runs are dropped when
+it gets a batch. `main` and `base` start with different halves of the late images, and of fresh ones that find three others waiting, so that they share a backlog.
+
+A relay starts no `BULK` chunk for 0.25 s after each fresh chunk that it receives, until 3 s after the image's readout,
+so that a backlog does not take the processor time that the image needs. A steady stream of images does not pause it.
+
+Deadlines use an age that accumulates on monotonic clocks. It starts from the camera's clock: each declaration
+compares that clock with the summit ledger's monotonic clock, and ledgers and gateways pass the newest comparison on in
+their advertisements. A comparison applies to one instrument. A ledger uses its own wall clock for an image of which it has neither an age nor such a comparison. A batch's age is stored with
+the host's boot ID. A gateway that has no age for a batch flags it late.
+
+### Flow control
+
+The summit takes files while it has space. Every later stage has a bounded amount of work in flight, and the rest waits on the summit's disks.
+
+| Stage | Credits | Without one |
+| --- | --- | --- |
+| A summit relay's pushes | 64 to 256 images without a batch, and its share of 1,024 files | The image waits for a returned credit, or until a site requests it. |
+| A ledger's fresh images, and separately its late ones | 8 to 256 images, and 1,024 files | The image is queued, and the ledger requests no result for it. |
+| A proposer's ballots that wait for replies | 4 to 256: one more for each prompt phase, one less for each timeout, and at most 8 while the ledgers lag. A sibling has 4. | The ballot is queued. A long queue counts as overload. |
+| A relay's pipeline runs | One for each worker, and 32 more | The run is queued. |
+| Share queries for other transfers | Eight for each urgency, and fewer while a batch is overdue | The query is queued. |
+
+A window exceeds 64 images only while they get their batches within a tenth of their deadline.
+An instrument with less than an eighth of a full window of fresh images may exceed it, up to twice its size, so another's burst does not stop it. An image
+returns its credit with its batch, or after 60 s without progress. A queued image that has used two thirds of its deadline lets younger ones pass.
+
+A ledger is *overloaded* while its events wait for over 0.5 s, which halves its windows every second. A relay is overloaded while it waits for a
+processor for over 15% of the time, or its timers are over 15 ms late. An overloaded site whose window is full, or that has eight overdue images:
+
+- fetches images no faster than they get batches, unless there has been no batch for 10 s, so "saved" is delayed too;
+- starts one query every 2 s for each class of files that no alert needs, except the second copies of new images;
+- scrubs 40 times more slowly, and its overloaded relays send files that no alert needs for only 0.3 s in every 4 s.
+
+A share query or a request for results is repeated when the relays have fallen silent or have answered a later one, and a request for results
+also after 16 s. A request for files is repeated no sooner than 3 ms for each file before it, and not while its files arrive. Every timeout, also of the
+commit, grows by twice the time for which the events of the ledger and of the slowest voter wait. A ledger requests only the first eight objects of a
+class from a neighbor that is still obtaining them itself.
+
+A ledger works in *steps*: all queued events, one commit, then the messages. With more than four fresh images, steps are 20 ms apart, and up to 150 ms
+if the host is short of processors or no image waits for that ledger. An idle ledger runs its timers twice a second. After a burst of changes its inventory travels only with those heartbeats, except that
+`base` sends new receipts to the summit within 0.05 s.
+
 ## The time to drain
 
 The first estimate took the slope over the last 30 s. That window includes the end of the burst, so in the simulator it said "not falling" for

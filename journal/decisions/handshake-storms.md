@@ -12,3 +12,16 @@ silent past `link_timeout_s`, and its peers ended their sessions, which started 
 
 Timed only together, on two cores that other work shared: `test_alerts_continue_while_one_host_of_each_site_fails` passed in 109 s, and before its first fault the three relays
 had lost at most one session. One run each.
+
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+When a site fails, its subscribers reconnect to the other site at the same moment. A stream worker then gives its time to fresh
+batches first, to TLS handshakes second, and to replays last. A fresh batch also overtakes the replay on its own stream, as soon
+as the batch in transmission is complete. Streams that replay the same batch are served together, so that they share one read of it.
+
+Handshakes that have begun are completed before new ones. Of the new ones the latest goes first, and the oldest is closed when too many wait. Clients with and without a
+session ticket alternate, so a health check without one does not wait behind subscribers that reconnect. Every worker accepts the TLS session tickets of the others until the gateway
+restarts. The metrics `polaris_full_handshakes_total`, `polaris_resumed_handshakes_total` and `polaris_refused_handshakes_total`
+count the outcomes.

@@ -33,6 +33,27 @@ The transient is found in every frame. The fifth row is the cost: 0.6.0 masked t
 real sample files are unchanged, and none has a flagged pixel. On a shared machine, masking 16 megapixels took 14 to 29 ms instead of 34 to 41 ms for
 integers, which skip the search, and 20 to 55 ms instead of 23 to 29 ms for floats. A patch under about 7 x 7 pixels is neither masked nor flagged, as in a lossless file.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+- Padding, as SWarp writes it: a connected region of one value that spans at least 16 pixels of a row or column, in an
+  image that has noise elsewhere. After lossy tile compression, its values may differ by the quantization step, and at the
+  sky's level it needs an area of about 90 pixels (`fpack -q 4`). A bright region must also line the border, or it is taken for a saturated star.
+- Padding far from the sky's level that still has the dither of an earlier compression, as after `funpack`.
+
+Lossy compression can remove what tells sky from padding. With the defaults of `fpack` it does not, except in small patches.
+
+| Input | Result |
+| --- | --- |
+| An HCOMPRESS scale, with `BLANK` or `ZBLANK` | `failed`, because the scale alters the marker of undefined pixels. |
+| Any other HCOMPRESS scale, or a quantization step above about the noise | Every alert there has the flag `lossy_pixels`. |
+| Floating-point pixels whose noise is uniform and under about a third of the sky's, from about 7 x 7 pixels or a line of 63 | Alerts within about 8 pixels have that flag. Beside a bright nebula, about 1% of true sky has it too. |
+| Uniform noise up to the sky's, as after `fpack -q 0.5` or less and `funpack` | Alerts within about 24 pixels have that flag. |
+| A patch of one value or of dither, from about 11 pixels wide, in any file | Alerts inside it have that flag. So have 0.1 to 1% of the alerts on true sky, and about 4% if its noise varies. |
+| A sky of few counts, with a block of its usual value that is too large for chance | Alerts within about 8 pixels have that flag. All have it if each row has its own step, as after coarse undithered `fpack` and `funpack`. |
+| An undithered region without noise or sources | It is masked, and `detector_problems` has `no sensitivity in x=0..69 y=0..255: ...`. |
+
 ## Failed attempts
 
 1. Only flagging. Decompressed padding far from the sky's level then spoiled the subtraction, and the transient was lost without a notice. Such padding is not

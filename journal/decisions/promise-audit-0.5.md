@@ -347,6 +347,23 @@ Each case ran once, with the summit cut off so that the first image stayed unsav
 
 That review confirmed the fix of the first case on a `tiny` cluster. It also found that a dead detector's refused file was now skipped as a copy, so the refused names now decide only what may join an image.
 
+## Extra phases at c8e09593
+
+The manual summarizes these steps.
+
+`--extra-faults` names phases that follow the random faults, and with `--image-count 0` they run alone. Before each phase,
+empty hosts replace the dead ones, one site at a time. The same checks judge all phases.
+
+| Phase | Steps |
+| --- | --- |
+| `host-losses` | A minute after new images are saved, one host of every site is destroyed, with a gap of up to 60 s between two sites. Further images are submitted, and the hosts are replaced. This is repeated with no gap. A site's only ledger is stopped with its host, and keeps its disk. |
+| `host-losses-in-outage` | The same, with the ocean cut before the new images, so that only two sites have them. |
+| `subsets` | Two thirds of each image's files arrive, and the summit's ledgers lose their disks. The watcher then finds the other files, or the Python client submits them in two calls. This is repeated with the summit isolated. |
+| `renamed-files` | Files have random names, so only their headers pair them with the reference. In one field, all files share their `DETECTOR` card. Some files come late and alone, after a restart of the summit's ledgers. |
+| `backlog` | The isolated summit has space for 4 images, and 24 commands each submit one. The link returns after 40 s. |
+| `burst`, `burst-with-faults` | The audit measures the capacity, and reads out 25 s of work at five times that rate. No image may be published as partial. The faults cut the ocean and kill a relay of `base` for 8 s at the peak. |
+| `host-rollback` | An image commits with one processing site. The summit's ledgers return to a snapshot from before that, with their vote logs, and reach only the other site, which must commit a new image. This is repeated with the sites exchanged. |
+
 ## The audit with the corrected Alerts check
 
 a981415 pairs alerts by position, and accepts a swap only between signal-to-noise ratios that agree within one part in a million. Sorting both lists would have accepted any order.

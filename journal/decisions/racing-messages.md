@@ -62,6 +62,29 @@ the transport alone. We did not find out why. Two other sets of runs, at loads o
 | Pace a batch at a slow link's rate | Tried: 0.49 to 0.51 s against 0.47 to 0.65 on a measured link, but a median of 0.66 against 0.62 on an unmeasured one, and a stale rate would slow a recovered link. |
 | Reset the collapsed link's streams | It would discard the chunks in flight, and a false alarm would cost a second of a healthy link. |
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+| Message | Delivery |
+| --- | --- |
+| A periodic message without news, such as an unchanged inventory | Once, through one relay and on the best link |
+| `CONTROL` or `ALERT`, up to 16 kB | In a *bundle*, through two relays and on every link of each hop, with a second copy on the best link unless it is slow and shared |
+| `CONTROL` or `ALERT` to another site, up to 4 MiB | Up to 64 fragments of 14 kB or more. Three copies of each, through different relays, and on every link of each hop. A slow link carries only the first copy. |
+| Any other, up to 64 MiB | 64 KiB fragments, spread over the site's relays |
+
+A bundle has the messages that a node sends to one destination in one iteration of its event loop. Each hop puts the bundles for one peer into one frame,
+without decoding their messages. The first copy never waits. The spare copies for a peer leave at most every 25 ms, and take at most a quarter of a slow link.
+
+An urgent message therefore *races* the redundant relays and links, and the destination takes whichever copy arrives first. A lost packet, a
+silently dead relay and a link that has become slow, lossy or distant are one case, and none of them has to be detected. Only two
+cases wait for a stall: a route through another site, and a dead relay when every link is slow.
+
+A link is *slow* if it has measured under 40 Mb/s, if its queue overflowed below that rate before any measurement, or if it delivers less than that now while chunks are four round trips overdue.
+
+Fragments are acknowledged on each hop. The first acknowledgement cancels the fragment on the links that have not written it yet. A fragment
+identical to one that is still queued or in flight is not queued again, so retries add no load on a slow link.
+
 ## Pacing a batch on a slow link
 
 A batch's 29 fragments left on as many streams at once, and 60 to 75% of their packets overflowed a queue of 50 ms. The scheduler now writes them at 1.1 times the

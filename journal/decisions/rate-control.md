@@ -90,6 +90,43 @@ A 60 MB image crosses the idle link in 0.73 to 1.04 s, with a median of 0.84. It
 In a trace of `catch-up`, the rule for stale limits raised a channel's limit from 75 to 300 MB/s while the link was full, and a deep overflow followed every 4 s. It now stops at 1.4 times
 the recent rate while there is a queue. The transport alone carried the same bytes before and after (2,095 and 2,099 MB in 19 s), and its slowest 2 s went from 845 to 914 Mb/s. One run each.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+The capacity of a link is measured whenever traffic saturates it for three seconds, and the
+figure stays through idle periods. A link that nothing has saturated counts as fast. When a long link connects, the
+partners send up to `link_probe_mb` of padding below every other class, and a quarter as much towards the summit. The
+probe lasts at most 4 s, or 30 s while the link is unmeasured. It measures a slow link, and opens the TCP windows of a
+fast one before the first image.
+
+| Limit | Rule | 10 Mb/s, 150 ms | 1 Gb/s, 150 ms |
+| --- | --- | --- | --- |
+| Streams in use on the link | One for each 64 KiB in a round trip, 4 to 32; then one for each MiB. Each short channel has at least 8. | 4 | 32 |
+| Chunk | 0.1 s of one stream, or up to 0.4 s on a channel of 800 Mb/s or more; 64 KiB to 4 MiB | 64 KiB | 320 KiB |
+| Unacknowledged bytes | Four round trips, plus 0.15 s, plus twice the queueing delay | 1 MB | 100 MB |
+
+Rates come from TCP's count of delivered bytes, sampled every round trip and remembered across sessions. Until a fast
+long link's queue overflows, each channel uses 32 streams. While it is also unmeasured, its window is up to 16 times
+the table's and its bulk chunks are larger, so that only TCP's slow start limits it. That factor grows with the rate,
+and is 3 at 10 Mb/s. A channel reads at most 48 MiB ahead. It has at most 256 MiB unacknowledged, or what it delivers in four
+round trips if that is more.
+
+Streams use BBR within the kernel's configured buffer limits. They request a 4 MiB send buffer, which Linux doubles,
+where `net.core.wmem_max` allows more than stock autotuning does.
+
+On long links, *rate control* (`transport/rate_control.py`) corrects BBR as in the table below. Set `rate_control = false`
+under `[cluster]` to leave the rate to TCP alone, for example to rule it out as the cause of a slow link.
+
+| Event | Response |
+| --- | --- |
+| The link's queue overflows | Bulk chunks are paced at 1.05 times the recent rate (1.2 without queueing delay), and fresh chunks at 1.3 times the highest unless the link is slow. TCP never paces urgent messages, and an overflow never lowers the limit below 4 Mb/s. |
+| A round trip delivers nothing | The link was cut. The pacing limit does not fall for the next twelve round trips, while TCP recovers. |
+| The link is underused while chunks wait | The pacing limit doubles in three round trips, and blocked streams return to BBR's start-up phase. |
+| Chunks have waited in twelve round trips since the last overflow | The pacing limit rises by a quarter in each further one, unless a backlog fills the link and the limit is already 1.4 times the recent rate. |
+| The round trip falls to 15 ms or less | The channel drops its pacing limits. |
+| A stream gets a chunk 8 s or more after its last start-up | The stream returns to start-up, so each image begins at the full rate, and BBR does not pause to probe the round trip. |
+
 ## Goodput after the pacing changes
 
 All at 0d7d944, with 150 ms, 1% loss and packet-level links.

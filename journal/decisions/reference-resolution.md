@@ -117,6 +117,22 @@ With that case drawn, 3 of 93 outages of the ledgers of `base` failed for anothe
 the relays of `base` for the file, and no ledger there asked the summit. A processing site now sends that request on behalf of a silent
 site on its supply path. It does not know which of those relays are live, so every second retry addresses the next one.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+| Event | Result |
+| --- | --- |
+| A reference is added during an ocean outage | `reference add` returns with a warning once `base` holds it and `main` has been silent for three times `link_timeout_s`. `base` uses it at once, and `main` fetches it ahead of the backlog. |
+| That reference replaces another, and there is a `summit-main` link or half of the relays of `base` are down | `base` uses it at once, but `reference add` waits for `main`, which could otherwise publish without learning of it. |
+| The summit has lost its disk or was rolled back | The summit takes the image, and the batch uses the right reference. |
+| Such a summit seals a reference without knowing the earlier ones | `base` records that it replaces them before `reference add` returns. The order of references depends on no clock. |
+| `base` has lost all its disks, and cannot reach `main` | It takes the references from the summit. If the summit has restarted in the same outage, each batch has a warning that says so. |
+| The summit loses its disks in the same outage as `base` | The summit's ledgers list the references in `credentials/membership/`, outside their data directories. If one of those is missing, the batch waits for a site that has it, and `status` says why. |
+| The summit has restarted, and no ledger of `base` answers | `main` asks the relays of `base` which references they store, and needs the answers of half of them. With a `summit-main` link, it knows every replacement itself. |
+| The reference has not reached a processing site yet | The batch waits for it, except for files that no reachable site has. |
+| `--reference-id` names an unknown reference | If the summit is in contact with both processing sites, this is a typo, and the command fails. Otherwise the summit takes the image. Its batch waits until the reference is added, or for ten minutes and until all sites are in contact, and is then empty. |
+
 ## Retirement
 
 A retirement is a manifest without entries under the reference's key. It needs no new replication, storage or repair, and

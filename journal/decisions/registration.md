@@ -92,6 +92,32 @@ noise failed too. There were two causes.
 Of the 19 alerts, 4 were at the border. The 300 frames had 3 to 70 stars with a sigma of 0.5 to 1.6 pixels, angles of 0.01
 to 32 degrees and an exact WCS; every transient was found. All 339 results of `standin` and `tiny` files were unchanged.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+1. Up to 500 sources of each image are paired, starting from the two WCS solutions. If a WCS is absent or wrong, similar
+   triangles of sources give the start; that takes 5 to 8 common sources in a sparse field. The last resort is the
+   peak of the cross-correlation. A reference with several times the frame's area needs a roughly right WCS in both
+   images, or the frame's orientation and scale.
+2. A polynomial of degree 0 to 3 refines the transform. With too few sources, the WCS solutions apply unrefined.
+3. Unless the result is a translation, the reference is resampled by cubic convolution. That triples the cost of the
+   detector.
+
+If few sources can be measured as stars, the search is repeated in images binned by 2, 4, 8 and 16. That registers
+defocused frames, whose stars are rings with a radius of up to about 20 pixels.
+
+Undersampled stars cannot be resampled exactly, so one must change by at least 6% at a full width at half maximum
+of 2 pixels, and 27% at 1.5 pixels. After resampling, nothing is reported within 1.5 pixels of the border.
+
+Only the overlap of the two images is searched for changes. A detector that cannot be registered is `failed`:
+
+| Reason, after `cannot register the reference:` | Condition |
+| --- | --- |
+| `it does not overlap the science image: their WCS centers are 3 degrees apart` | The sources do not match either. |
+| `no offset, rotation or scale matches its 500 sources to the science image's 480: it shows another field, or this is an exposure without stars` | The reference has at least 8 sources in the overlap. Or each image has 3 without a counterpart, and the pixel grids differ or the images have 12 together. Fewer are taken as real changes. |
+| `the best match removes only 12% of its sources: it shows another field, or the stars are too defocused or too narrow to measure` | Fewer than 12 stars confirm the match, the reference has sources in at least 16 blocks of 16 x 16 pixels, and the subtraction leaves them in most. |
+
 ## Cost
 
 A full-size detector takes 0.39 to 0.53 s of CPU with resampling and 0.14 s without, so an image whose every reference

@@ -119,6 +119,30 @@ On a local cluster with three gateways a site, `tiny` frames and 100 subscribers
 0.3 s to the last subscriber's 0.7 s. With that gateway still paused and the ocean cut, an image took 0.18 s. It took 0.52 s when the busiest
 gateway of `base` was paused, and 0.61 s when the next was paused 8 s later.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+`image_ids` names the fresh batches that the client's cursor lacks, each once, and at most the newest eight. A batch is announced 0.3 s after it reached the gateway (0.54 s if it is small), and not
+before twice the time in which the worker served its own streams (or that time plus 1 s), so an overloaded gateway attracts no subscribers. A message also comes at the start,
+when `is_current` changes, and every 5 s. A client whose own gateway works should not move here for `return_after_s`.
+
+Above one batch a second, IDs come only once a second. A client that has ever sent `stand_by` gets `is_paused` instead, and IDs only every 5 s.
+It sends `stand_by` again when its stream stalls or its lag has grown by 1 s, and gets the missing IDs at once.
+
+| Event | The client |
+| --- | --- |
+| The standby has had a batch for 0.3 s (2.3 s for packets) that the stream has not begun, or an announced batch stalls | Moves to the standby, at most once for an image. |
+| The connection fails, a batch fails its digest, or the gateway is silent for 2 s or is not current | Moves to the standby, or tries the other gateways in turn. A silent connection stays open while the gateway's host answers, for 10 to 70 s by the gateway's load. |
+| The standby is slow or silent too | Waits longer before each further move. |
+| Your own program blocks the event loop, or is suspended | Stays, because that time does not count against the gateway. |
+| The site of its first URL is current again, or a gateway of the same site has much less load | Moves there between two batches, within about a minute, unless that gateway is overloaded. |
+| No gateway answers, a reverse proxy answers in a gateway's place, a gateway's certificate has expired, or a gateway's clock makes the token expire early | Retries without limit, and logs a warning every 30 s. The random delay for each gateway doubles up to 8 s (1.5 s if it refuses connections), grows with its load, and respects `Retry-After`. |
+| The filter or cursor is invalid | Raises `InvalidInputError`. |
+| The token is invalid, expired or revoked, or the CA is wrong for every URL | Raises `AuthenticationError`. |
+
+A single request, such as `fetch_batch`, also goes to the next gateway if the first has not answered within 1 s (5 s for a search).
+
 ## Later changes
 
 A move now [keeps the old connection](../bugs/delivery/k402-reconnection-storm.md) as the standby, and announcements [pause at a high batch rate](idle-streams.md).

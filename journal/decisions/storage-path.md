@@ -153,6 +153,65 @@ On a 4 GB ext4 image with 790 MB free in 256 KiB holes, 512 MB cost the store pr
 empty), and direct I/O 0.28 to 0.32 (0.27 to 0.31), at no lower rate. This does not reproduce the slowdown of the real-size runs, so
 its cause is not established. Preallocation was not tried, since there was nothing left for it to gain here.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+### The path of a chunk
+
+The store runs in threads of the relay's process, and the event loop decides what happens to a chunk.
+
+1. A data stream decrypts the chunk into a reused, page-aligned buffer.
+2. A writer thread checks the block digests, writes the blocks and their table entries, syncs the file, and extends the file digest.
+3. The relay signals custody, and the next hop is sent the same buffer. Backlog and retransmissions are read from the file.
+
+Only custody, reports and the reply to an upload always wait for the sync. Of a file of over 64 KiB:
+
+| Content | Forwarded | Processed |
+| --- | --- | --- |
+| A fresh chunk that is the whole file | Once the file digest has matched | Likewise |
+| Another fresh chunk | Once its block digests have matched | Once the file digest has matched, if the file has a copy in memory. Otherwise when it is durable. |
+| An upload | Once the file digest has matched. If the camera states it first, all parts but the last leave as they arrive. | |
+
+**Direct I/O.** Writes of 512 KiB or more bypass the page cache (`O_DIRECT`), as do verification and the reads of pushed files. If the
+file system rejects that, the relay uses the page cache. It syncs in either case.
+
+**Pixels for the pipeline.** A relay copies a science file of 4 MiB or more that it is going to process into a reused memory file, so the worker neither
+reads nor hashes it. References, smaller files and those that find no memory go through the page cache, and the worker checks their digests. Only the
+built-in pipeline uses the copy, because a plug-in may open the stored file through `Image.path`.
+
+| Pool | Threads | Work |
+| --- | --- | --- |
+| Urgent write | 16 | Uploads and fresh chunks |
+| Bulk write | 8 | All other chunks |
+| Urgent read, bulk read | 4 each | Chunks to send. Path look-ups for the pipeline go first. |
+| Query | 4 | Custody queries, manifests, deletion, maintenance. Look-ups that no alert waits for go last. |
+| Confirmation | 4 | Share queries, which read every file after the loss of the catalog |
+| Verification | 4 | Scrubbing and `polaris verify`. Transfers of the file continue meanwhile. |
+
+- **Group commit.** Nothing waits for a group to fill. The chunks that wait for a file's two threads share one sync, up to 16 MiB.
+- **Device queue.** At most three writes, syncs or reads of chunks of files over 4 MiB run at once, so that the syncs of small images wait for little.
+- **Staging.** An upload, and a file that arrives in one chunk, is written under a temporary name, checked, synced and renamed. Up to 128 waiting
+  files under 512 KiB, of any images, share a call and the syncs of their directories. Waiting confirmations share the sync of their manifests and one commit.
+- **Write order.** Queued fresh chunks are written oldest image first, except that those past an image's first 16 MiB in the queue follow all others. No bulk write starts while one is queued.
+- **Fairness to the event loop.** A thread gets its next call only from the event loop, so a backlog of calls cannot starve the loop of the interpreter lock.
+- **One writer.** The store locks the data directory, so a restarted relay waits for its predecessor's last write.
+
+### Memory
+
+A relay has one budget for all pixels in its memory: 768 MiB, plus 64 MiB for each pipeline worker.
+
+| Use | Share of the budget | When it has no memory |
+| --- | --- | --- |
+| Uploads and received chunks that are not durable yet | All that is free, and at least 128 MiB | An upload waits before its first byte is read. A chunk is refused and sent again. |
+| Chunks to forward, for 2 s | Up to 320 MiB | They are read from the file. |
+| Chunks that wait for the file digest, for 2 s | Up to 128 MiB | They are read from the file. |
+| Copies for the pipeline | Up to 64 MiB for each worker | The worker reads the file. |
+| Transit cache | The rest | The sender is refused. |
+
+The buffers of frames that are being encrypted or sent count too, and displace the last four uses. Idle buffers are kept for reuse in
+whatever the other uses leave of the budget.
+
 ## Allocator settings
 
 The re-execution with `PYTHONMALLOC=malloc`, interning, `GLIBC_TUNABLES`, `mallopt`, the trimming thread, `MADV_REMOVE` and worker

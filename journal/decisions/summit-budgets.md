@@ -35,6 +35,17 @@ reserves for its whole file instead, after the frame's prefix and before its bod
 - A refused client asks every ledger replica, and each granted one image of its own. Only the active replica now grants when space is short.
 - Missing bytes were the count times the mean size, which is too little when the small files come first.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+### Space for uploads
+
+A summit ledger returns an upload plan if the image's missing files fit beside those of the images that have one, or if no other has one.
+Other declarations get the status 503, and their clients repeat them. Images that already have files go first, then those that can still meet
+their deadline, then the oldest. A camera that leaves its plan unused for 5 s, plus the time for one file at 20 MB/s, goes to the end of the
+queue. An image's size is its declaration's `total_bytes`, or else is estimated from the previous image.
+
 ## Three late backlogs in 10,000 schedules
 
 Seeds 1880, 6480 and 9680 of b134e79 missed the deadline after a reconnection. Each had one summit relay with space for one or two

@@ -43,6 +43,39 @@ Connection attempts overlap every 0.2 s, and the whole pool is dialed as soon as
 to sessions shorter than the timeout. A 1 Gb/s link that is up for 10 s in every 20 carried 737, 757 and 746 Mb/s
 while up (load 59): 75% of the line rate, and 78% of the 955 Mb/s that headers and loss leave.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+Heartbeats rotate over a channel's control streams, and a byte on any stream counts as one. A channel goes down after `link_timeout_s` of silence, or when
+its last control stream closes (a killed peer). Time during which the node itself was not running does not count as silence. A shorter silence makes it *stalled* until its next byte:
+
+| Channel | Heartbeats in `link_timeout_s` | Stalled after, by default |
+| --- | --- | --- |
+| Between partners, or on a link where either end has no responsive partner | 20, or 8 if the timeout is below 2 s | 0.35 s |
+| Any other | 8 | 0.625 s, or when its whole link has been silent for 0.35 s |
+
+A link is stalled when either end finds all its channels stalled. Messages then take another route if there is one, urgent
+fragments in flight are sent again on it, and `base` fails over. Files move only when the link goes down.
+
+A second after its last transfer, a channel is idle: its heartbeats are empty frames, with `Feedback` every 2 s, and need no other timer.
+
+When a channel goes down, its streams close, except that partners on a long link *park* their idle data streams for up to 15 s. Unacknowledged message fragments are routed again, and unacknowledged chunks
+go back to custody. The dialer then tries every 0.2 s (0.1 s for a partner). Each consecutive session that works for less than
+`link_timeout_s` doubles the wait before the next one, up to 3.2 s.
+
+Any other stream fails alone, and the dialer replaces it. A data stream that has delivered no transfer for 1 s, or for three times the channel's mean
+up to 16 s if that is longer, is *overdue*. Its oldest chunk is then sent again on another stream, as a *hedge*. The overdue stream is closed if it still
+delivers nothing in four times the hedge's delivery time or the mean, and at least 1 s. A slow link delays the hedge too, so its streams stay open.
+While a hedge is unacknowledged and the channel is busy, no other starts until the channel has delivered four times its unacknowledged bytes.
+
+Handshakes take at most 5 ms of each iteration of an event loop, and a channel opens fewer streams at once when they are slow, so they cannot delay heartbeats.
+
+After a brief cut, a relay resumes the requested files if the peer returns within 10 s. On Linux 6.15 or later, surviving streams retransmit within 1 s.
+A link below 40 Mb/s first opens the streams for chunks and then four a second, and is probed at most once a minute.
+Once the peer's host answers, the next session starts on the parked streams, without a handshake. For a minute, a fast link then keeps as many spare streams as it uses,
+and opens their TCP windows in the first 2 s. A repeated cut therefore costs about 1 s of the link's rate. A first or longer cut, or one that resets the connections, costs about 2 s.
+
 ## Faster heartbeats on links
 
 In a trace of `link-faults`, `base` proposed 0.66 to 0.72 s after each cut, and the batch then needed 0.6 s on the backup. So

@@ -41,6 +41,24 @@ not repeated. Pools stay warm: 3 GB images after 31 idle seconds, on 10 Gb/s wit
 12ba23a. With it enabled, the last file took 2.77 s (2.34 to 3.69), and the first 1.07 s against 1.22. These runs show no
 cost of the pools at main, but do not isolate them.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+| Channel | Control streams | Data streams kept open |
+| --- | --- | --- |
+| Inside a site | 1 | 1 |
+| Between *partner relays*, which exchange files when all relays are up | 4 | 8 on a *short* link (a round trip of up to 15 ms). 32 on a long one plus a share of 16 for messages, or, if it has measured under 40 Mb/s, a share of 4 plus one for each 14 kB in a round trip, up to 32 |
+| Other relays, and gateways on a gateway link | 3 | 1 |
+
+Pools grow with the current load, within the limit on streams in use and up to 128 for chunks.
+A short channel grows after 0.5 s of unacknowledged data without a break. A long one grows by a stream for each unacknowledged frame up to 32, then for each MiB.
+A surplus stream stays for 10 s, and for 45 s after urgent traffic on a long channel, so that it is warm for the next image.
+
+The event loop decides what to send, and handles frames with less than 512 KiB of payload without blocking or releasing the interpreter lock.
+A larger frame goes to a thread, which makes one cipher call and one blocking system call for the payload, and reports its progress every 50 ms.
+An idle stream has no thread and no buffer. Payloads are in pooled, page-aligned buffers (`runtime/buffers.py`).
+
 ## The order of a new session's chunks
 
 A short channel used to start with one data stream, and [later chunks overtook](site-recovery.md) the ones queued on it.

@@ -73,6 +73,42 @@ seeing, and fell from 79 to 73% at few counts, where 4434a9d's purity was 23%. F
 
 The count for K103 precedes the last few small changes.
 
+## Rates with intervals and peers
+
+These figures were recorded at 35a453c4.
+
+`subtraction_rates.py` runs the built-in subtraction on 1,000 synthetic fields of each kind, with changes of known flux. Brackets hold 95% intervals.
+Release 0.6.0 and the aperture photometry of `examples/sep-pipeline`, at its defaults, ran on the same frames.
+sep raises a deblending overflow on the fields of low counts.
+
+The standard deviation of (measured - true) / error should be 0.8 to 1.25. It covers flagged alerts too, by their signal-to-noise ratio on blank sky:
+
+| Field | Below 15 | 15 to 50 | 50 to 200 | Above 200 | 0.6.0, worst | sep, worst |
+| --- | --- | --- | --- | --- | --- | --- |
+| sparse | 0.91 (0.86-0.95) | 0.93 (0.87-1.01) | 0.87 (0.83-0.90) | 0.90 (0.86-0.93) | 24 | 36 |
+| crowded | 0.95 (0.89-1.01) | 0.90 (0.87-0.94) | 0.92 (0.88-0.95) | 0.88 (0.84-0.91) | 39 | 20 |
+| faint-stars | 0.97 (0.93-1.02) | 0.95 (0.91-0.99) | 0.96 (0.91-1.03) | 0.91 (0.87-0.96) | 41 | 13 |
+| galaxies | 0.93 (0.89-0.98) | 0.92 (0.88-0.95) | 0.94 (0.90-0.97) | 0.95 (0.91-0.99) | 20 | 28 |
+| nebula | 1.05 (0.93-1.16) | 0.97 (0.91-1.04) | 0.97 (0.92-1.02) | 0.93 (0.86-1.01) | 22 | 25 |
+| varying-seeing | 1.09 (1.03-1.14) | 1.13 (1.07-1.19) | 1.01 (0.96-1.05) | 1.02 (0.92-1.15) | 62 | 39 |
+| low-counts | 1.01 (0.93-1.10) | 1.10 (1.04-1.16) | 0.98 (0.94-1.01) | 0.91 (0.88-0.95) | 418 | fails |
+| rotated | 0.92 (0.88-0.97) | 0.92 (0.88-0.96) | 0.86 (0.82-0.90) | 0.88 (0.84-0.91) | 26 | 31 |
+
+The purity of unflagged alerts should be 99%, and the completeness 0.75 magnitudes above the stated limit 95%. Rates are in percent.
+*Loss* is the median number of magnitudes by which that limit is brighter than the one of blank sky. The last two columns have the purity of all alerts, because those methods flag none,
+and the completeness at the same flux.
+
+| Field | Purity | Flagged | Completeness | Refused | Loss | 0.6.0 | sep |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| sparse | 99.9 (99.8-100.0) | 14.4 (13.3-15.4) | 98.8 (98.5-99.2) | 0.0 (0.0-0.0) | 0.2 | 99.7, 98.9 | 99.5, 26.1 |
+| crowded | 100.0 (100.0-100.0) | 9.5 (8.6-10.4) | 98.8 (98.4-99.1) | 0.0 (0.0-0.0) | 2.0 | 96.5, 98.2 | 50.1, 46.1 |
+| faint-stars | 99.9 (99.8-100.0) | 5.0 (4.2-5.9) | 99.8 (99.5-100.0) | 0.5 (0.1-1.0) | 0.2 | 99.6, 99.5 | 98.7, 11.1 |
+| galaxies | 99.9 (99.8-100.0) | 8.0 (7.3-8.8) | 98.3 (97.9-98.7) | 0.0 (0.0-0.0) | 0.7 | 99.9, 97.9 | 98.3, 48.7 |
+| nebula | 99.9 (99.7-100.0) | 40.7 (37.7-43.7) | 95.6 (94.5-96.6) | 2.0 (1.1-2.9) | 5.1 | 52.9, 87.8 | 50.1, 37.2 |
+| varying-seeing | 99.9 (99.8-100.0) | 15.2 (14.2-16.6) | 98.0 (97.6-98.5) | 0.0 (0.0-0.0) | 1.1 | 96.2, 95.3 | 97.5, 63.4 |
+| low-counts | 99.9 (99.9-100.0) | 7.6 (6.7-8.4) | 97.3 (96.8-97.8) | 0.0 (0.0-0.0) | 1.4 | 22.8, 96.8 | fails |
+| rotated | 99.9 (99.8-100.0) | 16.0 (14.8-17.2) | 98.7 (98.3-99.0) | 0.4 (0.0-0.8) | 0.4 | 99.6, 98.9 | 95.1, 43.5 |
+
 ## Costs
 
 The target of no more CPU time than 4434a9d is missed. These are the best of several repeats on a shared machine with a load of 100 to 150, timed alternately:

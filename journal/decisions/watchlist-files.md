@@ -12,6 +12,36 @@ special case, but it changes the region of real sky maps, whose flat form repeat
 
 A map without `COORDSYS` is still read as equatorial, with a warning. The IceCube map among mocpy's test files has no such card.
 
+## Rules at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+A column such as `m` or `min` directly after a coordinate, whose name lacks `ra` or `de`, is not always its minutes:
+
+| Columns | Reading |
+| --- | --- |
+| `ra,m,s,dec,m,s` or `ra,m,dec,m` with whole hours and degrees, or `m` with a unit such as `arcmin` | Minutes. |
+| `ra,dec,m` in decimal degrees, also whole ones; `m` after a fractional or sexagesimal coordinate; or `m` with the unit `mag` | Another quantity, such as a magnitude. It is ignored. |
+| Any other, such as a whole `dec` and `m` after a sexagesimal `ra` | Refused. Rename the column to `DEm` or `mag`. |
+
+A unit comes from the file's metadata or from the column's name: `radius_arcmin`, `RA (hh:mm:ss)`, `Right Ascension (h)`, `ra_hours`. A name such as
+`rad` or `err_rad` abbreviates "radius", and has no unit. A name that may or may not have a unit is refused: `RA_2MAS`, `RA_HRS_fiber`, or `ra_host_h` with values of at most 24. So is an unknown prefix, as in `radius_mdeg`. The client also
+refuses a file in which two columns fit one role, a radius has no unit, or ten or more positions without a unit look like hours or
+radians. For any other list whose right ascensions have no unit and are all at most 24, it warns that it reads degrees, and shows the first
+position in sexagesimal form. The name `ra_deg` or `ra_hour` settles the unit. `--watchlist-column ra=COLUMN` chooses the column for a role.
+If a header repeats `ra`, the second column is named `ra_1`, and one of them must be chosen. That also
+applies to `dec` and `radius`, and to a file that has both `ra` and `ra_1`.
+
+astropy converts FK4 and FK5 positions to the ICRS. Proper motions are not applied, and FK5 at J2000 counts as the ICRS. The frame comes
+from the first of these that states one:
+
+1. The `COOSYS` to which a VOTable's column refers, or a FITS column's `RADEn` and `EQUIn`.
+2. The column's name, such as `RAB1950` or `ra_j2000`.
+3. The file's only equatorial `COOSYS` or equinox `PARAM`, or its keywords `RADESYS` and `EQUINOX`, or the `frame` and `equinox` that `SkyCoord.to_table()` writes.
+4. The column's description, where CDS tables state the equinox.
+
+A table that states no frame is in the ICRS. It is refused if a comment, or a column such as `equinox` or `frame`, mentions another one.
+
 ## Watch lists
 
 | Option | Result |
