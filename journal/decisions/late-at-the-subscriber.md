@@ -17,3 +17,9 @@ shared between streams and keeps the JSON the same at every gateway.
 
 On a local cluster, two images of 40,000 alerts went through a 30 kB/s proxy. The 0.3.0 client got them at 49 and 96 s, both
 unflagged. The new one got them at 50 s, unflagged, and at 98 s, late.
+
+## Server-sent events (K541)
+
+No gateway can make `late` of an event cover the time after its write. Take two runs in which the subscriber's kernel acknowledges the whole event before the deadline. In one the
+program reads it at once, and in the other after the deadline. The stream is one-way, so the gateway sees the same packets and has written the same bytes, but the right flags differ.
+Only code at the reader can decide, and a plain reader runs none. The flag is therefore defined for the start of the delivery. `tests/gateway/test_late_events.py` is the second run.

@@ -54,7 +54,15 @@ instrument, and a bisection of `until` gave the readout time to 1 ms.
   not have resumed. A sketch now stands for the epochs that were recorded as public, and a member lists its private ones. Only beyond about 900 of
   those does the sketch cover the view, and the cursor then needs the same programs.
 - References stay in the shared epochs. Their order is that of their numbers, so alternating programs would draw an epoch for each.
-- Left: the first batch of an epoch counts until the gateway holds it. Classifying it earlier needs the program in advertisements.
+- **K621.** The first batch of an epoch counted until the gateway held it. An advertisement now has the terms of each epoch with a program that it names, also as unfetched.
+  A mark in the epoch's ID would need no message, but it cannot name the program, and members must count their batches.
+
+## The name of a private reference (K680)
+
+A public image that is subtracted from a reference of a private program named that reference in its envelope, its listing, its warnings and a reader's status.
+The name is now `(private)`, which is no valid ID; null would claim that nothing was subtracted. Listings and statuses decide by principal. All tokens share an envelope, so
+it has the name only if everyone who sees the image may. The reasons in a batch are immutable, so they name no reference of another program. The alerts still
+derive from the reference's pixels: whoever pairs a public image with it publishes that difference.
 
 ## Other finds of that tester
 

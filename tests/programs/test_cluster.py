@@ -39,12 +39,13 @@ program = "secret"
 INGEST_OPTIONS = {
     "image-public": (),
     "image-survey": ("--program", "survey", "--readout-time", "2020-01-01T00:00:00"),
+    "image-borrower": ("--reference-id", "sky-secret"),
     "image-expired": ("--program", "expired"),
     "image-unknown": ("--program", "unknown"),
     "image-template": ("--reference-id", "sky-survey"),
     "image-secret": ("--instrument", "private-camera"),
 }
-PUBLIC_IDS = {"image-public", "image-survey", "image-template"}
+PUBLIC_IDS = {"image-public", "image-survey", "image-template", "image-borrower"}
 GATEWAYS = ["main-gateway-0", "asia-gateway-0"]
 
 
@@ -59,6 +60,9 @@ def cli(tmp_path_factory):
         cli.config = load_config(cli.description["config"])
         cli.read_output(
             "reference", "add", sky_directory, "--reference-id", "sky-survey", "--program", "survey"
+        )
+        cli.read_output(
+            "reference", "add", sky_directory, "--reference-id", "sky-secret", "--program", "secret"
         )
         cli.read_output("reference", "add", sky_directory, "--reference-id", "sky")
         for index, (image_id, options) in enumerate(INGEST_OPTIONS.items()):
@@ -147,7 +151,7 @@ async def test_only_a_member_learns_of_a_private_image(cli, gateway, template):
 
 
 @pytest.mark.parametrize("gateway", GATEWAYS)
-@pytest.mark.parametrize(("holder", "expected_count"), [("outsider", 3), ("member", 4)])
+@pytest.mark.parametrize(("holder", "expected_count"), [("outsider", 4), ("member", 5)])
 async def test_cursors_and_pending_count_cover_only_visible_images(cli, gateway, holder, expected_count):
     def count_batches(heartbeat):
         return len(decode_cursor(heartbeat["cursor"], EMPTY_SEQUENCES).received), heartbeat["pending_count"]
@@ -167,7 +171,7 @@ async def test_cursors_and_pending_count_cover_only_visible_images(cli, gateway,
 
 async def test_limits_count_only_visible_images(cli):
     async with create_subscriber(cli, "outsider") as subscriber:
-        images = await subscriber.list_images(limit=3)
+        images = await subscriber.list_images(limit=4)
     assert {image.image_id for image in images} == PUBLIC_IDS and images[-1].program == "survey"
 
 
@@ -211,7 +215,7 @@ async def test_standby_connection_announces_only_visible_images(cli, path):
             session.ws_connect(path + "?start=earliest") as socket,
             asyncio.timeout(120),
         ):
-            while not image_ids >= (expected_ids := expected_ids | {"image-public", "image-template"}):
+            while not image_ids >= (expected_ids := expected_ids | PUBLIC_IDS - {"image-survey"}):
                 image_ids.update((await socket.receive_json())["image_ids"])
         assert image_ids == expected_ids
 
@@ -239,6 +243,18 @@ async def test_reader_gets_neither_metrics_nor_an_embargoed_reference(cli):
         assert status == expected_status
 
 
+async def test_only_a_member_learns_the_name_of_a_private_reference(cli):
+    """K680. An envelope is the same for all tokens, so a member finds the name in a listing or a status."""
+    for holder in ("member", "outsider"):
+        for image_id, expected_id in [("image-borrower", "(private)"), ("image-template", "sky-survey")]:
+            _, text = await request_gateway(cli, holder, f"/v1/images/{image_id}/batch")
+            assert json.loads(text.partition("\n")[2])["reference_id"] == expected_id
+        _, listing = await request_gateway(cli, holder, "/v1/images?allow_partial=true")
+        status, body = await request_node(cli, holder, "main-ledger", "/v1/objects/image/image-borrower")
+        assert status == 200
+        assert ("sky-secret" in listing) == (b"secret" in body) == (holder == "member")
+
+
 def test_fetch_with_a_reader_bundle(cli, tmp_path):
     def fetch_image(reader, image_id, *options):
         options = options or ("--output", tmp_path / reader / image_id)
@@ -246,7 +262,7 @@ def test_fetch_with_a_reader_bundle(cli, tmp_path):
         return subprocess.run(command, env=cli.environment, capture_output=True, text=True)
 
     assert fetch_image("member", "image-secret").returncode == 0
-    assert read_files(tmp_path / "member/image-secret") == read_files(cli.frames_directory / "5")
+    assert read_files(tmp_path / "member/image-secret") == read_files(cli.frames_directory / "6")
     assert fetch_image("member", "image-secret", "--batch").returncode == 0
     assert fetch_image("outsider", "image-expired").returncode == 0
     assert "'survey' are under embargo until" in fetch_image("outsider", "image-survey").stderr
@@ -295,7 +311,7 @@ def test_arrivals_feed_withholds_embargoed_images_without_passing_them(cli, tmp_
         result = subprocess.run([*POLARIS, "arrivals", *arguments], capture_output=True, check=True)
         return sorted(json.loads(line)["image_id"] for line in result.stdout.splitlines())
 
-    assert fetch_arrivals("outsider") == ["image-expired", "image-public", "image-template"]
+    assert fetch_arrivals("outsider") == ["image-borrower", "image-expired", "image-public", "image-template"]
     assert fetch_arrivals("member") == ["image-secret", "image-survey"]
 
 

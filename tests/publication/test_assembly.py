@@ -22,6 +22,28 @@ def test_batch_does_not_depend_on_the_order_of_results():
     assert assemble_batch(manifest, results) == assemble_batch(manifest, dict(reversed(results.items())))
 
 
+@pytest.mark.parametrize(("program", "expected_name"), [(None, "(private)"), ("deep", "r")])
+def test_batch_does_not_name_a_reference_of_another_program(program, expected_name):
+    manifest = replace(
+        create_manifest(),
+        exposure=Exposure(1.0, program=program),
+        reference_exposure=Exposure(0.0, program="deep"),
+        reference_problem="reference r has a problem, and the reference reaches no star",
+    )
+    results = {
+        task: replace(result, reason=f"reference {task.reference.name} has no extension")
+        for task, result in create_results(manifest).items()
+    }
+    result = assemble_batch(manifest, results).results[0]
+    assert result.reason == f"reference {'D0' if program else expected_name} has no extension"
+    assert (
+        result.problems[0].reason
+        == f"reference {expected_name} has a problem, and the reference reaches no star"
+    )
+    entries = tuple(replace(entry, reference=None) for entry in manifest.entries)
+    assert assemble_batch(replace(manifest, entries=entries), {}).empty_reason == result.problems[0].reason
+
+
 def test_warning_about_the_reference_is_added_to_each_result_and_is_no_differing_result():
     manifest = replace(create_manifest(detector_count=2), reference_problem="another band")
     results = assembly.ImageResults(0.0)

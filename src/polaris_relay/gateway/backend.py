@@ -69,7 +69,7 @@ class GatewayBackend:
 
     def handle_message(self, envelope: Envelope) -> None:
         if isinstance(envelope.message, ResultPreview):
-            self.on_preview(ServedBatch.from_batch(envelope.message.batch, time.monotonic()))
+            self.on_preview(ServedBatch.from_batch(envelope.message.batch, time.monotonic(), self._config))
             return
         self.replica.add_event(envelope)
         self.revocations.handle_message(envelope)

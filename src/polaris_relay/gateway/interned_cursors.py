@@ -23,10 +23,7 @@ from polaris_relay.gateway_api.cursor import (
 from polaris_relay.gateway_api.stream import SUFFIX_SEPARATOR
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.security.access import PUBLIC, Principal, Resource, is_visible
-
-_EMPTY_CONFIG = ClusterConfig({}, {}, {})
-"""Without tables, only the recorded terms decide, so every gateway hides the same epochs."""
+from polaris_relay.security.access import EMPTY_CONFIG, PUBLIC, Principal, Resource, is_visible
 
 
 class Backlog(msgspec.Struct, frozen=True):
@@ -61,7 +58,7 @@ class _View(NamedTuple):
 
 
 class CursorTable:
-    def __init__(self, config: ClusterConfig = _EMPTY_CONFIG) -> None:
+    def __init__(self, config: ClusterConfig = EMPTY_CONFIG) -> None:
         self._config = config
         self._cursors: WeakValueDictionary[tuple[str, Principal], InternedCursor] = WeakValueDictionary()
         self._version = 0
@@ -73,7 +70,7 @@ class CursorTable:
         self._version += 1
         self._latest: dict[Principal, InternedCursor] = {}
         self._views: dict[Principal, _View] = {}
-        self._sketched = state.known.omit_epochs(self._find_hidden_epochs(_EMPTY_CONFIG, PUBLIC))
+        self._sketched = state.known.omit_epochs(self._find_hidden_epochs(EMPTY_CONFIG, PUBLIC))
         """What a sketch stands for. It is the same for all principals, so a cursor outlives its token."""
 
     def _find_hidden_epochs(self, config: ClusterConfig, principal: Principal) -> frozenset[int]:

@@ -15,14 +15,11 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch
 from polaris_relay.gateway_api.cursor import MAX_UNSKETCHED_EPOCHS
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.protocol.batch_listing import get_exposure
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
 from polaris_relay.protocol.publication_messages import BatchTransfer
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.gateway_replication import GatewayReplicator
-from polaris_relay.security.access import extract_terms
 from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.database import open_when_writable
@@ -49,8 +46,6 @@ class BatchReplica:
         self._needs_commit = False
         self.is_serving = True
         self.is_ready = False
-        self._classified_epochs: set[int] = set()
-        self._program_epochs: dict[Exposure, frozenset[int]] = {}
         self._fresh = EMPTY_SEQUENCES
         self._deadlines: list[tuple[float, SequenceNumber]] = []
         """A heap of the fresh batches, by their deadline on the monotonic clock."""
@@ -119,7 +114,7 @@ class BatchReplica:
         if (readout := self._replicator.get_readout_monotonic(batch.manifest.sequence)) is None:
             # A wall clock may have stepped, so a batch of unknown age counts as past its deadline.
             readout = time.monotonic() - self._config.get_deadline_s(batch.manifest.exposure.instrument)
-        return ServedBatch.from_batch(batch, readout)
+        return ServedBatch.from_batch(batch, readout, self._config)
 
     async def _run_on_thread(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._executor, function)
@@ -155,7 +150,6 @@ class BatchReplica:
             )
         )
         self._record_completeness()
-        self._classify_epochs(held)
         state = GatewayState(
             held,
             replicator.committed_sequences,
@@ -165,18 +159,9 @@ class BatchReplica:
             knows_old_epochs=self._knows_old_epochs,
             has_old_peer=replicator.has_old_peer,
             has_summit_contact=replicator.has_summit_contact(now),
-            program_epochs=self._program_epochs,
+            program_epochs=replicator.epoch_terms.get_program_epochs(),
         )
         return state, fresh_batches
-
-    def _classify_epochs(self, held: SequenceSet) -> None:
-        """One header suffices, because the images of an epoch have equal terms (ledger.sequences)."""
-        for epoch in held.epochs.keys() - self._classified_epochs:
-            if header := self._store.get_listed_header(next(iter(held.select_epochs([epoch])))):
-                self._classified_epochs.add(epoch)
-                if (terms := extract_terms(get_exposure(header))).program:
-                    epochs = self._program_epochs.get(terms, frozenset()) | {epoch}
-                    self._program_epochs = self._program_epochs | {terms: epochs}
 
     def _record_completeness(self) -> None:
         if self._has_marker or not self._replicator.is_current:

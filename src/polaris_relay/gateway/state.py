@@ -6,11 +6,14 @@ from typing import Protocol, Self
 
 import msgspec
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.batch_listing import get_batch_inputs
 from polaris_relay.protocol.publication_messages import BatchHeader
+from polaris_relay.security.access import EMPTY_CONFIG, PUBLIC, is_reference_visible
 
 UPDATE_INTERVAL_S = 0.25
 """The longest time between two updates of a worker, so that each process notices when the other hangs."""
@@ -23,6 +26,7 @@ class ServedBatch(msgspec.Struct, frozen=True):
     data: bytes
     digest: str
     reference_id: str | None
+    """As every subscriber may see it, because all tokens share the payloads."""
     pipeline_id: str | None
     field: str | None
     instrument: str | None
@@ -38,13 +42,18 @@ class ServedBatch(msgspec.Struct, frozen=True):
     """None unless the reference has a program."""
 
     @classmethod
-    def from_batch(cls, batch: CommittedBatch, readout_monotonic: float) -> Self:
+    def from_batch(
+        cls, batch: CommittedBatch, readout_monotonic: float, config: ClusterConfig = EMPTY_CONFIG
+    ) -> Self:
         manifest = batch.manifest
         times = batch.publication_time, manifest.exposure.readout_time, readout_monotonic
         inputs = get_batch_inputs(manifest)
         labels = manifest.exposure.field, manifest.exposure.instrument
-        origin = inputs.reference_id, inputs.pipeline_id, *labels, batch.processing_site
-        exposures = manifest.exposure, manifest.reference_exposure or None
+        reference = manifest.reference_exposure or None
+        is_named = is_reference_visible(config, PUBLIC, manifest.exposure, reference)
+        reference_id = inputs.reference_id if is_named else inputs.reference_id and PRIVATE_REFERENCE_ID
+        origin = reference_id, inputs.pipeline_id, *labels, batch.processing_site
+        exposures = manifest.exposure, reference
         return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic(), *exposures)
 
     @property
@@ -95,7 +104,7 @@ class GatewayState(msgspec.Struct, frozen=True):
     is_ready: bool = False
     advertisement: Advertisement = msgspec.field(default_factory=Advertisement)
     program_epochs: dict[Exposure, frozenset[int]] = {}
-    """By the result of `extract_terms`, the epochs of `held` whose images have a program."""
+    """By the result of `extract_terms`, the epochs of `known` whose images have a program."""
 
     @property
     def is_current(self) -> bool:

@@ -179,6 +179,8 @@ class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     """In listings only. None for a batch that release 0.4.0 or an earlier one indexed."""
     delivery: Delivery | None = None
     """In listings only. None if it was not recorded, as by release 0.6.0."""
+    reference_exposure: Exposure | None = None
+    """In listings only. None unless the reference has a program."""
 
     @property
     def availability_time(self) -> float:

@@ -13,6 +13,8 @@ MAX_PROGRAMS_PER_PRINCIPAL = 64
 """Keeps a token within the size limit of an HTTP header."""
 UNASSIGNED_PROGRAM = "unassigned"
 """Of watched files that name no instrument, and so may be of one that has a program."""
+PRIVATE_REFERENCE_ID = "(private)"
+"""Replaces the name of a reference that the recipient may not see. It is not a valid ID."""
 _NAME_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9._+-]{0,63}\Z"
 
 ProgramName = Annotated[str, msgspec.Meta(pattern=_NAME_PATTERN)]

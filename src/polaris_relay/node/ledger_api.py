@@ -130,7 +130,8 @@ class LedgerApi:
 
         def get_status(core: LedgerCore, now: float) -> ObjectStatus:
             status = ledger_status.get_object_status(core, key, now, requires_complete=requires_complete)
-            if (visible := restrict_status(core.context.config, principal, status)) is None:
+            visible = restrict_status(core.context.config, principal, status, core.manifests.list_manifests)
+            if visible is None:
                 ledger_status.raise_unknown_object(core, key, requires_complete=requires_complete)
             return visible
 

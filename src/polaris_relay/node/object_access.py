@@ -2,7 +2,8 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
 
 import aiohttp
 import msgspec
@@ -13,9 +14,17 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import ObjectStatus
 from polaris_relay.model.errors import EmbargoError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import BatchManifest, Exposure, Manifest, SupplementaryManifest
+from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
 from polaris_relay.model.supplements import is_supplement_id
-from polaris_relay.security.access import Principal, Resource, describe_embargo, is_visible
+from polaris_relay.protocol.batch_listing import withhold_reference
+from polaris_relay.security.access import (
+    Principal,
+    Resource,
+    describe_embargo,
+    is_reference_visible,
+    is_visible,
+)
 from polaris_relay.security.credentials import create_client_context
 
 _LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0)
@@ -35,11 +44,18 @@ def check_pixels(config: ClusterConfig, principal: Principal, exposures: set[Exp
     return True
 
 
-def restrict_status(config: ClusterConfig, principal: Principal, status: ObjectStatus) -> ObjectStatus | None:
+def restrict_status(
+    config: ClusterConfig,
+    principal: Principal,
+    status: ObjectStatus,
+    list_manifests: Callable[[ObjectKey], list[Manifest]],
+) -> ObjectStatus | None:
     """Return what `principal` may see of `status`, or None if it is nothing. Raises EmbargoError."""
     exposures = {status.summary.exposure, *(manifest.exposure for manifest in status.manifests)}
     if not check_pixels(config, principal, exposures):
         return None
+    if not principal.is_unrestricted:
+        status = _restrict_references(config, principal, status, list_manifests)
     if all(is_visible(config, principal, item, Resource.ALERTS) for item in exposures):
         return status
     # The embargo has ended and the alerts stay private, so only what a download needs remains.
@@ -56,6 +72,35 @@ def restrict_status(config: ClusterConfig, principal: Principal, status: ObjectS
         abandoned_files=status.abandoned_files,
         unsealed_files=status.unsealed_files,
     )
+
+
+def _restrict_references(
+    config: ClusterConfig,
+    principal: Principal,
+    status: ObjectStatus,
+    list_manifests: Callable[[ObjectKey], list[Manifest]],
+) -> ObjectStatus:
+    """Omit each reference that `principal` may not see, or whose program this ledger does not know yet."""
+    is_named = partial(is_reference_visible, config, principal, status.summary.exposure)
+    manifests, summary = list(status.manifests), status.summary
+    for index, manifest in enumerate(manifests):
+        if not isinstance(manifest, BatchManifest) or manifest.reference_id is None:
+            continue
+        references = list_manifests(ObjectKey(ObjectKind.REFERENCE, manifest.reference_id))
+        if not (all(is_named(item.exposure) for item in references) if references else not config.programs):
+            field_name = "parent_entries" if isinstance(manifest, SupplementaryManifest) else "entries"
+            entries = {field_name: tuple(replace(item, reference=None) for item in manifest.batch_entries)}
+            manifests[index] = replace(
+                manifest,
+                reference_id=PRIVATE_REFERENCE_ID,
+                reference_problem=None,
+                reference_exposure=msgspec.UNSET,
+                **entries,
+            )
+            status = replace(status, events=[], waiting_reason=None)
+    if summary.batch and not is_named(summary.batch.reference_exposure):
+        summary = replace(summary, batch=withhold_reference(summary.batch))
+    return replace(status, summary=summary, manifests=manifests)
 
 
 def _list_files(status: ObjectStatus) -> Iterator[tuple[FileKey, Exposure]]:

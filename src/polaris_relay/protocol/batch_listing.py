@@ -7,6 +7,7 @@ from polaris_relay.model.batch import CommittedBatch, DetectorStatus, TimeSource
 from polaris_relay.model.batch_outcome import summarize_outcome
 from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.manifest import BatchManifest, Exposure
+from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.protocol.publication_messages import BatchHeader
 
@@ -38,6 +39,7 @@ def create_listed_header(
         midpoint_mjd_tai=next(filter(None, (result.midpoint_mjd_tai for result in dated)), None),
         inputs=get_batch_inputs(manifest),
         delivery=delivery,
+        reference_exposure=manifest.reference_exposure or None,
     )
     return BatchHeader(manifest.sequence, manifest.object_id, manifest.exposure.readout_time, summary)
 
@@ -45,6 +47,13 @@ def create_listed_header(
 def get_exposure(listed_header: BatchHeader) -> Exposure:
     """Release 0.3.0, which had neither instruments nor programs, indexed only the readout time."""
     return listed_header.summary.exposure or Exposure(listed_header.readout_time)
+
+
+def withhold_reference(summary: BatchSummary) -> BatchSummary:
+    """Return the listed `summary` for a recipient who may not see the batch's reference."""
+    if (inputs := summary.inputs) and inputs.reference_id:
+        inputs = replace(inputs, reference_id=PRIVATE_REFERENCE_ID)
+    return replace(summary, inputs=inputs, reference_exposure=None)
 
 
 def replace_delivery(header: BatchHeader, delivery: Delivery) -> BatchHeader:

@@ -9,6 +9,7 @@ from polaris_relay.model.api import BatchSummary
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.camera_clock import ClockSample
 from polaris_relay.model.deliveries import Delivery
+from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Message, Priority
@@ -349,6 +350,8 @@ class BatchAdvertisement(Message, frozen=True):
     """The last `deliveries` of the receiver. None from release 0.6.0, which keeps no records."""
     has_summit_contact: bool = True
     """The sender is or hears a summit ledger. From a gateway: it hears a ledger for which that holds."""
+    epoch_terms: dict[int, Exposure] = msgspec.field(default_factory=dict)
+    """For the epochs of `sequences` and `unfetched` that have a program, the result of `extract_terms`."""
 
     @property
     def is_heartbeat(self) -> bool:

@@ -3,7 +3,9 @@
 Invariant: the batch bytes depend only on the manifest and the results, not on their order of arrival.
 """
 
+import re
 from collections.abc import Mapping
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -17,6 +19,7 @@ from polaris_relay.model.manifest import (
     SupplementaryManifest,
     get_withdrawal,
 )
+from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.protocol.wire import MAX_MESSAGE_BYTES
@@ -163,12 +166,37 @@ def assemble_batch(
         reason = f"the image was resubmitted without this detector of reference {manifest.reference_id}"
         results.append(DetectorResult(detector, DetectorStatus.MISSING, reason))
     results += _list_skipped_results(manifest, results_by_task, bool(tasks))
-    return Batch(
+    batch = Batch(
         image_id=manifest.object_id,
         results=tuple(sorted(results, key=lambda result: result.detector)),
         empty_reason=_get_empty_reason(manifest, bool(tasks)),
         parent_image_id=get_supplemented_id(manifest),
         withdrawal=get_withdrawal(manifest) or msgspec.UNSET,
+    )
+    reference = manifest.reference_exposure
+    if reference and reference.program != manifest.exposure.program:
+        return _withhold_reference_names(batch, manifest)
+    return batch
+
+
+def _withhold_reference_names(batch: Batch, manifest: BatchManifest) -> Batch:
+    """All tokens get the same reasons, and the terms of the reference's program may become stricter."""
+    names = {entry.reference.name for entry in manifest.batch_entries if entry.reference}
+    names.add(manifest.reference_id or PRIVATE_REFERENCE_ID)
+    alternatives = "|".join(map(re.escape, sorted(names, key=lambda name: (-len(name), name))))
+    withhold_names = partial(
+        re.compile(rf"(?<=reference )(?:{alternatives})(?!\w)").sub, PRIVATE_REFERENCE_ID
+    )
+    results = tuple(
+        replace(
+            result,
+            reason=result.reason and withhold_names(result.reason),
+            problems=tuple(replace(item, reason=withhold_names(item.reason)) for item in result.problems),
+        )
+        for result in batch.results
+    )
+    return replace(
+        batch, results=results, empty_reason=batch.empty_reason and withhold_names(batch.empty_reason)
     )
 
 

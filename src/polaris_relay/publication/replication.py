@@ -44,6 +44,7 @@ from polaris_relay.publication.batch_offers import (
 )
 from polaris_relay.publication.completeness import CompletenessEvidence
 from polaris_relay.publication.deliveries import DeliveryLog
+from polaris_relay.publication.epoch_terms import EpochTerms
 from polaris_relay.publication.peers import (
     HEARTBEATS_PER_TIMEOUT,
     PeerMonitor,
@@ -84,6 +85,7 @@ class BatchReplicator(ABC):
     ) -> None:
         self.monitor = monitor
         self.camera_clock = CameraClock()
+        self.epoch_terms = EpochTerms(batches)
         self.counters: Counter[str] = Counter()
         self.is_current = False
         """Whether this node knows of all but the latest commits, and can learn of new ones."""
@@ -354,6 +356,8 @@ class BatchReplicator(ABC):
         peer.advertisement = advertisement
         self.monitor.record_message(source, now)
         self._deliveries.handle_advertisement(source, advertisement)
+        if self._is_batch_source(source):
+            self.epoch_terms.add_advertised_terms(advertisement.epoch_terms)
         if advertisement.sequences is not None:
             self._offers.update_sequences(peer, advertisement.sequences, advertisement.fingerprint)
             if self._fetcher.has_missing or self._offers.get_missing(source):
@@ -371,22 +375,24 @@ class BatchReplicator(ABC):
             self._advertised_sets[self._fingerprint] = self._advertised
         sequences, fingerprint = self._advertised, self._fingerprint
         is_edge = self._offers.site in self._config.edge_sites
-        if offers_nothing := is_edge or not self._offers_batches(peer_name):
-            sequences, fingerprint = EMPTY_SEQUENCES, b""
+        if is_edge or not self._offers_batches(peer_name):
+            sequences, fingerprint, unfetched = EMPTY_SEQUENCES, b"", EMPTY_SEQUENCES
         peer = self._offers.peers.get(peer_name)
         acknowledged = peer.advertisement.acknowledged if peer else UNKNOWN_FINGERPRINT
         base = self._advertised_sets.get(acknowledged, EMPTY_SEQUENCES)
+        additions = None if acknowledged == fingerprint else sequences - base
         keeps_records = (
             peer and peer.advertisement.echoed_deliveries is not None and self.monitor.is_live(peer_name, now)
         )
         advertisement = BatchAdvertisement(
             fingerprint=fingerprint,
-            sequences=None if acknowledged == fingerprint else sequences - base,
+            sequences=additions,
             acknowledged=peer.fingerprint if peer else b"",
             is_current=self._has_current_ledger,
             is_following=self._is_following(peer_name),
             clock_sample=self.camera_clock.create_sample(now),
-            unfetched=EMPTY_SEQUENCES if offers_nothing else unfetched,
+            unfetched=unfetched,
+            epoch_terms=self.epoch_terms.select_terms(additions or EMPTY_SEQUENCES, unfetched),
             evidence_age_s=self.evidence.get_age_s(now),
             sender_time=now,
             receiver_time=None if peer is None or peer.clock_offset_s is None else now + peer.clock_offset_s,

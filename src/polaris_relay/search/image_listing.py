@@ -23,10 +23,15 @@ from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.repairs import find_repaired_statuses
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.model.times import decode_time, format_time
-from polaris_relay.protocol.batch_listing import create_listed_header, get_batch_inputs, get_exposure
+from polaris_relay.protocol.batch_listing import (
+    create_listed_header,
+    get_batch_inputs,
+    get_exposure,
+    withhold_reference,
+)
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.search.withdrawals import WithdrawnImages
-from polaris_relay.security.access import Principal, Resource, is_visible
+from polaris_relay.security.access import Principal, Resource, is_reference_visible, is_visible
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.storage.readers import BatchReader, read_batch
 
@@ -158,7 +163,7 @@ class ImageLister:
             query = {"since": since, "until": until, "limit": limit}
             summaries, is_complete = await self._fetch_summaries(account, query)
             headers = await account.run_call(partial(self._list_headers, snapshot, since, until, limit))
-            listings = await account.run_steps(self._merge_listings(snapshot, summaries, headers))
+            listings = await account.run_steps(self._merge_listings(snapshot, summaries, headers, principal))
         exposures = [(summary.object_key.object_id, summary.exposure) for summary in summaries]
         exposures += [(header.image_id, get_exposure(header)) for header in headers]
         hidden_ids = {
@@ -169,7 +174,11 @@ class ImageLister:
         return listings[:limit], hidden_ids, is_complete
 
     def _merge_listings(
-        self, snapshot: StoreSnapshot, summaries: list[ObjectSummary], headers: list[BatchHeader]
+        self,
+        snapshot: StoreSnapshot,
+        summaries: list[ObjectSummary],
+        headers: list[BatchHeader],
+        principal: Principal,
     ) -> Steps[list[ImageListing]]:
         summaries_by_id = {summary.object_key.object_id: summary for summary in summaries}
         headers_by_id = {header.image_id: header for header in headers}
@@ -180,6 +189,9 @@ class ImageLister:
             if header is None:
                 listing = _describe_pending(summaries_by_id[image_id])
             else:
+                reference = header.summary.reference_exposure
+                if not is_reference_visible(self._config, principal, get_exposure(header), reference):
+                    header = msgspec.structs.replace(header, summary=withhold_reference(header.summary))
                 # An index that was rebuilt from the batch files has no commit times.
                 ledger_time = summary.batch.commit_time if summary and summary.batch else None
                 listing = _describe_published(

@@ -37,6 +37,8 @@ class Principal(msgspec.Struct, frozen=True, cache_hash=True):
 
 PUBLIC = Principal()
 UNRESTRICTED = Principal(is_unrestricted=True)
+EMPTY_CONFIG = ClusterConfig({}, {}, {})
+"""Without tables, only the recorded terms decide, so every node gives the same answer."""
 
 
 def is_visible(config: ClusterConfig, principal: Principal, exposure: Exposure, resource: Resource) -> bool:
@@ -44,6 +46,15 @@ def is_visible(config: ClusterConfig, principal: Principal, exposure: Exposure, 
     if exposure.program is None or principal.is_unrestricted or exposure.program in principal.programs:
         return True
     return time.time() >= _compute_release_time(config, exposure, resource)
+
+
+def is_reference_visible(
+    config: ClusterConfig, principal: Principal, image: Exposure, reference: Exposure | None
+) -> bool:
+    """Return whether `principal`, who sees the alerts of `image`, may learn which reference it has."""
+    if reference is None or reference.program == image.program:
+        return True
+    return is_visible(config, principal, reference, Resource.ALERTS)
 
 
 def extract_terms(exposure: Exposure) -> Exposure:

@@ -247,9 +247,8 @@ class PinResolver:
         elif (reference := self._references.find_named_reference(reference_id)) is None:
             cause = "is retired" if self._references.list_manifests(reference_id) else "was never registered"
             problem = f"reference {reference_id} {cause}"
-            return replace(
-                self._apply_reference(manifest, None), reference_id=reference_id, reference_problem=problem
-            )
+            manifest = self.record_reference_program(self._apply_reference(manifest, None), reference_id)
+            return replace(manifest, reference_id=reference_id, reference_problem=problem)
         pinned_id, pipeline_id = manifest.pipeline_id, self._pipelines.select_pipeline(manifest)
         if reference is not None and pipeline_id != pinned_id:
             manifest = replace(manifest, pipeline_id=pipeline_id)

@@ -23,6 +23,7 @@ from polaris_relay.model.manifest import (
     ReferenceManifest,
     RetirementManifest,
 )
+from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.batch_listing import get_batch_inputs
 
@@ -105,9 +106,9 @@ class ReferenceIndex:
         newest = self.order.list_versions(replace(exposure, instrument=names[0]))[0]
         if len(names) > 1 or reference.exposure.instrument or min(newest.sequences) < reference.sequence:
             return None
-        return (
-            f"the image states no instrument, and the newer reference {newest.reference_id} is for {names[0]}"
-        )
+        programs = {item.exposure.program for item in self.list_manifests(newest.reference_id)}
+        name = newest.reference_id if programs <= {None, exposure.program} else PRIVATE_REFERENCE_ID
+        return f"the image states no instrument, and the newer reference {name} is for {names[0]}"
 
     def uses_retired_reference(self, manifest: BatchManifest) -> bool:
         reference_id = get_batch_inputs(manifest).reference_id
