@@ -47,6 +47,43 @@ manifest would add the whole upload to each failover. It counts from the first r
 keeps at least half of it after the manifest. On an overloaded machine (load average 73) `main` was slower than that and
 `base` published images with healthy links, as intended.
 
+## Message delays at c8e09593
+
+The manual states the contract. These are the details of the implementation at c8e09593.
+
+The partner's active replica prepares when the manifest arrives, and sends the accept when it has a candidate or its own result. If it stops
+sending requests and committing other images, its siblings start their own ballots after 0.35 s and 0.7 s. The votes of one step share their syncs. With eight or more open
+images, a prepare first goes to a bare majority, so an undetected failure of a voter costs up to 0.25 s.
+
+| One-way delays from a result to the gateways | Partner `base` | Partner `main` |
+| --- | --- | --- |
+| Result of `main`, gateways of `base` | 1 ocean + 4 summit | 5 ocean + 4 summit |
+| Result of `main`, gateways of `main` | 2 ocean + 4 summit | 4 ocean + 4 summit |
+| Result of `base`, gateways of `base` | 4 summit | 6 ocean + 4 summit |
+
+Batch bytes have `ALERT` priority until their instrument's deadline, and then `BULK`. They normally cross the ocean once, as the preview:
+candidates and commit notices carry digests, from which a ledger with an equal result restores the value. `main` sends its candidate whole if
+it differs or precedes the preview. From 64 KiB on, the summit also gets the preview, and the gateways of `main` the candidate, so that
+transfer and encoding overlap the commit.
+
+| Failure of the active replica | A sibling takes over |
+| --- | --- |
+| Its process dies, or it cannot store batches or manifests | At once |
+| Its host is paused, cut off or without power | After 31% of `link_timeout_s`, which is 0.63 s by default |
+| It cannot sync its registers | After `link_timeout_s` |
+
+### Failover
+
+`main` reports its progress to `base`. A finished result at `base` waits only while
+`main` can still finish within `failover_threshold_s` of it, so an image that is slow at both sites does not fail over.
+`polaris status IMAGE_ID` shows the evidence.
+
+| Counter | Evidence |
+| --- | --- |
+| `failovers_timeout` | `main` is more than the threshold behind `base`. If a relay at `base` has failed during the image, the time runs from the first result. |
+| `failovers_slow_route` | At the route's measured rate, the files without a result at `main` cannot arrive in time. A link that has returned counts as slow for 3 s. |
+| `failovers_unreachable` | Every route to `main` is down or stalled, or most of its ledgers are silent. |
+
 ## A mistake
 
 A ledger counted as current if it heard any voter. In an ocean outage `archive` still hears `main`, so the gateway of

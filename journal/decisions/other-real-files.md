@@ -56,6 +56,23 @@ test only, and wrote an entry for 12% of the synthetic files, none of whose star
 peak to be centered on a star whose own flux changed. That leaves 0 of 189 stand-in files and 1 of 360 tiny ones, whose
 entry is false and unexplained.
 
+## Results at c8e09593
+
+The manual lists only the files.
+
+`POLARIS_SAMPLES=DIRECTORY pytest tests/pipeline/test_real_data.py` uses these public files:
+
+| Files | GitHub repository | Result |
+| --- | --- | --- |
+| `1127495406315015005.avro` (ZTF) | skyportal/kowalski | ZTF's detection as the most significant alert, and one on a neighboring extended source |
+| `DEC-OBS04a.mini.fits`, `DEC-OBS18a.mini.fits` (DECam) | thomasvrussell/sfft | 1 alert, on the source at the center; none on the bright stars |
+| `jw02561001002-*.fits`, `jw01324001001-*.fits` (JWST) | thomasvrussell/sfft | 9 alerts, of which 8 recur with the roles exchanged and 2 are evident changes of point sources; none on the bright stars or galaxy cores |
+| `sfft_diff4check.fits.fz`; `m13_rice.fits`, `m13_gzip.fits`, `o4sp040b0_raw.fits`; `a8280271.fits` | thomasvrussell/sfft; astropy/astropy; astropy/ccdproc | No alert against itself; an injected source is the only alert |
+
+With the reference rotated or flipped and without a WCS, the DECam pair gives 1 alert, the JWST pair 6 or 7, and
+`a8280271.fits` against itself none. Sources and artifacts injected into the DECam and JWST pairs meet the
+limits under Reliability.
+
 ## Cost against 0.3.0
 
 Two long-lived processes ran the same files alternately, timed in CPU seconds, at load average 70 to 110. The machine has no

@@ -89,6 +89,21 @@ with `--extra-fault`, run one after they have converged, and must then converge 
 The host losses use at least two relays a site and the default `relay_replacement_timeout_s`, and the backlog uses the
 default `seal_timeout_s`, because the shorter values of other schedules would hide a failure.
 
+### Checks
+
+| Promise | When | Check |
+| --- | --- | --- |
+| P1 | Each custody signal, "saved" report and deletion | A signal names only synced blocks. Each file of a saved or evicted image is at two sites. A move leaves its site a copy. |
+| P1 | Twice a second after the faults | No ledger keeps a receipt for 4 s while its site lacks a file. |
+| P3 | Each stored batch and ledger commit | All nodes store the same batch, with every detector's result and its bytes at most ledgers of two sites. A sequence number names one manifest. |
+| P3 | Each stored batch | It uses no reference whose replacement was confirmed before the readout. |
+| P2 | After the faults | Every site has an intact copy of every file, and a receipt for every manifest. |
+| P4 | After the faults | Within 60 s, every ledger and gateway of `base` and `main` has the alerts of each declared detector. |
+| Progress | After the faults | Every ledger and gateway has every batch, every voter has recovered, and no register remains. |
+
+A copy that a fault destroyed counts until it is repaired. A detector may lack alerts only if a fault destroyed the only
+copy of its file and a batch names that failure. Its alerts may be deferred to a supplementary image if a fault destroyed a copy of its reference file.
+
 P4 is also checked in a quarter of the schedules, during a lasting outage. The ocean, most ledgers of `base`, or all of `base` beside a bypass stay down, in half of the cases with a power cut of the summit and the other processing site. A new image must be on time at the other processing site, and so must each older one. Only the table of waits excuses an image or a supplementary image, unless no reachable site has one of its files or its committed batch. The faults must explain the wait: a ledger counts as synchronized with a site after 6 s in which no fault separates them. If the outage began without an attestation, one follows, and the images that it releases must be on time. If the new image was excused, a second outage follows the convergence, unless an extra fault does. Without a file of the newest reference, a new image must still get a batch on time.
 
 `--bug` patches a defect into the simulating process; production code has no switch for it. Random schedules detect
