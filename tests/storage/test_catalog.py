@@ -9,6 +9,7 @@ from polaris_relay.model.errors import ConfigError
 from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.pixel_sample import PixelSample, encode_sample
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.storage.catalog import SqliteCatalog
 from polaris_relay.storage.database import DatabaseLostError, open_database
@@ -108,31 +109,47 @@ def test_references_are_found_by_instrument(tmp_path):
 
 
 def test_pixels_belong_to_the_first_image_that_does_not_withhold_them(tmp_path):
-    catalog, origin = SqliteCatalog(tmp_path), FileOrigin(data_digest=b"data", sample_digest=b"sample")
-    for index, reason in enumerate([WithheldReason.REPEATED_PIXELS, None, None]):
-        key = ObjectKey(ObjectKind.IMAGE, str(index))
-        entries = (replace(MANIFEST.entries[0], origin=replace(origin, withheld=reason)),)
-        catalog.put_manifest(
-            replace(MANIFEST, sequence=SequenceNumber(1, index), object_key=key, entries=entries)
-        )
+    sample = PixelSample(tuple(map(float, range(64))))
+    quantized = PixelSample(tuple(value + 0.4 for value in sample.values), 1.0, is_tiled=True)
+    origin = FileOrigin(data_digest=b"data", sample=encode_sample(sample))
+    origins = [
+        replace(origin, withheld=WithheldReason.REPEATED_PIXELS),
+        origin,
+        origin,
+        FileOrigin(data_digest=b"tiles", sample=encode_sample(quantized)),
+        FileOrigin(data_digest=b"invalid", sample=b"\xff" * 99),
+    ]
+    catalog = SqliteCatalog(tmp_path)
+    for index, item in enumerate(origins):
+        manifest = replace(MANIFEST, exposure=Exposure(1, key=str(index)), sequence=SequenceNumber(1, index))
+        key, entries = ObjectKey(ObjectKind.IMAGE, str(index)), (replace(MANIFEST.entries[0], origin=item),)
+        catalog.put_manifest(replace(manifest, object_key=key, entries=entries))
     catalog.commit()
     catalog.close()
-    catalog, instrument = SqliteCatalog(tmp_path), MANIFEST.exposure.instrument
-    assert [catalog.find_pixel_image(instrument, item) for item in (b"data", b"sample", b"")] == [
-        "1",
-        "1",
-        None,
-    ]
-    assert catalog.find_pixel_image("other", b"data") is None
+    catalog = SqliteCatalog(tmp_path)
+    assert [catalog.find_digest_image(item) for item in (b"data", b"tiles", b"")] == ["1", "3", None]
+    assert catalog.find_sample_image(sample, "1", None, None) == "1"
+    assert catalog.find_sample_image(quantized, "3", None, None) == "1"
+    assert catalog.find_sample_image(quantized, "new", None, 1.0) == "1"
+    assert catalog.find_sample_image(quantized, "new", None, 1e6) == "new"
+    assert catalog.find_sample_image(quantized, "new", "other", None) == "1"
+    assert catalog.find_sample_image(replace(quantized, quantization_step=0.5), "new", None, None) == "3"
+    assert (
+        catalog.find_sample_image(replace(quantized, values=(*quantized.values[:-1], 0)), "new", None, None)
+        == "new"
+    )
 
 
 def test_catalog_of_version_1_keeps_its_rows_and_gains_instruments(tmp_path):
     old_exposure, exposure = Exposure(1, "f1", "r"), Exposure(2, "f1", "r", False, "north", "key", True)
     catalog = create_catalog(tmp_path, ObjectKind.REFERENCE, [old_exposure])
+    catalog.put_manifest(replace(MANIFEST, sequence=SequenceNumber(1, 1), exposure=old_exposure))
     catalog.commit()
     catalog.close()
     with contextlib.closing(sqlite3.connect(tmp_path / "catalog.sqlite")) as connection:
-        connection.executescript("DROP INDEX references_by_labels; DROP TABLE pixel_images")
+        connection.executescript(
+            "DROP INDEX references_by_labels; DROP TABLE digest_images; DROP TABLE pixel_samples"
+        )
         for column in (
             "instrument",
             "exposure_key",
@@ -144,6 +161,10 @@ def test_catalog_of_version_1_keeps_its_rows_and_gains_instruments(tmp_path):
             connection.execute(f"ALTER TABLE manifests DROP COLUMN {column}")
         connection.execute("PRAGMA user_version=1")
     catalog = SqliteCatalog(tmp_path)
+    assert catalog.find_digest_image(MANIFEST.entries[0].file.digest) == MANIFEST.object_id
     catalog.put_manifest(replace(MANIFEST, sequence=SequenceNumber(2, 0), exposure=exposure))
     assert [row.exposure for row in catalog.find_references("f1", "r", None)] == [old_exposure]
-    assert [row.exposure for row in catalog.list_objects(ObjectKind.IMAGE, None, None, None)] == [exposure]
+    assert [row.exposure for row in catalog.list_objects(ObjectKind.IMAGE, None, None, None)] == [
+        exposure,
+        old_exposure,
+    ]

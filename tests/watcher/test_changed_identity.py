@@ -1,5 +1,6 @@
 """Files that have lost what identified them, and the pairs of histories that no rule can tell apart."""
 
+import gzip
 import io
 import shutil
 from datetime import UTC, datetime
@@ -114,10 +115,9 @@ def test_constant_pixels_have_no_sample(tmp_path):
     assert read_pixel_sample(write_file(tmp_path / "a.fits", encode_fits(np.zeros((48, 64)), {}))) is None
 
 
+@pytest.mark.parametrize("has_journal", [True, False])
 @pytest.mark.parametrize(
-    ("change", "has_journal"),
-    [(change, True) for change in ("quantized", "quantized_again", "unpacked", "lossless", "recoded", "twin")]
-    + [(change, False) for change in ("unpacked", "lossless", "recoded")],
+    "change", ["quantized", "quantized_again", "unpacked", "lossless", "recoded", "twin"]
 )
 async def test_file_whose_key_and_encoding_change_is_withheld(observatory, change, has_journal):
     """The bytes of "twin" can also be a new exposure, which only an operator can know."""
@@ -173,15 +173,25 @@ async def test_file_of_release_0_6_is_withheld_without_its_journal(observatory, 
     assert observatory.list_withheld_files() == {blake3(version).digest(): "predates_keys"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K561: no index has the file digests of 0.6")
-async def test_undated_file_of_release_0_6_that_is_copied_back_is_withheld(observatory):
-    content = encode_fits(draw_pixels(1), {"OBSID": "1"})
+@pytest.mark.parametrize("trigger", ["undated", "wrong_date", "gzip", "emptied_summit"])
+async def test_file_of_release_0_6_that_is_copied_back_is_withheld(observatory, trigger):
+    """No time connects the file with the old image."""
+    cards = {"OBSID": "1"} | (list_old_cards(delay_s=-86_400) if trigger == "wrong_date" else {})
+    content = encode_fits(draw_pixels(1), cards)
     await add_reference(observatory)
     await submit_unkeyed_image(observatory, content)
+    if trigger == "emptied_summit":
+        isolate_emptied_summit(observatory)
     await observatory.start_watcher()
     await observatory.advance_clock(3)
-    await submit_files(observatory, {"a.fits": content})
-    assert list_published_ids(observatory) == ["old"]
+    name, content = ("a.fits.gz", gzip.compress(content)) if trigger == "gzip" else ("a.fits", content)
+    path = write_file(observatory.directory / name, content)
+    await wait_for_manifests(observatory, "1")
+    observatory.set_link_state(True)
+    await wait_for_notices(observatory, path)
+    await submit_files(observatory, {"b.fits": encode_fits(draw_pixels(2), {"OBSID": "2"})})
+    assert list_published_ids(observatory) == ["2", "old"]
+    assert observatory.list_withheld_files() == {blake3(content).digest(): "repeated_pixels"}
 
 
 async def test_exposure_after_the_last_image_of_release_0_6_is_published_without_a_journal(observatory):
@@ -210,20 +220,12 @@ def list_histories(possible, impossible, reason):
     return [possible, pytest.param(impossible, marks=pytest.mark.xfail(strict=True, reason=reason))]
 
 
-@pytest.mark.parametrize("release", ["0.6", "present"])
-@pytest.mark.parametrize("history", list_histories("new", "version", "K26, K280: equal to a new exposure"))
-async def test_quantized_file_with_an_unknown_key_after_a_lost_journal(observatory, history, release):
-    """The key of a "version" has changed, or is only in the stored file of release 0.6."""
+@pytest.mark.parametrize("history", list_histories("new", "version", "K26: equal to a new exposure"))
+async def test_quantized_undated_file_of_release_0_6_after_a_lost_journal(observatory, history):
+    """The key and the pixels of a "version" are only in the stored file."""
     pixels, contents = encode_twins({"OBSID": "2"})
     await add_reference(observatory)
-    if release == "0.6":
-        cards = {"OBSID": "1" if history == "new" else "2"}
-        await submit_unkeyed_image(observatory, encode_fits(pixels, cards))
-    else:
-        await observatory.start_watcher()
-        await submit_files(observatory, {"a.fits": encode_fits(pixels, {"OBSID": "1"})})
-        await observatory.kill_watcher()
-        shutil.rmtree(observatory.journal_path.parent)
+    await submit_unkeyed_image(observatory, encode_fits(pixels, {"OBSID": "1" if history == "new" else "2"}))
     await observatory.start_watcher()
     await submit_files(observatory, {"b.fits.fz": contents[history]})
     assert ("2" in list_published_ids(observatory)) == (history == "new")
@@ -368,16 +370,30 @@ async def test_proposer_waits_for_older_manifests_only_if_a_file_may_be_old(obse
     assert "fetching older manifests" in old_image.waiting_reason
 
 
-@pytest.mark.parametrize("history", list_histories("replay", "corrected", "K563: equal to a second camera"))
-async def test_equal_pixels_of_another_instrument_after_a_lost_journal(observatory, history):
+async def submit_as_two_instruments(observatory, contents):
     await add_reference(observatory)
-    for instrument in "AB":
-        await observatory.start_watcher()
-        content = encode_fits(draw_pixels(1), {"OBSID": "1", "INSTRUME": instrument})
+    for instrument, content in zip("AB", contents, strict=True):
+        await observatory.start_watcher(instrument=instrument)
         await submit_files(observatory, {f"{instrument}.fits": content})
         await observatory.kill_watcher()
         shutil.rmtree(observatory.journal_path.parent)
-    assert list_published_ids(observatory) == (["A-1", "B-1"] if history == "replay" else ["A-1"])
+
+
+@pytest.mark.parametrize("encode", [encode_fits, encode_tiles])
+async def test_pixels_of_another_instrument_are_withheld_after_a_lost_journal(observatory, encode):
+    version = encode(draw_pixels(1), {"OBSID": "1", "INSTRUME": "B"})
+    await submit_as_two_instruments(observatory, [encode_fits(draw_pixels(1), {"OBSID": "1"}), version])
+    assert list_published_ids(observatory) == ["A-1"]
+    assert observatory.list_withheld_files() == {blake3(version).digest(): "repeated_pixels"}
+
+
+async def test_coarsely_quantized_file_does_not_withhold_the_exposures_of_another_instrument(observatory):
+    coarse = encode_tiles(draw_pixels(1), {"OBSID": "1"}, quantize_level=-1e6, quantize_method=1)
+    content = encode_fits(draw_pixels(2), {"OBSID": "1"})
+    samples = [read_pixel_sample(write_file(observatory.root / "a.fits", item)) for item in (coarse, content)]
+    assert samples[0].is_other_encoding(samples[1])
+    await submit_as_two_instruments(observatory, [coarse, content])
+    assert list_published_ids(observatory) == ["A-1", "B-1"]
 
 
 async def test_proposer_withholds_only_the_repeated_file_of_a_manifest(observatory):

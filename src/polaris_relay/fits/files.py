@@ -116,6 +116,17 @@ def hash_image_data(path: Path) -> bytes | None:
     return hasher.digest() if hasher else None
 
 
+def hash_compressed_content(path: Path) -> bytes:
+    """Return the digest that `path` had before gzip or bzip2. It is empty for any other file."""
+    with contextlib.suppress(*_FORMAT_ERRORS), _open_decompressed(path) as file:
+        if not isinstance(file, BufferedReader):
+            hasher = blake3()
+            while block := file.read(_READ_BYTES):
+                hasher.update(block)
+            return hasher.digest()
+    return b""
+
+
 @contextlib.contextmanager
 def _open_decompressed(path: Path) -> Iterator[BufferedIOBase]:
     with (

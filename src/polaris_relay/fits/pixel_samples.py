@@ -12,19 +12,14 @@ import zlib
 from io import BufferedIOBase
 from pathlib import Path
 
-import msgspec
-from blake3 import blake3
-
 from polaris_relay.fits.files import iterate_images
 from polaris_relay.fits.header import Header
+from polaris_relay.model.pixel_sample import MIN_SAMPLE_VALUES, PixelSample
 
 _SAMPLE_COUNT = 64
 """Without noise, two dithered exposures agree in one pixel with a probability of 0.75, and in all 1e-8."""
-_MIN_DISTINCT_VALUES = 8
-"""Padding, or a constant sky after rounding, is equal in all exposures."""
 _MAX_FIRST_COLUMN = 96
 """The sample starts after the usual prescan columns, and early enough to decode only a part of one tile."""
-_MAX_VALUE = 1e38
 _DITHER_MODULUS, _DITHER_COUNT = 2**31 - 1, 10_000
 _MAX_RESERVED_VALUE = -2_147_483_646
 """Quantized values up to this one stand for NaN or for an exact zero."""
@@ -38,50 +33,6 @@ _RICE_CODES = {1: (3, 6), 2: (4, 14), 4: (5, 25)}
 """By BYTEPIX, the bit count of a block's code, and the split position that marks uncoded differences."""
 
 
-class PixelSample(msgspec.Struct, frozen=True, array_like=True):
-    """Consecutive pixels of the middle row of a file's first image. An undefined one is NaN."""
-
-    values: tuple[float, ...]
-    quantization_step: float = 0.0
-    is_tiled: bool = False
-
-    def list_bounds(self, count: int) -> list[float]:
-        """Return the lowest and the highest value that each of `count` pixels had before its quantization."""
-        bounds = []
-        for index in range(count):
-            value = self.values[index * len(self.values) // count]
-            error = _compute_error(value, self.quantization_step)
-            bounds += (
-                [value - error, value + error]
-                if abs(value) + error < _MAX_VALUE
-                else [-_MAX_VALUE, _MAX_VALUE]
-            )
-        return bounds
-
-    def compute_digest(self) -> bytes:
-        """Return `FileOrigin.sample_digest`. The values are rounded, as decompression to 32 bits does."""
-        values = [value if abs(value) < _MAX_VALUE else 0.0 for value in self.values]
-        return bytes([self.is_tiled]) + blake3(struct.pack(f">{len(values)}f", *values)).digest(15)
-
-    def is_other_encoding(self, other: "PixelSample") -> bool:
-        """Return whether one compression, decompression or quantization explains both samples.
-
-        Two files without tiles are told apart by the digests of their data.
-        """
-        step = max(self.quantization_step, other.quantization_step)
-        if len(self.values) != len(other.values) or not (step or self.is_tiled or other.is_tiled):
-            return False
-        pairs = [pair for pair in zip(self.values, other.values, strict=True) if math.isfinite(sum(pair))]
-        return 2 * len(pairs) > len(self.values) and all(
-            abs(own - value) <= _compute_error(own, step) for own, value in pairs
-        )
-
-
-def _compute_error(value: float, quantization_step: float) -> float:
-    """Return the largest error that one quantization and a 32-bit float can give `value`."""
-    return 0.501 * quantization_step + 3e-7 * abs(value)
-
-
 def read_pixel_sample(path: Path) -> PixelSample | None:
     """Return None if the pixels are nearly constant, or in tiles other than rows with Rice or gzip coding."""
     with contextlib.suppress(*_DECODING_ERRORS):
@@ -89,7 +40,7 @@ def read_pixel_sample(path: Path) -> PixelSample | None:
             is_tiled = header.get_text("ZIMAGE") == "T"
             sample = _read_tile_sample(header, file) if is_tiled else _read_plain_sample(header, file)
             values = set(filter(math.isfinite, sample.values if sample else ()))
-            return sample if len(values) >= _MIN_DISTINCT_VALUES else None
+            return sample if len(values) >= MIN_SAMPLE_VALUES else None
     return None
 
 

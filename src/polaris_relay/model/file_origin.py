@@ -41,14 +41,10 @@ class FileOrigin(msgspec.Struct, frozen=True, omit_defaults=True):
     """Relative to the watched directory."""
     predates_journal: bool = False
     """The file was modified before its watcher's journal was created, so another journal may have had it."""
-    sample_digest: Annotated[bytes, msgspec.Meta(max_length=16)] = b""
-    """A byte that is 1 for tile compression, and a digest of the pixel sample. Empty without a sample."""
-
-    def list_equivalent_digests(self) -> list[bytes]:
-        """Return the digests of files with these pixels. A sample counts only if either file is tiled."""
-        sample = self.sample_digest
-        flags = {True, not sample[0]} if sample else ()
-        return [self.data_digest, *(bytes([flag]) + sample[1:] for flag in flags)]
+    content_digest: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+    """Of the whole file before gzip or bzip2. Empty for any other file."""
+    sample: Annotated[bytes, msgspec.Meta(max_length=1024)] = b""
+    """See `model.pixel_sample`. Empty without a sample."""
 
 
 def is_other_exposure(origin: FileOrigin | None, first: FileOrigin | None) -> bool:

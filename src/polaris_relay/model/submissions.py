@@ -13,7 +13,14 @@ from blake3 import blake3
 
 from polaris_relay.model.api import Declaration, Milestone, ObjectStatus, SubmissionId
 from polaris_relay.model.identifiers import Digest, ObjectKey
-from polaris_relay.model.manifest import Exposure, Provenance, SubmittedManifest
+from polaris_relay.model.manifest import (
+    Exposure,
+    ImageManifest,
+    LateFilesManifest,
+    Manifest,
+    Provenance,
+    SubmittedManifest,
+)
 
 WAITS_PATH = "/v1/waits"
 MAX_WAIT_S = 60.0
@@ -65,6 +72,15 @@ def complete_provenance(provenance: Provenance | None, exposure: Exposure) -> Pr
         return provenance
     submission_id = _derive_submission_id(exposure, provenance.camera_id, provenance.fingerprints)
     return msgspec.structs.replace(provenance, submission_id=submission_id)
+
+
+def predates_keys(manifest: Manifest | None) -> bool:
+    """Whether a client of release 0.6.0 or earlier, which had no exposure keys, submitted `manifest`."""
+    if not isinstance(manifest, ImageManifest | LateFilesManifest) or manifest.exposure.key is not None:
+        return False
+    provenance = manifest.provenance
+    # Only a watcher of release 0.6, which an upgraded summit may have served, has ";lookup=" in its ID.
+    return not provenance or not provenance.submission_id or ";lookup=" in (provenance.camera_id or "")
 
 
 def get_provenance(manifest: SubmittedManifest) -> Provenance:

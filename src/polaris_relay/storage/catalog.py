@@ -1,6 +1,10 @@
 """A ledger's catalog: one row per manifest, and a small key-value table."""
 
+import contextlib
 import logging
+import math
+import sqlite3
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -15,9 +19,18 @@ from polaris_relay.model.manifest import (
     Manifest,
     decode_manifest,
 )
+from polaris_relay.model.pixel_sample import PixelSample, decode_sample
 from polaris_relay.model.programs import ProgramTerms
 from polaris_relay.model.records import decode_record, encode_record
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.submissions import predates_keys
+from polaris_relay.runtime.sample_index import (
+    ANY_SAMPLES_QUERY,
+    SAMPLE_INSERT_STATEMENT,
+    SAMPLE_TABLE_STATEMENT,
+    find_first_image,
+    list_sample_bounds,
+)
 from polaris_relay.storage.database import Database
 
 logger = logging.getLogger(__name__)
@@ -37,7 +50,7 @@ CREATE INDEX manifest_sizes ON manifests (epoch, counter, total_bytes);
 CREATE TABLE state (key TEXT PRIMARY KEY, record BLOB NOT NULL)
 """
 _MIGRATIONS = (
-    """
+    f"""
     ALTER TABLE manifests ADD COLUMN instrument TEXT;
     ALTER TABLE manifests ADD COLUMN exposure_key TEXT;
     ALTER TABLE manifests ADD COLUMN is_archive_only INTEGER NOT NULL DEFAULT 0;
@@ -45,14 +58,15 @@ _MIGRATIONS = (
     ALTER TABLE manifests ADD COLUMN program TEXT;
     ALTER TABLE manifests ADD COLUMN program_terms BLOB;
     CREATE INDEX references_by_labels ON manifests (field, band, instrument) WHERE kind = 'reference';
-    CREATE TABLE pixel_images (
-        instrument TEXT, digest BLOB, image_id TEXT NOT NULL, PRIMARY KEY (instrument, digest)
-    ) WITHOUT ROWID
+    CREATE TABLE digest_images (digest BLOB PRIMARY KEY, image_id TEXT NOT NULL) WITHOUT ROWID;
+    {SAMPLE_TABLE_STATEMENT}
     """,
 )
 _REFERENCES = (
     "manifests INDEXED BY references_by_labels WHERE kind = 'reference' AND field IS ? AND band IS ?"
 )
+_INDEXED_DIGEST_BYTES = 16
+_SAMPLE_PARTITION_S = 86_400
 _MAX_CHARACTER = "\U0010ffff"
 
 
@@ -80,11 +94,41 @@ def _convert_row(row: tuple[Any, ...]) -> CatalogRow:
     )
 
 
-def list_pixel_digests(manifest: Manifest) -> list[bytes]:
-    """Return the data and sample digests of the files that `manifest` stores and does not withhold."""
-    origins = (entry.origin for entry in manifest.entries if manifest.exposure.is_science)
-    unmarked = (origin for origin in origins if origin and not origin.withheld)
-    return [digest for origin in unmarked for digest in (origin.data_digest, origin.sample_digest) if digest]
+def list_pixel_identities(manifest: Manifest) -> list[tuple[bytes, bytes]]:
+    """Return a digest and the encoded sample of each file that `manifest` stores and does not withhold.
+
+    The digest is that of the data. A release without keys has only that of the whole file, and no sample.
+    """
+    if not manifest.exposure.is_science:
+        return []
+    if predates_keys(manifest):
+        return [(entry.file.digest, b"") for entry in manifest.entries]
+    origins = (entry.origin for entry in manifest.entries)
+    return [
+        (item.data_digest, item.sample) for item in origins if item and item.data_digest and not item.withheld
+    ]
+
+
+def _compute_day_span(time: float) -> tuple[float, float]:
+    """The samples of one day have equal spans, so the R*Tree divides them by their pixels."""
+    start = time - time % _SAMPLE_PARTITION_S
+    return start, start + _SAMPLE_PARTITION_S
+
+
+def _index_stored_manifests(connection: sqlite3.Connection) -> None:
+    """Fill `digest_images` from the manifests of schema version 1. Sorting keeps the writes sequential."""
+
+    def iterate_rows() -> Iterator[tuple[bytes, str]]:
+        for (record,) in connection.execute("SELECT CAST(record AS BLOB) FROM manifests ORDER BY rowid"):
+            with contextlib.suppress(CorruptDataError):  # `put_manifest` indexes it when it is fetched again.
+                manifest = decode_manifest(record)
+                for digest, _ in list_pixel_identities(manifest):
+                    yield digest[:_INDEXED_DIGEST_BYTES], manifest.object_id
+
+    connection.execute("CREATE TEMP TABLE unsorted (digest, image_id)")
+    connection.executemany("INSERT INTO unsorted VALUES (?, ?)", iterate_rows())
+    connection.execute("INSERT OR IGNORE INTO digest_images SELECT * FROM unsorted ORDER BY digest, rowid")
+    connection.execute("DROP TABLE unsorted")
 
 
 class Catalog(Protocol):
@@ -117,8 +161,16 @@ class Catalog(Protocol):
     def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
         """Return the sorted names of the instruments that have a reference with this `field` and `band`."""
 
-    def find_pixel_image(self, instrument: str | None, digest: bytes) -> str | None:
-        """Return the ID of the first manifest of `instrument` with `digest` in `list_pixel_digests`."""
+    def find_digest_image(self, digest: bytes) -> str | None:
+        """Return the ID of the first manifest with `digest` in `list_pixel_identities`."""
+
+    def find_sample_image(
+        self, sample: PixelSample, image_id: str, instrument: str | None, since: float | None
+    ) -> str:
+        """Return the ID of the first manifest with the pixels of `sample`, or else `image_id`.
+
+        It may skip the manifests whose readout time is before `since`.
+        """
 
     def sum_bytes(self, sequences: SequenceSet) -> int: ...
 
@@ -139,7 +191,9 @@ class SqliteCatalog:
     """The Catalog on disk. After DatabaseLostError the ledger must restart, and finds an empty catalog."""
 
     def __init__(self, directory: Path) -> None:
-        self._database = Database(directory / CATALOG_FILE_NAME, _SCHEMA, _SCHEMA_VERSION, _MIGRATIONS)
+        self._database = Database(
+            directory / CATALOG_FILE_NAME, _SCHEMA, _SCHEMA_VERSION, _MIGRATIONS, _index_stored_manifests
+        )
 
     def put_manifest(self, manifest: Manifest) -> None:
         sequence, exposure = manifest.sequence, manifest.exposure
@@ -158,18 +212,33 @@ class SqliteCatalog:
                 *(exposure.program, exposure.program_terms and encode_record(exposure.program_terms)),
             ),
         )
-        for digest in list_pixel_digests(manifest):
+        for digest, sample_data in list_pixel_identities(manifest):
+            key = digest[:_INDEXED_DIGEST_BYTES]
+            if sample := decode_sample(sample_data):
+                self._database.write(
+                    f"{SAMPLE_INSERT_STATEMENT} WHERE ? NOT IN (SELECT digest FROM digest_images)",
+                    (
+                        *list_sample_bounds(sample, _compute_day_span(exposure.readout_time)),
+                        sample_data,
+                        manifest.object_id,
+                        exposure.instrument,
+                        key,
+                    ),
+                )
             self._database.write(
-                "INSERT OR IGNORE INTO pixel_images VALUES (?, ?, ?)",
-                (exposure.instrument or "", digest, manifest.object_id),
+                "INSERT OR IGNORE INTO digest_images VALUES (?, ?)", (key, manifest.object_id)
             )
 
-    def find_pixel_image(self, instrument: str | None, digest: bytes) -> str | None:
-        rows = self._database.query(
-            "SELECT image_id FROM pixel_images WHERE instrument = ? AND digest = ?",
-            (instrument or "", digest),
-        )
+    def find_digest_image(self, digest: bytes) -> str | None:
+        statement = "SELECT image_id FROM digest_images WHERE digest = ?"
+        rows = self._database.query(statement, (digest[:_INDEXED_DIGEST_BYTES],))
         return rows[0][0] if rows else None
+
+    def find_sample_image(
+        self, sample: PixelSample, image_id: str, instrument: str | None, since: float | None
+    ) -> str:
+        bounds = list_sample_bounds(sample, (-math.inf if since is None else since, math.inf))
+        return find_first_image(self._database.query(ANY_SAMPLES_QUERY, bounds), sample, image_id, instrument)
 
     def get_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         rows = self._database.query(

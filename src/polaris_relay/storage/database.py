@@ -15,6 +15,7 @@ from polaris_relay.runtime.durable import create_directory, sync_directory
 logger = logging.getLogger(__name__)
 
 T = TypeVar("T")
+_RowMigration = Callable[[sqlite3.Connection], None] | None
 _Write = tuple[str, Sequence[object]]
 
 _OPEN_RETRY_INTERVAL_S = 0.5
@@ -46,24 +47,33 @@ def _quarantine_database(path: Path) -> None:
 
 
 def _connect(
-    path: Path, schema: str, version: int, migrations: Sequence[str], locking_mode: str
+    path: Path,
+    schema: str,
+    version: int,
+    migrations: Sequence[str],
+    migrate_rows: _RowMigration,
+    locking_mode: str,
 ) -> sqlite3.Connection:
     connection = sqlite3.connect(path, check_same_thread=False)
     try:
         connection.executescript(
             f"PRAGMA locking_mode={locking_mode}; PRAGMA journal_mode=WAL;"
             f"PRAGMA cache_size=-{_PAGE_CACHE_KIB};"
-            "PRAGMA synchronous=FULL; PRAGMA cache_spill=OFF; SELECT count(*) FROM sqlite_master;"
+            "PRAGMA synchronous=FULL; SELECT count(*) FROM sqlite_master;"
         )
         (stored_version,) = connection.execute("PRAGMA user_version").fetchone()
         if stored_version == 0 or 0 < version - stored_version <= len(migrations):
             script = ";".join(
                 migrations[stored_version - version :] if stored_version else [schema, *migrations]
             )
-            connection.executescript(f"BEGIN; {script}; PRAGMA user_version={version}; COMMIT;")
+            connection.executescript(f"BEGIN; {script}; PRAGMA user_version={version};")
+            if stored_version and migrate_rows:
+                migrate_rows(connection)
+            connection.commit()
             sync_directory(path.parent)
         elif stored_version != version:
             raise ConfigError(f"unsupported schema: path={path} version={stored_version} expected={version}")
+        connection.execute("PRAGMA cache_spill=OFF")  # A migration may exceed the memory.
     except BaseException:
         connection.close()
         raise
@@ -71,26 +81,27 @@ def _connect(
 
 
 def open_database(
-    path: Path, schema: str, version: int, migrations: Sequence[str] = ()
+    path: Path, schema: str, version: int, migrations: Sequence[str] = (), migrate_rows: _RowMigration = None
 ) -> sqlite3.Connection:
     """Open `path` with synced commits. A new database gets the SQL script `schema` and `version` (from 1).
 
     Each script in `migrations` raises the version of `schema` by 1, and the last one raises it to `version`.
+    `migrate_rows` then runs in the same transaction, unless the database is new.
     """
     create_directory(path.parent)
     try:
-        return _connect(path, schema, version, migrations, "NORMAL")
+        return _connect(path, schema, version, migrations, migrate_rows, "NORMAL")
     except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
         if _get_primary_code(error) not in _CORRUPTION_CODES:
             # Exclusive locking keeps the WAL index in memory, so it works on a full disk.
-            connection = _connect(path, schema, version, migrations, "EXCLUSIVE")
+            connection = _connect(path, schema, version, migrations, migrate_rows, "EXCLUSIVE")
             with contextlib.suppress(sqlite3.OperationalError):
                 # The query process can read beside this lock only while the WAL is empty.
                 connection.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
             return connection
         logger.error("moving corrupt database aside: path=%s: %s", path, error)
     _quarantine_database(path)
-    return _connect(path, schema, version, migrations, "NORMAL")
+    return _connect(path, schema, version, migrations, migrate_rows, "NORMAL")
 
 
 def _is_exclusive(connection: sqlite3.Connection) -> bool:
@@ -119,10 +130,17 @@ class Database:
     Not thread-safe.
     """
 
-    def __init__(self, path: Path, schema: str, version: int, migrations: Sequence[str] = ()) -> None:
+    def __init__(
+        self,
+        path: Path,
+        schema: str,
+        version: int,
+        migrations: Sequence[str] = (),
+        migrate_rows: _RowMigration = None,
+    ) -> None:
         self._path = path
-        self._connection = open_database(path, schema, version, migrations)
-        self._definition = schema, version, migrations
+        self._definition = schema, version, migrations, migrate_rows
+        self._connection = open_database(path, *self._definition)
         self._is_exclusive = _is_exclusive(self._connection)
         self._needs_reopening = False
         self._inode = path.stat().st_ino

@@ -8,15 +8,16 @@ import sqlite3
 from collections.abc import Callable, Iterable
 from typing import NamedTuple
 
-import msgspec
 from blake3 import blake3
 
-from polaris_relay.client.watch.journal import SAMPLE_TABLE_STATEMENT, record_sample
+from polaris_relay.client.watch.journal import record_sample
 from polaris_relay.client.watch.scanner import WatchedFile, is_unchanged
 from polaris_relay.fits.exposure_key import ExposureKey
 from polaris_relay.fits.files import hash_image_data, iterate_images, read_fits_header
 from polaris_relay.fits.header import Header
 from polaris_relay.fits.pixel_samples import read_pixel_sample
+from polaris_relay.model.pixel_sample import encode_sample
+from polaris_relay.runtime.sample_index import SAMPLE_TABLE_STATEMENT
 
 _DATA_PREFIX_BYTES = 8192
 """They replace the pixel sample of a file that has none."""
@@ -69,7 +70,7 @@ class BacklogIndex:
     def _identify_pixels(self, file: WatchedFile) -> str | None:
         """Return None if `file` has no image data."""
         sample, pixel_id, data_digest = read_pixel_sample(file.path), str(len(self._relations)), None
-        if not (sampled_bytes := msgspec.msgpack.encode(sample) if sample else _read_data_prefix(file)):
+        if not (sampled_bytes := encode_sample(sample) if sample else _read_data_prefix(file)):
             return None
         sample_digest = blake3(sampled_bytes).digest(16)
         if (first := self._unhashed_files.setdefault(sample_digest, file)) is not file:

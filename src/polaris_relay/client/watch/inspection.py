@@ -21,10 +21,10 @@ from polaris_relay.fits.exposure_key import (
     format_image_id,
     shorten_text,
 )
-from polaris_relay.fits.files import hash_image_data, read_fits_header
+from polaris_relay.fits.files import hash_compressed_content, hash_image_data, read_fits_header
 from polaris_relay.fits.header import CardError, Header
 from polaris_relay.fits.keywords import find_instrument
-from polaris_relay.fits.pixel_samples import PixelSample, read_pixel_sample
+from polaris_relay.fits.pixel_samples import read_pixel_sample
 from polaris_relay.fits.time_cards import read_duration_s, read_header_time_s
 from polaris_relay.model.api import DeclaredFile
 from polaris_relay.model.errors import InvalidInputError
@@ -37,6 +37,7 @@ from polaris_relay.model.identifiers import (
     validate_file_name,
 )
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.pixel_sample import PixelSample, encode_sample
 from polaris_relay.runtime.local_files import LocalFile
 
 AUTOMATIC_CARDS = ("auto",)
@@ -141,7 +142,8 @@ def inspect_file(file: WatchedFile, options: WatchOptions, config: ClusterConfig
         header_time_s=read_header_time_s(header, keywords),
         duration_s=duration_s,
         data_digest=data_digest or b"",
-        sample_digest=sample.compute_digest() if sample else b"",
+        content_digest=hash_compressed_content(path),
+        sample=encode_sample(sample) if sample else b"",
         field=exposure.field,
         band=exposure.band,
     )

@@ -1,7 +1,7 @@
 """The watcher's tables in the ingest journal.
 
-No image ID depends on them. Without them the watcher hashes and declares its files again, cannot see that
-pixels repeat those of an earlier key, and attaches no late sidecar to an image whose files are gone.
+No image ID depends on them. Without them the watcher hashes and declares its files again, leaves repeated
+pixels to the ledgers, and attaches no late sidecar to an image whose files are gone.
 """
 
 import contextlib
@@ -18,9 +18,16 @@ import msgspec
 from polaris_relay.client.camera.journal import IngestJournal
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile
 from polaris_relay.fits.exposure_key import ExposureKey
-from polaris_relay.fits.pixel_samples import PixelSample
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.pixel_sample import PixelSample, encode_sample
+from polaris_relay.runtime.sample_index import (
+    NEWEST_SAMPLES_QUERY,
+    SAMPLE_INSERT_STATEMENT,
+    SAMPLE_TABLE_STATEMENT,
+    find_first_image,
+    list_sample_bounds,
+)
 
 _SCHEMA = (
     "keyed_watch_start (start_time REAL, is_imported INTEGER)",
@@ -31,33 +38,15 @@ _SCHEMA = (
     "unkeyed_aliases (alias BLOB PRIMARY KEY, image_id TEXT) WITHOUT ROWID",
     "link_targets (link BLOB, target BLOB, UNIQUE (link, target))",
 )
-_INDEXED_PIXELS = range(5)
-"""The dimensions of an R*Tree, which finds the samples whose bounds overlap in five pixels."""
-_SAMPLE_COLUMNS = "id, " + ", ".join(f"low{index}, high{index}" for index in _INDEXED_PIXELS)
-SAMPLE_TABLE_STATEMENT = (
-    f"CREATE VIRTUAL TABLE pixel_samples USING rtree ({_SAMPLE_COLUMNS}, +sample, +image_id)"
-)
-_SAMPLE_CONDITION = " AND ".join(f"high{index} >= ? AND low{index} <= ?" for index in _INDEXED_PIXELS)
-_MAX_COMPARED_SAMPLES = 1024
-"""The newest of those. There are more only if the quantization step exceeds the noise."""
 _MAX_QUERY_PARAMETERS = 999
 """The limit of SQLite before version 3.32."""
 
 
 def record_sample(database: sqlite3.Connection, sample: PixelSample, image_id: str) -> str:
     """Return the first image that has had these pixels in any encoding, which may be `image_id`."""
-    bounds = sample.list_bounds(len(_INDEXED_PIXELS))
-    rows = database.execute(
-        "SELECT sample, image_id FROM pixel_samples WHERE id IN "
-        f"(SELECT id FROM pixel_samples WHERE {_SAMPLE_CONDITION} ORDER BY id DESC LIMIT ?)",
-        (*bounds, _MAX_COMPARED_SAMPLES),
-    ).fetchall()
-    matches = (
-        row[1] for row in rows if sample.is_other_encoding(msgspec.msgpack.decode(row[0], type=PixelSample))
-    )
-    first_id: str = next(matches, image_id)
-    statement = f"INSERT INTO pixel_samples VALUES (NULL, {'?, ' * len(bounds)}?, ?)"
-    database.execute(statement, (*bounds, msgspec.msgpack.encode(sample), first_id))
+    bounds = list_sample_bounds(sample)
+    first_id = find_first_image(database.execute(NEWEST_SAMPLES_QUERY, bounds), sample, image_id)
+    database.execute(SAMPLE_INSERT_STATEMENT, (*bounds, encode_sample(sample), first_id, None))
     return first_id
 
 

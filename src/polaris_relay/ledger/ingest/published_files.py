@@ -1,6 +1,6 @@
 """Finds a watcher's files that may have alerts under another image ID, also if its journal is lost.
 
-The evidence is in the catalog: equal pixels of the same instrument, or the readout time of an image of
+The evidence is in the catalog: equal bytes or pixels in any other image, or the readout time of an image of
 a release without keys, whose manifests have neither digests of pixels nor header times. The summit applies
 the rule to each declaration. It may have lost its catalog, so a processing site repeats it before each batch.
 """
@@ -14,21 +14,21 @@ from polaris_relay.ledger.ingest.keyed_files import classify_entries
 from polaris_relay.model.api import Declaration
 from polaris_relay.model.file_origin import FileOrigin, WithheldReason
 from polaris_relay.model.identifiers import ObjectKind
-from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest, Manifest
+from polaris_relay.model.manifest import Exposure, FileEntry, ImageManifest
+from polaris_relay.model.pixel_sample import decode_sample
+from polaris_relay.model.submissions import predates_keys
 from polaris_relay.storage.catalog import Catalog
 
 _MAX_READOUT_DIFFERENCE_S = 120.0
 """Between the end of an exposure by its header, and the readout time that such a release gave its image."""
 _MAX_EXAMINED_IMAGES = 256
-_WATCHER_MARKER = ";lookup="
-"""In the `camera_id` of a watcher of release 0.6, which an upgraded summit may have served."""
 
 
-def _predates_keys(manifest: Manifest | None) -> bool:
-    if not isinstance(manifest, ImageManifest):
-        return False
-    provenance = manifest.provenance
-    return not provenance or not provenance.submission_id or _WATCHER_MARKER in (provenance.camera_id or "")
+def _compute_end_time(origin: FileOrigin) -> float | None:
+    """Return the Unix time at which the exposure ended, by the file's header."""
+    if origin.header_time_s is None:
+        return None
+    return origin.header_time_s + origin.duration_s - UNIX_EPOCH_MJD * SECONDS_PER_DAY
 
 
 def find_readout_interval(
@@ -41,9 +41,8 @@ def find_readout_interval(
     origin = max(filter(None, origins), key=lambda item: item.predates_journal, default=None)
     if origin is None or not exposure.is_science:
         return None
-    if origin.header_time_s is None:
+    if (end_time := _compute_end_time(origin)) is None:
         return (None, None) if origin.predates_journal else None
-    end_time = origin.header_time_s + origin.duration_s - UNIX_EPOCH_MJD * SECONDS_PER_DAY
     since = min(end_time, exposure.readout_time) - _MAX_READOUT_DIFFERENCE_S
     if origin.predates_journal:
         return since, None
@@ -58,26 +57,43 @@ def _has_unkeyed_image(catalog: Catalog, origins: Iterable[FileOrigin], exposure
     is_open = interval[1] is None
     rows = catalog.list_objects(ObjectKind.IMAGE, *interval, _MAX_EXAMINED_IMAGES, is_oldest_first=is_open)
     return any(
-        _predates_keys(catalog.get_manifest(row.sequence))
+        predates_keys(catalog.get_manifest(row.sequence))
         for row in rows
         if row.exposure.key is None and (is_open or not row.exposure.has_other_labels(exposure))
     )
 
 
+def _has_repeated_pixels(
+    catalog: Catalog, image_id: str, exposure: Exposure, file_digest: bytes, origin: FileOrigin
+) -> bool:
+    digests = filter(None, (origin.data_digest, file_digest, origin.content_digest))
+    if any(catalog.find_digest_image(digest) not in (None, image_id) for digest in digests):
+        return True
+    if (sample := decode_sample(origin.sample)) is None:
+        return False
+    # No file appears before its exposure. That bounds the search, unless the header's date is in the future.
+    end_time, since = _compute_end_time(origin), None
+    if end_time is not None and end_time < exposure.readout_time + SECONDS_PER_DAY:
+        since = end_time - SECONDS_PER_DAY
+    return catalog.find_sample_image(sample, image_id, exposure.instrument, since) != image_id
+
+
 def _find_reasons(
-    catalog: Catalog, image_id: str, exposure: Exposure, origins: Iterable[FileOrigin | None]
-) -> dict[FileOrigin, WithheldReason]:
-    """Return the reason for each of `origins` that must be withheld, and is not yet."""
-    unmarked = [origin for origin in origins if origin and not origin.withheld and exposure.is_science]
-    if _has_unkeyed_image(catalog, unmarked, exposure):
+    catalog: Catalog,
+    image_id: str,
+    exposure: Exposure,
+    origins: Iterable[tuple[bytes | None, FileOrigin | None]],
+) -> dict[bytes, WithheldReason]:
+    """Return the reason for each file that must be withheld, and is not yet. Both are by file digest."""
+    unmarked = {digest: origin for digest, origin in origins if digest and origin and not origin.withheld}
+    if not unmarked or not exposure.is_science:
+        return {}
+    if _has_unkeyed_image(catalog, unmarked.values(), exposure):
         return dict.fromkeys(unmarked, WithheldReason.PREDATES_KEYS)
     return {
-        origin: WithheldReason.REPEATED_PIXELS
-        for origin in unmarked
-        if any(
-            catalog.find_pixel_image(exposure.instrument, digest) not in (None, image_id)
-            for digest in origin.list_equivalent_digests()
-        )
+        digest: WithheldReason.REPEATED_PIXELS
+        for digest, origin in unmarked.items()
+        if _has_repeated_pixels(catalog, image_id, exposure, digest, origin)
     }
 
 
@@ -88,16 +104,15 @@ def find_published_files(
     if not (science := [entry for entry in entries if entry.detector or entry.archived_detector]):
         return {}
     image_id = science[0].file.object_key.object_id
-    reasons = _find_reasons(catalog, image_id, exposure, (entry.origin for entry in science))
-    return {entry.file.digest: reasons[entry.origin] for entry in science if entry.origin in reasons}
+    return _find_reasons(catalog, image_id, exposure, ((item.file.digest, item.origin) for item in science))
 
 
 def withhold_declared_files(catalog: Catalog, declaration: Declaration) -> Declaration:
-    origins = (file.origin for file in declaration.files if file.is_image)
+    origins = ((file.digest, file.origin) for file in declaration.files if file.is_image)
     reasons = _find_reasons(catalog, declaration.object_key.object_id, declaration.exposure, origins)
     files = [
-        replace(file, origin=replace(file.origin, withheld=reasons[file.origin]))
-        if file.is_image and file.origin in reasons
+        replace(file, origin=replace(file.origin, withheld=reasons[file.digest]))
+        if file.is_image and file.origin and file.digest in reasons
         else file
         for file in declaration.files
     ]

@@ -9,12 +9,14 @@ from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.errors import RetryableError, StorageFullError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.pixel_sample import PixelSample
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.batch_listing import create_listed_header, replace_delivery
 from polaris_relay.protocol.publication_messages import BatchHeader, Register
+from polaris_relay.runtime.sample_index import find_first_image
 from polaris_relay.security.generations import MembershipRecords
 from polaris_relay.storage.batch_store import BatchStore
-from polaris_relay.storage.catalog import CatalogRow, list_pixel_digests
+from polaris_relay.storage.catalog import CatalogRow, list_pixel_identities
 
 
 @dataclasses.dataclass
@@ -95,9 +97,22 @@ class MemoryCatalog:
         rows = (row for row in self._list_references(field, band) if row.exposure.instrument == instrument)
         return sorted(rows, key=lambda row: row.sequence, reverse=True)
 
-    def find_pixel_image(self, instrument: str | None, digest: bytes) -> str | None:
-        manifests = (item for item in self._manifests.values() if item.exposure.instrument == instrument)
-        return next((item.object_id for item in manifests if digest in list_pixel_digests(item)), None)
+    def find_digest_image(self, digest: bytes) -> str | None:
+        manifests = self._manifests.values()
+        return next(
+            (item.object_id for item in manifests if digest in dict(list_pixel_identities(item))), None
+        )
+
+    def find_sample_image(
+        self, sample: PixelSample, image_id: str, instrument: str | None, since: float | None
+    ) -> str:
+        rows = (
+            (data, item.object_id, item.exposure.instrument)
+            for item in self._manifests.values()
+            if _is_between(item.exposure.readout_time, since, None)
+            for _, data in list_pixel_identities(item)
+        )
+        return find_first_image(rows, sample, image_id, instrument)
 
     def list_reference_instruments(self, field: str | None, band: str | None) -> list[str]:
         return sorted(filter(None, {row.exposure.instrument for row in self._list_references(field, band)}))
