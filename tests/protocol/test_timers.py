@@ -17,11 +17,11 @@ def test_periods_advance_despite_rounding():
     assert time == pytest.approx(100)
 
 
-def test_next_due_time_ignores_cancelled_items():
+def test_cancelled_item_is_never_due():
     timers = Timers()
     timers.schedule_item("first", 1.0)
     timers.schedule_item("second", 2.0)
     timers.cancel_item("first")
-    assert (timers.next_due_time, len(timers)) == (2.0, 1)
+    assert (timers.take_due_items(1.9), len(timers)) == ([], 1)
     assert timers.take_due_items(2.0) == ["second"]
-    assert timers.next_due_time == math.inf
+    assert timers.take_due_items(math.inf) == []

@@ -131,9 +131,6 @@ class InventoryExchange:
         """Return the ledger whose inventory `get_inventory` returns for another site."""
         return self._sources[site]
 
-    def get_sent_time(self, ledger: str) -> float:
-        """Return when `ledger` last stated that its known inventory was current."""
-        return self._peers[ledger].sent_time
 
     def list_reachable_inventories(self) -> list[Inventory]:
         return [self.get_inventory(site) for site in self.reachable_sites]

@@ -158,10 +158,6 @@ class RelayDriver:
         self._core.forward_upload(file, blocks, forwarding, urgency, readout, time.monotonic())
         self._request_dispatch()
 
-    @exit_on_error
-    def send_to_ledgers(self, message: Message) -> None:
-        self._core.send_to_ledgers(message)
-        self._request_dispatch()
 
     @exit_on_error
     def get_pending_priority(self, peer: str) -> Priority | None:

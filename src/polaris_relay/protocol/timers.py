@@ -30,11 +30,6 @@ class Timers(Generic[T]):
     def __len__(self) -> int:
         return len(self._due_times)
 
-    @property
-    def next_due_time(self) -> float:
-        while self._heap and self._due_times.get(self._heap[0][2]) != self._heap[0][0]:
-            heapq.heappop(self._heap)
-        return self._heap[0][0] if self._heap else math.inf
 
     def schedule_item(self, item: T, due_time: float) -> None:
         """An earlier due time of `item` stays."""

@@ -44,9 +44,6 @@ class TaskSet:
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
 
-    async def wait_for_tasks(self, timeout_s: float) -> None:
-        if self._tasks:
-            await asyncio.wait(self._tasks, timeout=timeout_s)
 
     async def close(self) -> None:
         """Cancel the tasks and wait for them."""

@@ -86,7 +86,7 @@ class AsyncArrivalFeed(AsyncClient):
             self._request = msgspec.convert(fields, ArrivalRequest)
         except msgspec.ValidationError as error:
             raise InvalidInputError(f"invalid start or selection: {error}") from error
-        self._site, self._follow, self._ledgers = site, follow, deque(config.list_ledgers(site))
+        self._follow, self._ledgers = follow, deque(config.list_ledgers(site))
         self._client = AsyncOperatorClient(config)
         self._fetcher = None if fetch is None else ArrivalFetcher(self._client, site, Path(fetch), checksums)
         self._cursor_file = None if cursor_file is None else CursorFile(cursor_file)
