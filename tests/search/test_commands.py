@@ -53,9 +53,9 @@ def test_alerts_command_gives_the_alerts_of_the_batch(cluster, tmp_path):
         == expected_ids
     )
     cluster.read_output(*search, "--output", tmp_path / "alerts.parquet")
-    assert duckdb.read_parquet(str(tmp_path / "alerts.parquet"))["alertId"].fetchall() == list(
-        zip(expected_ids)
-    )
+    with duckdb.connect() as connection:
+        rows = connection.read_parquet(str(tmp_path / "alerts.parquet"))["alertId"].fetchall()
+    assert rows == list(zip(expected_ids))
     footprints = cluster.read_json("fetch", "first", "--batch", "--footprints")["footprints"]
     assert footprints and all(len(item["corners"]) == 4 for item in footprints)
     (found,) = cluster.read_json("alerts", expected_ids[0])["alerts"]

@@ -51,7 +51,8 @@ def assert_each_alert_once(directory, store):
     query = (
         "SELECT count(*), count(DISTINCT (imageId, detector, index)) FROM read_parquet(?) WHERE cell >= -1"
     )
-    counts = duckdb.execute(query, [str(directory / DIRECTORY_NAME / "*.parquet")]).fetchone()
+    with duckdb.connect() as connection:
+        counts = connection.execute(query, [str(directory / DIRECTORY_NAME / "*.parquet")]).fetchone()
     assert counts == (ALERT_COUNT * len(store.sequences),) * 2
 
 
