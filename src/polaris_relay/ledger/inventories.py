@@ -131,7 +131,6 @@ class InventoryExchange:
         """Return the ledger whose inventory `get_inventory` returns for another site."""
         return self._sources[site]
 
-
     def list_reachable_inventories(self) -> list[Inventory]:
         return [self.get_inventory(site) for site in self.reachable_sites]
 

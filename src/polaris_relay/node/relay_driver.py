@@ -45,7 +45,7 @@ from polaris_relay.protocol.custody_messages import (
     Urgency,
 )
 from polaris_relay.protocol.ingest_messages import ReferenceNotice
-from polaris_relay.protocol.network import Envelope, Message, NetworkView, Outbox, Priority
+from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.protocol.object_store_messages import BucketReply, BucketRequest
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.protocol.timers import get_next_period_time
@@ -157,7 +157,6 @@ class RelayDriver:
     ) -> None:
         self._core.forward_upload(file, blocks, forwarding, urgency, readout, time.monotonic())
         self._request_dispatch()
-
 
     @exit_on_error
     def get_pending_priority(self, peer: str) -> Priority | None:

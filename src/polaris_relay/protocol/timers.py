@@ -30,7 +30,6 @@ class Timers(Generic[T]):
     def __len__(self) -> int:
         return len(self._due_times)
 
-
     def schedule_item(self, item: T, due_time: float) -> None:
         """An earlier due time of `item` stays."""
         if due_time < self._due_times.get(item, math.inf):

@@ -44,7 +44,6 @@ class TaskSet:
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
 
-
     async def close(self) -> None:
         """Cancel the tasks and wait for them."""
         for task in self._tasks:
