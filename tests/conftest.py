@@ -1,4 +1,4 @@
-"""Fixtures that run a local cluster with the `tiny` profile."""
+"""Fixtures that run a local cluster with the `tiny` profile, and the `slow` marker."""
 
 import contextlib
 import itertools
@@ -12,6 +12,7 @@ import pytest
 
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
+from tests.scheduling import DurationScheduler
 
 StartCluster = Callable[..., Awaitable[LocalCluster]]
 
@@ -26,6 +27,7 @@ SLOW_PATHS = (
     "node/",
     "programs/test_cluster.py",
     "pipeline/test_pool.py",
+    "search/test_commands.py",
     "simulation/test_schedules.py",
     "simulation/test_sealing.py",
     "testbed/test_cluster_command.py",
@@ -60,9 +62,20 @@ async def tiny_cluster(start_cluster: StartCluster) -> LocalCluster:
     return await start_cluster()
 
 
-def pytest_xdist_auto_num_workers() -> int:
-    """A test cluster runs about 30 processes, so each pytest worker gets several cores."""
-    return max(1, min(8, len(os.sched_getaffinity(0)) // 4))
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--record-durations", action="store_true", help="Update tests/durations.json.")
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.pluginmanager.register(DurationScheduler(TESTS_DIRECTORY / "durations.json"))
+
+
+def pytest_xdist_auto_num_workers(config: pytest.Config) -> int:
+    """A test cluster runs about 30 processes, so a worker that may start one gets more cores."""
+    core_count = len(os.sched_getaffinity(0))
+    return max(
+        1, min(16, core_count // 2) if config.option.markexpr == "not slow" else min(8, core_count // 4)
+    )
 
 
 @pytest.hookimpl(tryfirst=True)
@@ -72,6 +85,3 @@ def pytest_collection_modifyitems(items: list[pytest.Function]) -> None:
         path = item.path.relative_to(TESTS_DIRECTORY).as_posix()
         if path.startswith(SLOW_PATHS) or SLOW_FIXTURES.intersection(item.fixturenames):
             item.add_marker(pytest.mark.slow)
-    # The slow files start first, so that the workers finish together.
-    slow_paths = {item.path for item in items if item.get_closest_marker("slow")}
-    items.sort(key=lambda item: item.path not in slow_paths)

@@ -192,6 +192,7 @@ async def test_files_go_to_the_next_relay_when_the_first_is_paused(client, summi
     assert summit.contents == read_contents(paths)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_idle_sibling", [True, False])
 @pytest.mark.usefixtures("unbatched_uploads")
 async def test_slow_relay_loses_files_only_to_a_sibling_that_has_finished_a_share(

@@ -79,6 +79,7 @@ def export_two_batches(kafka, failure=None, properties=None, on_first_commit=lam
     return cursors
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "failure",
     [
@@ -104,6 +105,7 @@ def test_permanent_error_ends_the_export_and_is_named(kafka, code, expected_name
         export_two_batches(kafka, (PRODUCE, code))
 
 
+@pytest.mark.slow
 def test_exporter_that_a_successor_has_fenced_ends(kafka):
     def start_successor():
         properties = {"bootstrap.servers": kafka.address, "transactional.id": "another"}

@@ -107,6 +107,7 @@ async def test_listing_without_a_ledger_is_incomplete(gateway, caplog):
         assert (response.status, response.headers["Polaris-Complete"]) == (200, "false")
 
 
+@pytest.mark.slow
 async def test_gateway_with_a_blocked_disk_is_not_current_and_exits(tmp_path):
     settings = Settings(link_timeout_s=1.0, watchdog_timeout_s=12.0)
     async with GatewayHarness(tmp_path, 1, 1, settings) as harness, GatewaySession(harness) as gateway:

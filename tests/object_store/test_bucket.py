@@ -145,6 +145,7 @@ def test_upload_never_replaces_another_file_that_it_cannot_read(bucket, tmp_path
         assert b"".join(bucket.read_file(file)) == path.read_bytes()
 
 
+@pytest.mark.slow
 def test_name_that_minio_takes_for_a_relative_path_is_stored(bucket, tmp_path):
     for name in (" ..", ". ", " ", "..."):
         for seed in range(2):

@@ -25,6 +25,7 @@ from tests.polling import wait_until
 from tests.simulation.test_small_disks import create_cluster
 
 
+@pytest.mark.slow
 async def test_manifest_is_restored_after_server_errors(monkeypatch):
     listed, manifest = SequenceSet.from_numbers([SequenceNumber(1, 1)]), object()
     sets = SimpleNamespace(

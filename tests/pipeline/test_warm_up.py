@@ -8,6 +8,7 @@ from pathlib import Path
 
 import numba
 import numpy as np
+import pytest
 
 from polaris_relay.pipeline.warm_up import load_compiled_code
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
@@ -42,6 +43,7 @@ def run_jobs(directory: Path) -> None:
             assert process_files(*write_pair(directory, science[section], transform(reference))).result
 
 
+@pytest.mark.slow
 def test_jobs_of_all_profiles_and_geometries_compile_nothing(tmp_path):
     # Earlier tests have compiled loops in this process.
     command = [sys.executable, "-m", "tests.pipeline.test_warm_up", tmp_path]

@@ -48,6 +48,7 @@ def list_summit_transfers(cluster):
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.usefixtures("equal_results")
 def test_stream_of_images_needs_no_repeat_no_request_and_few_advertisements():
     cluster = RecordingCluster(ledger_count=3)

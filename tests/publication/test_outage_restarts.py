@@ -67,6 +67,7 @@ def test_backlog_commits_after_a_restart_of_the_summit_ledger_and_an_attestation
     wait_for_batches(cluster)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("late_ledgers", "has_dead_hosts", "must_commit_early_image"),
     [

@@ -60,6 +60,7 @@ def test_batch_is_recomputed_if_no_gateway_has_it(monkeypatch):
     assert_restored(cluster, batch)
 
 
+@pytest.mark.slow
 def test_batch_stays_absent_if_a_later_release_recomputes_other_bytes(caplog):
     """The simulated pipeline gives other alerts at each run, as a corrected `builtin-1` does."""
     cluster, batch = publish_and_corrupt_batch()

@@ -73,6 +73,7 @@ def cluster():
     return LoadedCluster()
 
 
+@pytest.mark.slow
 def test_throughput_stays_at_capacity_in_a_burst_and_while_the_backlog_drains(cluster):
     cluster.measure_throughput(min_backlog_count=8)
     capacity_per_s = cluster.measure_throughput(min_backlog_count=8)
@@ -90,6 +91,7 @@ def test_throughput_stays_at_capacity_in_a_burst_and_while_the_backlog_drains(cl
     assert 0.5 < status.drain_time_s / (cluster.scheduler.now - status_time) < 2
 
 
+@pytest.mark.slow
 def test_burst_of_one_instrument_makes_no_image_of_another_late(cluster):
     cluster.measure_throughput(images_per_s=8)
     for _ in range(3):
@@ -100,6 +102,7 @@ def test_burst_of_one_instrument_makes_no_image_of_another_late(cluster):
     assert cluster.backlog_count > 20
 
 
+@pytest.mark.slow
 def test_commits_continue_when_the_active_ledger_of_an_overloaded_site_is_killed():
     """K540. The siblings started every ballot at once, and preempted each other for 25 s."""
     ledger_counts = dict.fromkeys(("summit", "base", "main"), 3)

@@ -225,6 +225,7 @@ def test_site_copies_its_references_again_when_it_gives_up_a_relay():
     )
 
 
+@pytest.mark.slow
 def test_file_survives_when_its_relay_dies_at_one_site_after_another():
     cluster = create_cluster(relay_count=3)
     _, files = store_image(cluster)

@@ -248,6 +248,7 @@ def seal_labeled_rival(reference_id=None, **labels):
     return cluster, rival, f"{rival.key.object_id}+rival1"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "mistake", [{"field": "other"}, {"band": "other"}, {"is_calibration": True}, {"reference_id": "other"}]
 )

@@ -11,6 +11,7 @@ from polaris_relay.testbed.simulation.submission_schedule import run_submission_
 SEEDS = range(8)
 
 
+@pytest.mark.slow
 def test_no_client_is_told_saved_for_other_or_lost_bytes():
     counts = sum(map(run_submission_schedule, SEEDS), Counter())
     kinds = (
@@ -24,6 +25,7 @@ def test_no_client_is_told_saved_for_other_or_lost_bytes():
     assert all(counts[kind] for kind in kinds), counts
 
 
+@pytest.mark.slow
 def test_oracle_finds_a_wait_that_trusts_the_id(monkeypatch):
     monkeypatch.setattr(
         ObjectContents, "find_exposure", lambda contents, _: contents if contents.is_sealed else None

@@ -102,6 +102,7 @@ async def test_traffic_survives_a_silent_cut_of_the_primary_link(cluster: MeshCl
     assert not cluster.nodes["main-relay-0"].handler.received
 
 
+@pytest.mark.slow
 async def test_one_way_cuts_are_detected_bypassed_and_healed(cluster: MeshCluster) -> None:
     await cluster.network.change_link(PRIMARY, LinkChange(state="blackhole", direction="forward"))
     await cluster.network.change_link(BACKUP, LinkChange(state="blackhole", direction="reverse"))
