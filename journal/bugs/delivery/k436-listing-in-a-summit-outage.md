@@ -20,4 +20,4 @@ again omit a night's held images with status 0.
 
 **Limit.** As for searches, an outage shows only after `link_timeout_s`.
 
-**Tests.** `tests/node/test_listing_completeness.py` failed first. `tests/references/test_cluster_outage_reports.py` runs the commands.
+**Tests.** `tests/ledger/test_listing_completeness.py` failed first. `tests/references/test_cluster_outage_reports.py` runs the commands.

@@ -6,9 +6,9 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger import status as ledger_status
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.listing_completeness import check_listing_complete, list_pending_exposures
 from polaris_relay.model.announcements import ANNOUNCEMENTS_PATH, Announcement
 from polaris_relay.model.api import (
     Abandonment,
@@ -20,7 +20,6 @@ from polaris_relay.model.api import (
 )
 from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
-from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH
 from polaris_relay.node.http_server import (
@@ -44,24 +43,6 @@ _REPLICATION_TIMEOUT_S = 2.0
 DEFAULT_LIST_LIMIT = 1000
 _MANIFEST_SYNC_TIMEOUT_S = 2.0
 MAX_LIST_LIMIT = 10_000
-_MAX_PENDING_IMAGES = 256
-
-
-def _check_listing_complete(core: LedgerCore, offered: SequenceSet) -> None:
-    """Raise RetryableError if `core` lacks a manifest in `offered`, or the summit may hold unknown images."""
-    summit_site = core.context.config.get_site(SiteRole.SOURCE)
-    if summit_site not in (core.context.site, *core.inventories.reachable_sites):
-        raise RetryableError(f"the listing may be incomplete: site {summit_site} is unreachable")
-    if unknown := offered - core.manifests.sequences:
-        raise RetryableError(f"the listing is incomplete: unknown_manifest_count={len(unknown)}")
-
-
-def _list_pending_exposures(core: LedgerCore, stored: SequenceSet) -> list[Exposure]:
-    pending = core.manifests.images - core.images.superseded - stored
-    if len(pending) > _MAX_PENDING_IMAGES:
-        raise RetryableError(f"too many images to examine: pending_count={len(pending)}")
-    manifests = filter(None, map(core.manifests.get_manifest, pending))
-    return [manifest.exposure for manifest in manifests if manifest.exposure.is_science]
 
 
 class LedgerApi:
@@ -184,13 +165,13 @@ class LedgerApi:
         await self._driver.wait_until(
             lambda core: not offered - core.manifests.sequences, _MANIFEST_SYNC_TIMEOUT_S
         )
-        await self._driver.call_core(lambda core, now: _check_listing_complete(core, offered))
+        await self._driver.call_core(lambda core, now: check_listing_complete(core, offered))
 
     async def _list_pending_images(self, request: web.Request) -> web.Response:
         stored = await read_json_body(request, SequenceSet)
         await self._require_all_manifests()
         return create_json_response(
-            await self._driver.call_core(lambda core, now: _list_pending_exposures(core, stored))
+            await self._driver.call_core(lambda core, now: list_pending_exposures(core, stored))
         )
 
     async def _get_status(self, request: web.Request) -> web.Response:

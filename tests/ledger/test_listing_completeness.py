@@ -3,9 +3,9 @@ from types import SimpleNamespace
 import pytest
 
 from polaris_relay.config.cluster import SiteRole
+from polaris_relay.ledger.listing_completeness import check_listing_complete
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.sequence import SequenceSet
-from polaris_relay.node.ledger_api import _check_listing_complete
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
 
@@ -17,4 +17,4 @@ def test_listing_is_incomplete_while_the_summit_is_unreachable():
         manifests=SimpleNamespace(sequences=sequences),
     )
     with pytest.raises(RetryableError, match="incomplete"):
-        _check_listing_complete(core, sequences)
+        check_listing_complete(core, sequences)
