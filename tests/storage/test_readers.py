@@ -43,12 +43,12 @@ def test_store_that_opened_on_a_full_disk_admits_readers(tmp_path, monkeypatch, 
     directory = tmp_path / ("crashed" if has_crashed else "running")
     connect = database._connect
 
-    def connect_without_space(path, schema, version, migrations, locking_mode):
+    def connect_without_space(path, schema, version, migrations, migrate_rows, locking_mode):
         if locking_mode == "NORMAL":
             error = sqlite3.OperationalError("database or disk is full")
             error.sqlite_errorcode = sqlite3.SQLITE_FULL
             raise error
-        return connect(path, schema, version, migrations, locking_mode)
+        return connect(path, schema, version, migrations, migrate_rows, locking_mode)
 
     with monkeypatch.context() as patch:
         patch.setattr(database, "_connect", connect_without_space)

@@ -12,7 +12,10 @@ from blake3 import blake3
 
 from polaris_relay.fits.pixel_samples import read_pixel_sample
 from polaris_relay.ledger.ingest import declarations
+from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.model.batch_outcome import BatchOutcome, ProblemCount, summarize_outcome
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.repairs import count_unrepaired_losses, find_repaired_statuses
 from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
@@ -215,6 +218,58 @@ async def test_version_of_a_withheld_file_is_not_published_with_the_other_detect
     assert not observatory.list_batches().get("1")
 
 
+def find_image_repairs(observatory, image_id):
+    """Return the repaired statuses and the number of lost detectors, as listings and health show them."""
+    batches, published = (
+        observatory.cluster.ledgers[MAIN].machine.batches,
+        observatory.cluster.checker.published,
+    )
+    committed = {key: batches.get_batch(header.sequence) for key, header in published.items()}
+    outcomes = {key: summarize_outcome(item.manifest, item.decode_batch()) for key, item in committed.items()}
+    arguments = image_id, outcomes[image_id], outcomes.get
+    return find_repaired_statuses(*arguments), sum(loss.count for loss in count_unrepaired_losses(*arguments))
+
+
+def release_withheld_files(observatory, image_id):
+    ledger = observatory.cluster.ledgers[MAIN]
+    request = ReprocessRequest(withheld_action=WithheldAction.RELEASE)
+    ledger.run_event(lambda: ledger.machine.supplements.reprocess_image(image_id, request))
+
+
+@pytest.mark.parametrize("steps", [("late_file", "release"), ("release", "late_file")])
+async def test_image_is_repaired_only_when_its_withheld_and_its_late_detector_have_alerts(observatory, steps):
+    await add_reference(observatory, "a.fits", "b.fits")
+    await submit_unkeyed_image(observatory, encode_fits(draw_pixels(9), {}))
+    path = write_file(observatory.directory / "a.fits", encode_fits(draw_pixels(1), {"OBSID": "1"}))
+    await observatory.start_watcher()
+    await wait_for_notices(observatory, path)
+    await observatory.advance_until(lambda: "1" in observatory.list_batches())
+    assert list(observatory.list_withheld_files().values()) == ["predates_keys"]
+    repairs = []
+    for step in steps:
+        if step == "release":
+            release_withheld_files(observatory, "1")
+        else:
+            await submit_files(observatory, {"b.fits": encode_fits(draw_pixels(2), {"OBSID": "1"})})
+        await observatory.advance_until(lambda: f"1+supp{len(repairs) + 1}" in observatory.list_batches())
+        repairs.append(find_image_repairs(observatory, "1"))
+    assert repairs == [((), 1), ((DetectorStatus.MISSING,), 0)]
+
+
+@pytest.mark.parametrize("detector", "ab")
+async def test_released_file_of_another_exposure_does_not_repair_a_missing_detector(observatory, detector):
+    await add_reference(observatory, "a.fits", "b.fits")
+    await observatory.start_watcher()
+    for index, name in enumerate(("a.fits", f"{detector}.fit")):
+        await submit_files(
+            observatory, {name: encode_fits(draw_pixels(index), {"OBSID": "1"} | list_time_cards(index))}
+        )
+    await observatory.advance_until(observatory.list_withheld_files)
+    release_withheld_files(observatory, "1")
+    await observatory.advance_until(lambda: "1+supp1" in observatory.list_batches())
+    assert find_image_repairs(observatory, "1") == ((), 1)
+
+
 def list_histories(possible, impossible, reason):
     """Both histories give the watcher the same bytes at the same time, and need different outcomes."""
     return [possible, pytest.param(impossible, marks=pytest.mark.xfail(strict=True, reason=reason))]
@@ -304,11 +359,7 @@ async def test_corrected_key_after_a_lost_journal_is_withheld_until_its_release(
     await wait_for_notices(observatory, *paths)
     assert list_published_ids(observatory) == expected_ids
     assert observatory.list_withheld_files() == {blake3(corrected).digest(): "repeated_pixels"}
-    ledger, request = (
-        observatory.cluster.ledgers[MAIN],
-        ReprocessRequest(withheld_action=WithheldAction.RELEASE),
-    )
-    ledger.run_event(lambda: ledger.machine.supplements.reprocess_image("2", request))
+    release_withheld_files(observatory, "2")
     await observatory.advance_until(lambda: "2+supp1" in observatory.list_batches())
     assert observatory.list_batches()["2+supp1"] == [blake3(corrected).digest()]
     assert not observatory.list_withheld_files()
@@ -414,3 +465,14 @@ async def test_proposer_withholds_only_the_repeated_file_of_a_manifest(observato
     await wait_for_notices(observatory, *paths)
     assert observatory.list_withheld_files() == {blake3(repeated).digest(): "repeated_pixels"}
     assert observatory.list_batches()["2"] == [blake3(new).digest()]
+
+
+def test_versions_of_one_detector_repair_only_that_detector():
+    losses = tuple(
+        ProblemCount(status, 1, "a", "cause") for status in (DetectorStatus.FAILED, DetectorStatus.MISSING)
+    )
+    outcomes = {
+        "1": BatchOutcome(2, 0, losses, ("a.fits",), ("unnamed/2",), file_detectors=(("a.fits", "a"),)),
+        "1+supp1": BatchOutcome(1, 1, completed_files=("a.fits.fz",), file_detectors=(("a.fits.fz", "a"),)),
+    }
+    assert find_repaired_statuses("1", outcomes["1"], outcomes.get) == (DetectorStatus.FAILED,)

@@ -5,7 +5,8 @@ from collections.abc import Iterable
 import msgspec
 
 from polaris_relay.model.batch import Batch, DetectorStatus, Problem
-from polaris_relay.model.manifest import BatchManifest, Manifest, SupplementaryManifest
+from polaris_relay.model.file_origin import WithheldReason
+from polaris_relay.model.manifest import BatchManifest, FileEntry, Manifest, SupplementaryManifest
 from polaris_relay.model.supplements import RETRIED_STATUSES
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.model.withdrawals import Withdrawal
@@ -50,6 +51,10 @@ class BatchOutcome(msgspec.Struct, frozen=True):
     """Of a supplementary image only: its files that are not in `retried_files`."""
     withdrawal: Withdrawal | msgspec.UnsetType = msgspec.UNSET
     """Of a supplementary image only: the earlier images whose alerts it retracts."""
+    file_detectors: tuple[tuple[str, str], ...] | msgspec.UnsetType = msgspec.UNSET
+    """Of a keyed image with losses, or a supplementary one: the name and the detector of each own file."""
+    withheld_files: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
+    """Those of `file_detectors` that the batch withholds."""
 
     @property
     def is_failure(self) -> bool:
@@ -87,6 +92,32 @@ def has_detectors(manifest: Manifest) -> bool:
     )
 
 
+def _is_other_exposure(entry: FileEntry) -> bool:
+    return entry.origin is not None and entry.origin.withheld is WithheldReason.KEY_REUSED
+
+
+def _get_outcome_name(entry: FileEntry) -> str:
+    """A file that reuses the key may have the name of one of the image's own, which it does not repair."""
+    return (
+        f"{entry.file.digest[:4].hex()}/{entry.file.name}" if _is_other_exposure(entry) else entry.file.name
+    )
+
+
+def _add_keyed_files(outcome: BatchOutcome, manifest: BatchManifest) -> BatchOutcome:
+    own = [entry for entry in manifest.batch_entries if not _is_other_exposure(entry)]
+    withheld = {
+        e.archived_detector: e.file.name
+        for e in own
+        if e.archived_detector and e.origin and e.origin.withheld
+    }
+    processed = {entry.detector: entry.file.name for entry in own if entry.detector}
+    return msgspec.structs.replace(
+        outcome,
+        file_detectors=tuple((name, detector) for detector, name in (withheld | processed).items()),
+        withheld_files=tuple(name for detector, name in withheld.items() if detector not in processed),
+    )
+
+
 def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
     problems_by_detector = list_detector_problems(manifest, batch)
     counts = (
@@ -99,10 +130,10 @@ def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
     for entry in manifest.batch_entries:
         problems = problems_by_detector.get(entry.detector or "", ())
         if any(problem.status in RETRIED_STATUSES for problem in problems):
-            retried.append(entry.file.name)
+            retried.append(_get_outcome_name(entry))
         elif entry.detector and isinstance(manifest, SupplementaryManifest):
-            completed.append(entry.file.name)
-    return BatchOutcome(
+            completed.append(_get_outcome_name(entry))
+    outcome = BatchOutcome(
         len(problems_by_detector),
         subtracted_count,
         add_problem_counts(counts),
@@ -111,6 +142,8 @@ def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
         completed_files=tuple(completed),
         withdrawal=batch.withdrawal,
     )
+    is_keyed = manifest.exposure.key is not None
+    return _add_keyed_files(outcome, manifest) if is_keyed and (completed or outcome.losses) else outcome
 
 
 def add_problem_counts(counts: Iterable[ProblemCount]) -> tuple[ProblemCount, ...]:

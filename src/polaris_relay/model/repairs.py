@@ -3,6 +3,7 @@
 import itertools
 from collections.abc import Callable, Collection
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
@@ -50,17 +51,40 @@ def is_retracted(image_id: str, get_outcome: OutcomeLookup) -> bool:
     )
 
 
+def _match_completed_files(outcome: BatchOutcome, later: list[BatchOutcome]) -> tuple[set[str], set[str]]:
+    """Return the files that have their alerts in `later`, and those of them whose detector `outcome` lacks.
+
+    All files of one detector of a keyed image have the name of the first.
+    """
+    first_names = {detector: name for name, detector in outcome.file_detectors or ()}
+    own_names = {*outcome.retried_files, *first_names.values()}
+    completed, late = set[str](), set[str]()
+    for item in later:
+        detectors = dict(item.file_detectors or ())
+        for name in item.completed_files:
+            first_name = first_names.setdefault(detectors[name], name) if name in detectors else name
+            completed.add(first_name)
+            if first_name not in own_names and (name in detectors or item.file_detectors is UNSET):
+                late.add(first_name)
+    return completed, late
+
+
 def find_repaired_statuses(
     image_id: str, outcome: BatchOutcome | None, get_outcome: OutcomeLookup
 ) -> tuple[DetectorStatus, ...]:
-    """Return each status of the losses in `outcome` whose detectors all have their alerts by now."""
+    """Return each status of the losses in `outcome` whose detectors all have their alerts by now.
+
+    No status is repaired while a file that the batch withholds has no alerts.
+    """
     if outcome is None or not outcome.losses or not (later := list_later_outcomes(image_id, get_outcome)):
         return ()
-    completed = {name for item in later for name in item.completed_files}
+    completed, late = _match_completed_files(outcome, later)
+    if not completed.issuperset(outcome.withheld_files or ()):
+        return ()
     repaired: list[DetectorStatus] = []
     if outcome.retried_files and completed.issuperset(outcome.retried_files):
         repaired += RETRIED_STATUSES
-    if _includes_missing_files(completed, outcome):
+    if _includes_missing_files(late, outcome):
         repaired.append(DetectorStatus.MISSING)
     return tuple(loss.status for loss in outcome.losses if loss.status in repaired)
 
@@ -75,16 +99,21 @@ def count_unrepaired_losses(
     image_id: str, outcome: BatchOutcome, get_outcome: OutcomeLookup
 ) -> list[ProblemCount]:
     """Return the remaining losses, without the repaired detectors of a status that is partly repaired."""
-    completed = {name for item in list_later_outcomes(image_id, get_outcome) for name in item.completed_files}
+    completed, late = _match_completed_files(outcome, list_later_outcomes(image_id, get_outcome))
+    withheld = set(outcome.withheld_files or ()) - completed
     retried, missing = set(outcome.retried_files), set(outcome.missing_files)
-    unnamed_count = min(len(completed - retried - missing), sum(map(is_placeholder, missing)))
+    unnamed_count = min(len(late - missing), sum(map(is_placeholder, missing)))
     filled_placeholders = set(sorted(filter(is_placeholder, missing))[:unnamed_count])
     losses = []
     for loss in list_remaining_losses(outcome, find_repaired_statuses(image_id, outcome, get_outcome)):
         if loss.status is DetectorStatus.MISSING and (count := len(completed & missing) + unnamed_count):
-            losses.append(_reduce_loss(loss, loss.count - count, missing - completed - filled_placeholders))
+            losses.append(
+                _reduce_loss(loss, loss.count - count, missing - completed - filled_placeholders or withheld)
+            )
         elif loss.status in RETRIED_STATUSES and retried & completed:
-            losses.append(_reduce_loss(loss, min(loss.count, len(retried - completed)), retried - completed))
+            losses.append(
+                _reduce_loss(loss, min(loss.count, len(retried - completed)), retried - completed or withheld)
+            )
         else:
             losses.append(loss)
     return losses
@@ -103,9 +132,8 @@ def is_repaired(outcome: BatchOutcome | None, repaired_statuses: Collection[Dete
     return bool(repaired_statuses) and not list_remaining_losses(outcome, repaired_statuses)
 
 
-def _includes_missing_files(completed: set[str], outcome: BatchOutcome) -> bool:
+def _includes_missing_files(late_files: set[str], outcome: BatchOutcome) -> bool:
     """A placeholder matches any file that was not declared. No file supplies an absent extension."""
     missing_count = sum(loss.count for loss in outcome.losses if loss.status is DetectorStatus.MISSING)
-    late_files = completed.difference(outcome.retried_files)
     named_files = {name for name in outcome.missing_files if not is_placeholder(name)}
     return named_files <= late_files and missing_count == len(outcome.missing_files) <= len(late_files)
