@@ -3,39 +3,53 @@
 See journal/bugs/subtraction/k635-limits-that-do-not-hold.md.
 """
 
-import itertools
-
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.plugin.interface import Detections
+from polaris_relay.plugin.interface import Detections, Pixels
+from polaris_relay.plugin.jit import compile_loop
 from polaris_subtraction.difference import Difference
 from polaris_subtraction.matching import Match
+from polaris_subtraction.samples import measure_surroundings
 from polaris_subtraction.saturation import Column
 from polaris_subtraction.surfaces import Points
 
 _MAX_FADED_RATIO = 0.8
 """A star has faded if it has less than this share of its expected flux."""
+_MIN_FADED_COUNT = 2
+"""A cloud over one star gives the same pixels as a variable star."""
 _NEIGHBOR_COUNT = 3
 _CELLS_PER_AXIS = 16
 _MIN_STAR_SIGMA = 20
 
 
+@compile_loop
+def find_cell_peaks(pixels: Pixels) -> NDArray[np.int64]:
+    """Return rows of y and x: the highest pixel of each cell, unless a pixel beside it is higher."""
+    (height, width), count = pixels.shape, 0
+    peaks = np.empty((2, _CELLS_PER_AXIS**2), np.int64)
+    for row, column in np.ndindex(_CELLS_PER_AXIS, _CELLS_PER_AXIS):
+        highest, peak_y, peak_x = np.float32(-np.inf), 0, 0
+        left, right = (width - 2) * column // _CELLS_PER_AXIS, (width - 2) * (column + 1) // _CELLS_PER_AXIS
+        for y in range((height - 2) * row // _CELLS_PER_AXIS, (height - 2) * (row + 1) // _CELLS_PER_AXIS):
+            line = pixels[y + 1, left + 1 : right + 1]
+            for x in range(len(line)):
+                if line[x] > highest:
+                    highest, peak_y, peak_x = line[x], y + 1, left + 1 + x
+        peaks[0, count], peaks[1, count] = peak_y, peak_x
+        count += peak_y > 0 and highest == pixels[peak_y - 1 : peak_y + 2, peak_x - 1 : peak_x + 2].max()
+    return peaks[:, :count]
+
+
 def _measure_flux_ratios(difference: Difference) -> tuple[Points, Column]:
     """Return the science point of the template's brightest star in each cell, and its share that remains."""
-    template, points, ratios = difference.template, [], []
-    bounds = (
-        np.unique(np.linspace(1, length - 1, _CELLS_PER_AXIS + 1, dtype=int)) for length in template.shape
+    y, x = find_cell_peaks(difference.template)
+    heights = (
+        difference.template[y, x] - measure_surroundings(difference, x.astype(float), y.astype(float))[0]
     )
-    for (top, bottom), (left, right) in itertools.product(*map(itertools.pairwise, bounds)):
-        cell = template[top:bottom, left:right]
-        y, x = np.add(np.unravel_index(cell.argmax(), cell.shape), (top, left))
-        height = template[y, x] - np.median(cell[::4, ::4])
-        is_peak = template[y, x] == template[y - 1 : y + 2, x - 1 : x + 2].max()
-        if is_peak and height > _MIN_STAR_SIGMA * difference.expected_noise:
-            points.append(complex(x, y) + complex(*difference.origin))
-            ratios.append(1 + difference.score[y, x] / height)
-    return np.array(points), np.array(ratios)
+    is_star = heights > _MIN_STAR_SIGMA * difference.expected_noise
+    points = x + 1j * y + complex(*difference.origin)
+    return points[is_star], (1 + difference.score[y, x] / heights)[is_star]
 
 
 def _find_nearest(points: Points, targets: Points, count: int) -> NDArray[np.intp]:
@@ -50,7 +64,7 @@ def map_transparency(
     The image is scanned only if several stars have alerts for fading, so a clear image costs nothing.
     """
     is_faded = np.add(detections.flux, (1 - _MAX_FADED_RATIO) * np.asarray(detections.reference_flux)) < 0
-    has_faded_stars = np.count_nonzero(is_faded) >= _NEIGHBOR_COUNT
+    has_faded_stars = np.count_nonzero(is_faded) >= _MIN_FADED_COUNT
     if not (has_faded_stars or match.flux_variation):
         return None
     y, x = ((np.arange(sample_count) + 0.5) * length / sample_count for length in shape)
@@ -61,6 +75,6 @@ def map_transparency(
         points, ratios = stars
         # A star that has faded without any of its neighbors is variable. Each is nearest to itself.
         faded_counts = (ratios < _MAX_FADED_RATIO)[_find_nearest(points, points, _NEIGHBOR_COUNT + 1)].sum(1)
-        ratios = np.where((ratios < _MAX_FADED_RATIO) & (faded_counts > 1), ratios, 1)
+        ratios = np.where((ratios < _MAX_FADED_RATIO) & (faded_counts >= _MIN_FADED_COUNT), ratios, 1)
         values *= ratios[_find_nearest(points, targets, _NEIGHBOR_COUNT)].min(axis=-1)
     return values

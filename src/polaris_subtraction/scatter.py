@@ -15,6 +15,8 @@ from polaris_subtraction.saturation import Column
 Residuals = NDArray[np.float64]
 """The rows below, with one column for each position. The last three are relative to the template there."""
 X, Y, NOISE, HEIGHT, FLUX = range(5)
+_Box = tuple[float, float, float, float]
+"""(x_min, y_min, x_max, y_max)."""
 
 _NEIGHBOR_COUNT = 8
 _MIN_STAR_COUNT = 6
@@ -27,9 +29,12 @@ _MAX_MEDIAN_RATIO = 3.0
 """If the third largest residual of the neighbors exceeds their median by more, three of them are variable."""
 _MAX_STEP, _MAX_MEDIANS = 0.25, 8.0
 """A larger residual is a real change, unless within that multiple of the five most precise stars' median."""
-_MAX_STEP_NOISE = 0.025
+_MAX_STEP_NOISE, _MAX_CONSTANT_NOISE = 0.08, 0.025
 _STEP_SIGMA = 4.0
-_STEP_TOLERANCE = 0.15
+_STEP_TOLERANCE = 0.075
+"""The relative deviation of the residuals within one step, beyond their noise."""
+_MIN_EVIDENCE, _MAX_EVIDENCE = 4.0, 7.0
+"""Log-likelihood ratios: the threshold, and the most that one source adds, because it may be variable."""
 _MAX_SOURCE_COUNT = 2000
 """Bounds the quadratic search for neighbors."""
 
@@ -98,30 +103,90 @@ def estimate_scatter(stars: Residuals, x: Column, y: Column, radius: float) -> N
 
 
 @compile_loop
-def measure_scale_steps(residuals: Residuals, count: int, radius: float) -> NDArray[np.float64]:
-    """Return two rows for the first `count` columns: the step nearby or 0, and 1 if HEIGHT may be a step.
+def _compute_evidence(sources: Residuals, column: int, anchor: int) -> float:
+    """Return the log-likelihood ratio for `column` to share the residual of `anchor`, and not to be 0."""
+    height, step, variance = sources[HEIGHT, column], sources[HEIGHT, anchor], sources[NOISE, column] ** 2
+    step_variance = variance + sources[NOISE, anchor] ** 2 + (_STEP_TOLERANCE * step) ** 2
+    return float(min(height**2 / variance / 2, _MAX_EVIDENCE) - (height - step) ** 2 / step_variance / 2)
 
-    An amplifier is a rectangle, so it includes one quadrant around each of its positions. A small change is
-    therefore confirmed only if the nearest precise source of every quadrant is constant. A step is a residual
-    that two of these five share. Peaks count as sources, however few stars the match has measured.
-    """
-    heights, noises, results = residuals[HEIGHT], residuals[NOISE], np.zeros((2, count))
-    sources = np.flatnonzero((noises < _MAX_STEP_NOISE) & (np.abs(heights) < _MAX_STEP))
-    sources = sources[:: len(sources) // _MAX_SOURCE_COUNT + 1]
-    nearest, distances = np.empty(5, np.int64), np.empty(4)
-    for index in range(count):
-        nearest[:], distances[:] = index, math.inf
-        for source in sources:
-            dx, dy = residuals[X, source] - residuals[X, index], residuals[Y, source] - residuals[Y, index]
+
+@compile_loop
+def _extend_box(box: _Box, x: float, y: float) -> _Box:
+    return min(box[0], x), min(box[1], y), max(box[2], x), max(box[3], y)
+
+
+@compile_loop
+def _find_step_box(sources: Residuals, anchor: int, radius: float) -> tuple[_Box, float]:
+    """Return a box around `anchor` whose other sources share its residual, and their total evidence."""
+    x, y = sources[X, anchor], sources[Y, anchor]
+    box, evidence, neighbors = (x, y, x, y), 0.0, _find_neighbors(sources, x, y, radius)
+    for neighbor in neighbors:
+        larger, total = _extend_box(box, sources[X, neighbor], sources[Y, neighbor]), 0.0
+        for other in neighbors:
+            if larger[0] <= sources[X, other] <= larger[2] and larger[1] <= sources[Y, other] <= larger[3]:
+                total += _compute_evidence(sources, other, anchor)
+        if total > evidence:
+            box, evidence = larger, total
+    return box, evidence
+
+
+@compile_loop
+def _has_constant_source(
+    sources: Residuals, anchor: int, box: _Box, x: float, y: float, radius: float
+) -> bool:
+    """Return whether a source in `box` contradicts the residual of `anchor`, except that at (x, y)."""
+    for other in range(sources.shape[1]):
+        other_x, other_y = sources[X, other], sources[Y, other]
+        if box[0] <= other_x <= box[2] and box[1] <= other_y <= box[3]:
+            is_distinct = (other_x - x) ** 2 + (other_y - y) ** 2 > radius**2
+            if is_distinct and _compute_evidence(sources, other, anchor) < -_MIN_EVIDENCE:
+                return True
+    return False
+
+
+@compile_loop
+def _spread_steps(sources: Residuals, x: Column, y: Column, radius: float) -> Column:
+    steps = np.zeros(x.size)
+    for anchor in range(sources.shape[1]):
+        if abs(sources[HEIGHT, anchor]) <= _STEP_SIGMA * sources[NOISE, anchor]:
+            continue
+        size, (box, evidence) = abs(sources[HEIGHT, anchor]), _find_step_box(sources, anchor, radius)
+        for index in range(x.size if evidence > _MIN_EVIDENCE else 0):
+            larger = _extend_box(box, x[index], y[index])
+            if size > steps[index] and not _has_constant_source(
+                sources, anchor, larger, x[index], y[index], radius
+            ):
+                steps[index] = size
+    return steps
+
+
+@compile_loop
+def _flag_unconfirmed(sources: Residuals, positions: Residuals, radius: float) -> NDArray[np.bool_]:
+    is_unconfirmed, heights, distances = np.zeros(positions.shape[1], np.bool_), np.empty(4), np.empty(4)
+    for index in range(positions.shape[1]):
+        height = positions[HEIGHT, index]
+        if not abs(height) < _MAX_STEP:
+            continue
+        heights[:], distances[:] = height, math.inf  # An empty quadrant confirms nothing.
+        for source in range(sources.shape[1]):
+            dx, dy = sources[X, source] - positions[X, index], sources[Y, source] - positions[Y, index]
             quadrant, distance = (dx > 0) + 2 * (dy > 0), dx * dx + dy * dy
-            if radius**2 < distance < distances[quadrant]:
-                nearest[quadrant], distances[quadrant] = source, distance
-        for first in nearest[:4]:  # An empty quadrant has `index`, which confirms nothing.
-            size = abs(heights[first])
-            if abs(heights[index]) < _MAX_STEP and heights[first] * heights[index] > heights[index] ** 2 / 2:
-                results[1, index] = 1
-            for second in nearest[: 5 * (_STEP_SIGMA * noises[first] < size < _MAX_STEP)]:
-                tolerance = _STEP_TOLERANCE * size + 2 * math.hypot(noises[first], noises[second])
-                if second != first and abs(heights[second] - heights[first]) < min(tolerance, size / 3):
-                    results[0, index] = max(results[0, index], size)
-    return results
+            if radius**2 < distance < distances[quadrant] and sources[NOISE, source] < _MAX_CONSTANT_NOISE:
+                heights[quadrant], distances[quadrant] = sources[HEIGHT, source], distance
+        for other in heights:
+            is_unconfirmed[index] |= other * height > height**2 / 2
+    return is_unconfirmed
+
+
+def measure_scale_steps(residuals: Residuals, count: int, radius: float) -> tuple[Column, NDArray[np.bool_]]:
+    """Return for the first `count` columns the step that may include each or 0, and whether it may be one.
+
+    An amplifier is a rectangle. A step is a residual that the sources of a box share, and it may include
+    every position to which that box extends without a constant source. A small change is confirmed only if
+    the nearest precise source of every quadrant is constant. Peaks count as sources, like measured stars.
+    """
+    columns = np.flatnonzero((residuals[NOISE] < _MAX_STEP_NOISE) & (np.abs(residuals[HEIGHT]) < _MAX_STEP))
+    sources = residuals.take(columns[:: len(columns) // _MAX_SOURCE_COUNT + 1], axis=1)
+    positions = residuals[:, :count].copy()
+    steps = _spread_steps(sources, positions[X], positions[Y], radius)
+    return steps, _flag_unconfirmed(sources, positions, radius)

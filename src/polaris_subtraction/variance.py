@@ -244,5 +244,5 @@ class VarianceModel:
         scale, level = common + mismatch.sum(axis=0) - shape, samples[rows.LEVEL]
         template = level, compute_sharpness(samples), brightness, sharpness
         return Variances(
-            noise, scale, shape, *template, scatter[0], scatter[1], steps, sky_steps, is_unconfirmed > 0
+            noise, scale, shape, *template, scatter[0], scatter[1], steps, sky_steps, is_unconfirmed
         )

@@ -6,6 +6,7 @@ import numpy as np
 
 from polaris_relay.plugin.interface import Header, Image
 from polaris_subtraction.background import SkyLevel
+from polaris_subtraction.clouds import find_cell_peaks
 from polaris_subtraction.detection import detect_changes
 from polaris_subtraction.local_noise import measure_noise_ratios
 from polaris_subtraction.refinement import subtract_stencil
@@ -36,4 +37,5 @@ def compile_loops() -> None:
     subtract_stencil(frames[0], frames[1], (np.float32(0),) * 9, np.zeros(2), 1, np.zeros((3, 3)))
     for pixels in frames[0], frames[0][:, 1:]:
         measure_noise_ratios(pixels, SkyLevel(0, 1), *np.ones((3, 1)))
+    find_cell_peaks(frames[0])
     get_window(frames[0], 0.0, 0.0, 1)

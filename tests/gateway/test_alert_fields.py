@@ -82,7 +82,7 @@ def create_mosaic_batch(image_id):
             Column("flags", "<u2", np.array([0, 8, 25], "<u2").tobytes()),
         ),
         footprints=(
-            Footprint("A", CORNERS, 30.0, 100.0, (CORNERS,), 0.05),
+            Footprint("A", CORNERS, 30.0, 100.0, (CORNERS,), 0.05, (0.1, 0.2, 0.8, 0.9)),
             Footprint("B", CORNERS),
             Footprint("C"),
         ),
@@ -209,10 +209,10 @@ async def test_footprints_are_sent_only_on_request(gateway):
         footprints = (await reader.read_until("batch"))["footprints"]
     corners = list(map(list, CORNERS))
     assert [tuple(footprint.values()) for footprint in footprints] == [
-        ("mosaic", "A", "ok", corners, 30, 100, 25, [corners], 0.05),
-        ("mosaic", "B", "failed", corners, None, None, None, [], None),
-        ("mosaic", "C", "ok", None, None, None, None, [], None),
-        ("plain", None, "ok", None, None, None, None, [], None),
+        ("mosaic", "A", "ok", corners, 30, 100, 25, [corners], 0.05, [0.1, 0.2, 0.8, 0.9]),
+        ("mosaic", "B", "failed", corners, None, None, None, [], None, None),
+        ("mosaic", "C", "ok", None, None, None, None, [], None, None),
+        ("plain", None, "ok", None, None, None, None, [], None, None),
     ]
     async with gateway.send_request("/v1/images/covered/batch", format="avro", footprints="true") as response:
         assert (

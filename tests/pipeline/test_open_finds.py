@@ -127,6 +127,23 @@ def test_calibrated_errors_cover_the_gain_step_of_a_small_amplifier(tmp_path):
     assert 0.5 < np.sqrt(np.mean(np.square(pulls))) < 2
 
 
+@parametrize_trigger(
+    "star_count", 2, 1, "K480: one star behind a gain step has the pixels of a variable star"
+)
+def test_errors_cover_a_gain_step_that_only_distant_stars_show(tmp_path, star_count):
+    """No sky shows the step, and the same quadrant of the change has both stars."""
+    rng, change = np.random.default_rng(0), (20, 20, 1e5)
+    stars = [(50, 90, 5e4), (70, 160, 2e4)][:star_count]
+    stars += [
+        star for star in draw_stars(rng, 60, 5000) if star[0] > SIDE / 4 + 10 or star[1] > SIDE / 2 + 10
+    ]
+    science = create_gains(0.1) * (observe_sources(rng, [*stars, change]) - SKY_ELECTRONS / GAIN)
+    alert = find_alert(
+        process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN}), change
+    )
+    assert abs(alert.magnitude - compute_magnitude(change[2])) < 2 * alert.magnitude_err
+
+
 def test_small_change_is_unflagged_only_between_constant_stars(tmp_path):
     rng = np.random.default_rng(0)
     stars = [
@@ -146,7 +163,8 @@ def compress_and_decompress(directory, pixels, quantize_level, is_dithered=True)
 
 
 @pytest.mark.parametrize(
-    ("radius", "quantize_level"), [(0, 0.25), (6, None), (6, 1), (9, 0.25), (13, 0.5), (13, 0.25)]
+    ("radius", "quantize_level"),
+    [(0, 0.25), (4, 0.25), (4, 0.5), (6, None), (6, 1), (9, 0.25), (13, 0.5), (13, 0.25)],
 )
 def test_stars_behind_small_patches_give_no_unflagged_alert(tmp_path, radius, quantize_level):
     rows, columns = np.indices((SIDE, SIDE))
@@ -166,6 +184,16 @@ def test_stars_behind_small_patches_give_no_unflagged_alert(tmp_path, radius, qu
         assert all(alert in alerts for alert in list_alerts(batch) if not alert.flags)
         unflagged_count += sum(not alert.flags for alert in alerts if alert)
     assert unflagged_count >= 11
+
+
+@parametrize_trigger("flux", 1e5, 3000, "K490: the dither of the patch is nearly the noise of the sky")
+def test_star_behind_a_coarsely_dithered_patch_gives_no_unflagged_alert(tmp_path, flux):
+    rng, (rows, columns) = np.random.default_rng(0), np.indices((SIDE, SIDE))
+    stars = [*draw_field(rng), (200, 200, flux)]
+    images = np.array([observe_sources(rng, stars), observe_sources(rng, stars, 4)]) - SKY_ELECTRONS / GAIN
+    images[0, np.hypot(columns - 200, rows - 200) < 4] = 0
+    batch = process_pair(tmp_path, *(compress_and_decompress(tmp_path, pixels, 0.25) for pixels in images))
+    assert count_false_alerts(batch, []) == 0
 
 
 @pytest.mark.parametrize("is_dithered", [False, True])

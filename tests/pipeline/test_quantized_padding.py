@@ -212,7 +212,7 @@ def test_quiet_sky_between_the_knots_of_a_nebula_is_not_masked_and_rarely_flagge
     image = Image(pixels.astype("f4"), np.inf, Header({}), Path(), 0)
     regions = mask_non_sky_pixels(image).lossy_regions
     assert np.isfinite(image.pixels).all()
-    assert regions.flag_positions(X.ravel(), X.T.ravel()).mean() < 0.05
+    assert regions.flag_positions(X.ravel(), X.T.ravel(), np.ones(X.size, bool)).mean() < 0.05
 
 
 UNPADDED_SKIES = {

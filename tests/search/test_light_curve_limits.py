@@ -33,7 +33,9 @@ def apply_cloud(sources, extinction_magnitudes, sigma_pixels):
     return np.column_stack([sources[:, :2], sources[:, 2] * 10 ** (-0.4 * extinction_magnitudes * profile)])
 
 
-SMALL_CLOUD = pytest.param((3, 10), marks=pytest.mark.xfail(strict=True, reason="K645: it covers no star"))
+SMALL_CLOUD = pytest.param(
+    (3, 10), marks=pytest.mark.xfail(strict=True, reason="K645: a fainter source gives the same pixels")
+)
 
 
 @pytest.mark.parametrize("cloud", [(3.5, 45), (2, 45), (5, 25), (4, 80), SMALL_CLOUD])
@@ -42,6 +44,12 @@ def test_source_under_a_cloud_is_not_brighter_than_the_limit(tmp_path, cloud):
     sources = apply_cloud(np.array([*stars, (*CLOUD_CENTER, flux)]), *cloud)
     point = find_point(tmp_path, sources, stars, CLOUD_CENTER)
     assert point.status != "limit" or point.limiting_flux > flux
+
+
+def test_source_under_a_cloud_over_two_stars_has_no_limit(tmp_path):
+    stars = np.array([(45, 60, 5e4), (75, 60, 5e4), *(s for s in create_star_grid() if max(s[:2]) > 100)])
+    sources = apply_cloud(np.array([*stars, (*CLOUD_CENTER, 3000)]), 3, 14)
+    assert find_point(tmp_path, sources, stars, CLOUD_CENTER).status == "not_searched"
 
 
 def test_clear_part_of_a_cloudy_detector_has_a_limit(tmp_path):

@@ -37,6 +37,8 @@ SUPERNOVA_FLUXES = [0, 0, 1500, 2500, 4000, 6000, 8000]
 VARIABLE_FLUXES = [3000, 6000, 9000, 0, -5000, 4000, 9000]
 """Added to that of the reference. The star is new and rising on the second night too."""
 TRANSPARENCIES = [1, 1, 1, 0.08, 0.5, 1, 1]
+UNSEARCHED_MARGIN_PIXELS = 0.5 + 1.5 + 1.5 * math.sqrt(2)
+"""To the center of the outermost pixel, the unmeasured border, and the sigma of a filtered star (K636)."""
 FAILED_NIGHT = 5
 HEADERS = {"A": TANGENT_WCS, "B": TANGENT_WCS | {"CRPIX1": TANGENT_WCS["CRPIX1"] - SIDE - 4}}
 
@@ -199,7 +201,8 @@ def test_covered_probability_omits_the_failed_detector(cluster, live_alerts, tmp
     fits.BinTableHDU.from_columns(columns).writeto(path := tmp_path / "map.fits")
 
     def integrate(start, center):
-        bounds = ((edge - 0.5 - center) / 50 / math.sqrt(2) for edge in (start, start + SIDE))
+        edges = start + UNSEARCHED_MARGIN_PIXELS, start + SIDE - UNSEARCHED_MARGIN_PIXELS
+        bounds = ((edge - 0.5 - center) / 50 / math.sqrt(2) for edge in edges)
         return abs(np.diff(list(map(math.erf, bounds)))[0]) / 2
 
     first, second = (integrate(start, SIDE - 20) * integrate(0, 40) for start in (0, SIDE + 4))

@@ -54,6 +54,36 @@ At q = 0.25 the padding has 75% of the sky's deviation, so a patch of 100 pixels
 **Failed attempts.** With the image's noise alone, 19% of a quieter half and over half of a knotty nebula were flagged. The noise of the surrounding 48 x 48 pixels left 11 to 43% of the nebula,
 because its knots raise any local estimate. Now the noise is lowered until at most 3.5% of 576 probes pass. Twenty-five discs cost 12 microseconds and found no more.
 
+## The remnants
+
+Both were described as limits, and measurement showed that most of their cases did hold the information.
+
+**K480.** In 300 sky-subtracted frames with a gain step of 10%, two new sources of 100,000 electrons lay in the amplifier. The rule looked only at the nearest star of each quadrant, so it missed two stars
+in one quadrant. A step is now a box whose sources share a residual, by their summed log-likelihood ratio, and it reaches every position to which the box extends without a constant star.
+The table counts magnitudes that are wrong by over 4 sigma. Without the step there are none, before or after.
+
+| The step in the amplifier's second brightest star, in sigma | Under 2 | 2 to 3 | 3 to 4 | 4 to 6 | 6 to 10 | Over 10 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Alerts | 51 | 38 | 52 | 88 | 132 | 237 |
+| Wrong before | 51 | 38 | 52 | 58 | 53 | 62 |
+| Wrong after | 49 | 38 | 29 | 24 | 12 | 3 |
+
+In the first columns only one star shows the step, and the frame is that of a variable star. The noise of the sky does not decide: 400 electrons behind a gain of 1.1 have the variance of a gain of 1
+with a read noise of 10.7 electrons instead of 5, and a flat field changes the noise without changing any flux. The 15 misses in the last two columns were not examined.
+
+**K490.** A bright star's wings surround the patch, whatever the dither. An alert is now also flagged if, in the image with less flux, a ring around it exceeds both its inside and its outside in 7 of 8 octants.
+The first version tested both images, and flagged real defocused transients. Unflagged false alerts, before and after:
+
+| Frames | Radius 6, q = 0.5 | 6, 0.25 | 4, 0.5 | 4, 0.25 |
+| --- | --- | --- | --- | --- |
+| 52 stars of 500,000 electrons, patches up to a pixel off center | 1, 0 | 23, 2 | 17, 0 | 52, 0 |
+| 100,000 | 0, 0 | 10, 10 | 17, 1 | 51, 5 |
+| 30,000 | 0, 0 | 1, 1 | 10, 3 | 52, 36 |
+| 3,000 | 0, 0 | 1, 1 | 4, 4 | 34, 34 |
+
+A faint star has no visible wings, so only the dither remains. At q = 0.25, true sky stays within the padding's range in all 50 pixels of a radius of 4 with a chance of about 1e-5, if the center and the range are known.
+They are not, and the present threshold already flags 1.1% of that sky. This is a choice between two error rates, and no proof that a better test is impossible. Each remnant has an expected failure in `test_open_finds.py`.
+
 ## K468
 
 Unchanged. `k465-blends-and-asymmetric-profiles.md` shows that one number cannot be deeper and keep its 95%; a fix needs a new stored field.

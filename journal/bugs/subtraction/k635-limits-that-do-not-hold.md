@@ -11,9 +11,17 @@ of 256 pixels). With three of them the stars under the cloud became 7 to 21 nega
 
 `clouds.py` therefore measures the transparency from the difference: the share that remains of the brightest star in each of 16 by 16 cells. A faded star counts only if one of its
 three neighbors has faded too, and a position gets the lowest value of its three nearest stars, times any fitted surface. Below 0.5 the area is unsearched. Elsewhere the lowest
-value divides the limit. The scan runs only with three or more alerts of faded sources.
+value divides the limit. The scan runs only with two or more alerts of faded sources.
 
-A cloud that covers fewer than three stars cannot be told from variable stars, and still leaves the detector's limit (K645, an expected failure). The negative alerts under a cloud are unchanged.
+The negative alerts under a cloud are unchanged.
+
+### K645: a small cloud
+
+Two adjacent faded stars were evidence that the scan never saw, so it now runs with two alerts. It is compiled, because it runs more often.
+
+With one star or none, no rule exists. The expected pixels are the sum of each source's flux times the transparency at its position. A source of 3,000 counts under the test's 3 magnitudes
+of cloud therefore gives exactly the frame of a clear sky with a source of 189, where the limit is right, and one faded star gives exactly the frame of a variable star.
+A limit is thus a limit at the transparency that the stars measure. The test stays an expected failure, as the record of that edge.
 
 ## K636: at the border
 
@@ -21,7 +29,8 @@ The pipeline reports no peak within 1.5 pixels of the border if the images diffe
 The footprint included that margin, and also a strip outside the reference that was narrower than 1/32 of the detector, which is 128 pixels of 4,096.
 
 Four thin `unsearched_boxes` would have made every detector "partly searched", with four more rows in the index and four more calls of the WCS. `Footprint.searched_box`
-has four fractions instead. Only light curves use it: a search's warnings and the covered probability still ignore the margin.
+has four fractions instead. Light curves and covered probabilities use it, so footprints on the wire have it too. A search does not warn of the margin, which every cone over a
+detector's edge would include. The test of the covered probability had integrated over the whole detector; it now omits 4.1 pixels on each side, with the same tolerance.
 
 ## K637: exposures without a time
 

@@ -38,13 +38,15 @@ def _compute_edge_normals(polygons: Any) -> _Floats:
     return np.asarray(normals * orientations[..., None, None])
 
 
-def is_in_box(corners: Any, box: tuple[float, ...], vector: _Floats) -> bool:
+def flag_in_box(corners: Any, box: tuple[float, ...], vectors: _Floats) -> NDArray[np.bool_]:
     """`box` is (x_min, y_min, x_max, y_max), where the four `corners` are (0, 0), (1, 0), (1, 1), (0, 1)."""
     points = convert_to_vectors(corners)
     # The sines of the distances to the edges y=0, x=1, y=1 and x=0, and their values at the opposite edges.
     normals = _compute_edge_normals(corners)
-    shares = normals @ vector / (normals * (np.roll(points, 1, 0) + np.roll(points, 2, 0)) / 2).sum(axis=1)
-    return bool((shares >= (box[1], 1 - box[2], 1 - box[3], box[0])).all())
+    extents = (normals * (np.roll(points, 1, 0) + np.roll(points, 2, 0)) / 2).sum(axis=1)
+    return np.asarray(
+        (vectors @ normals.T / extents >= (box[1], 1 - box[2], 1 - box[3], box[0])).all(axis=-1)
+    )
 
 
 def flag_contained(polygons: Any, vectors: _Floats) -> NDArray[np.bool_]:

@@ -100,6 +100,8 @@ class DetectorFootprint(msgspec.Struct, frozen=True):
     """Quadrilaterals in which the absence of an alert means nothing, even with the status OK."""
     limiting_host_fraction: float | None = None
     """On a source of the reference, this fraction of that source's flux adds to `limiting_flux`."""
+    searched_box: tuple[float, ...] | None = None
+    """(x_min, y_min, x_max, y_max) without the unsearched margins, in fractions of the width and height."""
 
 
 def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprint, ...]:
@@ -110,7 +112,7 @@ def list_footprints(results: Iterable[DetectorResult]) -> tuple[DetectorFootprin
             item.extension: item.status for item in result.problems if item.status is not DetectorStatus.OK
         }
         footprints = result.footprints or (Footprint(), *map(Footprint, filter(None, losses)))
-        for extension, corners, zero_point, flux, *limits, _ in map(msgspec.structs.astuple, footprints):
+        for extension, corners, zero_point, flux, *limits in map(msgspec.structs.astuple, footprints):
             magnitude = None if zero_point is None or flux is None else zero_point - 2.5 * math.log10(flux)
             status = losses.get(extension, result.status)
             entries.append(

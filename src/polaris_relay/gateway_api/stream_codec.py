@@ -67,6 +67,7 @@ _FOOTPRINT_FIELDS = {
     **{name: ["null", "double"] for name in ("zero_point", "limiting_flux", "limiting_magnitude")},
     "unsearched_areas": {"type": "array", "items": _CORNERS_SCHEMA},
     "limiting_host_fraction": ["null", "double"],
+    "searched_box": ["null", {"type": "array", "items": "double"}],
 }
 _FOOTPRINT_SCHEMA = {
     "type": "record",

@@ -144,11 +144,13 @@ def _calibrate_detections(
 
 def _flag_lossy_alerts(columns: Columns, doubts: list[MaskDoubts], has_one_shape: bool) -> Mask:
     science, reference = (doubt.lossy_regions for doubt in doubts)
-    x, y = columns["x"], columns["y"]
+    x, y, is_negative = columns["x"], columns["y"], columns["flux"] < 0
     if "reference_x" not in columns and not has_one_shape:  # The alerts may be anywhere in the reference.
-        return science.flag_positions(x, y) | bool(reference)
+        return science.flag_positions(x, y, is_negative) | bool(reference)
     reference_position = columns.get("reference_x", x), columns.get("reference_y", y)
-    return science.flag_positions(x, y) | reference.flag_positions(*reference_position)
+    return science.flag_positions(x, y, is_negative) | reference.flag_positions(
+        *reference_position, ~is_negative
+    )
 
 
 def _process_extension(

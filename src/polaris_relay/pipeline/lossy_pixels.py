@@ -34,6 +34,14 @@ _DISC_CENTERS = np.array([(0, 0), (0, 6), (0, -6), (6, 0), (-6, 0), (3, 3), (3, 
 _MIN_DISC_PIXELS = 21
 _MAX_LOG_CHANCE = math.log(1e-6)
 """That the values of a disc of sky span as little as they do."""
+_RING_OFFSETS = np.array(
+    [
+        (dy, dx, round(math.hypot(dy, dx)), int(math.atan2(dy, dx) * 4 / math.pi + 8.5) % 8)
+        for dy, dx in itertools.product(range(-11, 12), repeat=2)
+        if math.hypot(dy, dx) < 11.5
+    ]
+)
+"""The row, the column, the ring and the octant of the pixels around an alert."""
 _PROBES = (np.argwhere(np.ones((24, 24))) + 0.5) / 24
 _MAX_PROBE_SHARE = 0.035
 """If more of _PROBES pass for padding, some sky is quieter than measured, as in a nebula."""
@@ -114,6 +122,32 @@ def _flag_padding_discs(pixels: Pixels, positions: NDArray[np.intp], noise: floa
             values[count] = value = pixels[np.uint64(y), np.uint64(x)] if is_inside else np.float32(math.inf)
             low, high, count = min(low, value), max(high, value), count + 1
         is_flagged[index] |= count > _MIN_DISC_PIXELS and _is_padding_disc(values[:count], noise)
+    return is_flagged
+
+
+@compile_loop
+def _flag_covered_stars(pixels: Pixels, positions: NDArray[np.intp], noise: float) -> Mask:
+    """Return whether a ring around each (row, column) exceeds both its inside and its outside in 7 octants.
+
+    That is the wing of a star whose core is padding, however coarse the dither is.
+    """
+    is_flagged, sums, counts = np.zeros(len(positions), np.bool_), np.empty((12, 8)), np.empty((12, 8))
+    for index in range(len(positions)):
+        sums[:], counts[:] = 0, 1e-9
+        for offset in _RING_OFFSETS:
+            y, x = positions[index, 0] + offset[0], positions[index, 1] + offset[1]
+            if 0 <= y < pixels.shape[0] and 0 <= x < pixels.shape[1] and math.isfinite(pixels[y, x]):
+                sums[offset[2], offset[3]] += pixels[y, x]
+                counts[offset[2], offset[3]] += 1
+        for ring in range(3, 8):
+            inside, brighter_count = sums[: ring - 1].sum() / counts[: ring - 1].sum(), 0
+            for octant in range(8):
+                count = counts[ring, octant] + counts[ring + 1, octant]
+                level = (sums[ring, octant] + sums[ring + 1, octant]) / count - noise / math.sqrt(count)
+                outside = sums[ring + 3, octant] + sums[ring + 4, octant]
+                outside /= counts[ring + 3, octant] + counts[ring + 4, octant]
+                brighter_count += level > max(inside, outside)
+            is_flagged[index] |= brighter_count >= 7
     return is_flagged
 
 
@@ -272,12 +306,14 @@ class LossyRegions:
                     cells = _flag_dither(pixels, noise, errors, coarse_margin=1)
                 self._cells |= cells
 
-    def flag_positions(self, x: NDArray[np.float64], y: NDArray[np.float64]) -> Mask:
-        """Return whether a source at each position overlaps a doubtful pixel."""
+    def flag_positions(self, x: NDArray[np.float64], y: NDArray[np.float64], is_fainter: Mask) -> Mask:
+        """Return whether each alert overlaps a doubtful pixel. `is_fainter` compares with the other image."""
         is_flagged = np.zeros(len(x), np.bool_)
         if len(x) and self._noise:
             positions = np.column_stack([y, x]).clip(0, self._pixels.shape).round().astype(np.intp)
             is_flagged = _flag_small_padding(self._pixels, positions, self._noise)
+            # In the brighter image, such a ring is a defocused source.
+            is_flagged[is_fainter] |= _flag_covered_stars(self._pixels, positions[is_fainter], self._noise)
             is_flagged &= is_flagged.any() and self._has_noise(self._pixels)
         if not (len(x) and self):
             return is_flagged

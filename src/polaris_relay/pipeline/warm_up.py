@@ -18,7 +18,7 @@ def load_compiled_code() -> None:
     padded_noise = np.sin(np.arange(1024, dtype=np.float32) ** 2).reshape(32, 32)
     padded_noise[0] = 0
     doubts = mask_non_sky_pixels(Image(padded_noise, np.inf, Header({}), Path(), 0))
-    doubts.lossy_regions.flag_positions(np.ones(2), np.ones(2))
+    doubts.lossy_regions.flag_positions(np.ones(2), np.ones(2), np.ones(2, np.bool_))
     label_components(np.isnan(padded_noise))
     load_leap_seconds()
     compile_loops()

@@ -21,7 +21,7 @@ from polaris_relay.gateway_api.geometry import (
     compute_separations,
     convert_to_vectors,
     flag_contained,
-    is_in_box,
+    flag_in_box,
 )
 from polaris_relay.gateway_api.light_curves import (
     MAX_LIGHT_CURVE_POINTS,
@@ -170,7 +170,7 @@ class LightCurveSearch:
                 reason += ", and its corners are unknown" * is_possible
             elif self._is_in_any(item.unsearched_areas):
                 rank, reason = 1, "this part of the detector is undefined, obscured or outside the reference"
-            elif item.searched_box and not is_in_box(item.corners, item.searched_box, self._position):
+            elif item.searched_box and not flag_in_box(item.corners, item.searched_box, self._position):
                 rank, reason = 1, "the position is at the border of the detector or of the reference"
             else:
                 magnitude = item.limiting_magnitude

@@ -67,10 +67,10 @@ def list_record_rows(manifest: BatchManifest, batch: Batch) -> Iterator[RecordRo
             item.limiting_magnitude,
             item.limiting_host_fraction,
             item.unsearched_areas,
-            searched_box=stored.searched_box,
+            searched_box=item.searched_box,
         )
         for result in batch.results
-        for item, stored in zip(list_footprints([result]), result.footprints, strict=False)
+        for item in list_footprints([result])
         if item.corners
     ]
     image_circle: Circle = (np.nan, np.nan, np.nan)

@@ -5,7 +5,12 @@ from cdshealpix.nested import healpix_to_lonlat
 from numpy.typing import NDArray
 
 from polaris_relay.client.selections.region_files import WeightedRanges
-from polaris_relay.gateway_api.geometry import convert_to_vectors, enclose_polygons, flag_contained
+from polaris_relay.gateway_api.geometry import (
+    convert_to_vectors,
+    enclose_polygons,
+    flag_contained,
+    flag_in_box,
+)
 from polaris_relay.gateway_api.light_curves import ExposureCoverage
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER
 from polaris_relay.model.batch import DetectorStatus
@@ -44,6 +49,8 @@ def compute_probabilities(
             for item, (_, dec, radius) in zip(footprints, enclose_polygons(polygons), strict=True):
                 rows = slice(*near_declinations.searchsorted([dec - radius, dec + radius]))
                 is_inside = flag_contained(item.corners, near_vectors[rows])
+                if item.searched_box:
+                    is_inside &= flag_in_box(item.corners, item.searched_box, near_vectors[rows])
                 for area in item.unsearched_areas:
                     is_inside &= ~flag_contained(area, near_vectors[rows])
                 is_searched[near[rows][is_inside]] = True
