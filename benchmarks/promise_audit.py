@@ -49,6 +49,9 @@ def print_coverage(record: AuditRecord) -> None:
     print(f"evicted_after_request_count={evicted_count}")
     print(f"supplement_count={sum(bool(batch.parent_image_id) for batch in record.batches.values())}")
     print(f"compared_detector_count={sum(len(batch.correct_detectors) for batch in record.batches.values())}")
+    print("listed_files:", *(f"{site}={len(files)}" for site, files in record.feeds.listed_files.items()))
+    withdrawal_counts = record.program.withdrawal_counts
+    print(f"private_image_count={len(withdrawal_counts)} withdrawal_count={sum(withdrawal_counts.values())}")
     delays_s = Counter(compute_delays_s(record)).most_common(MAX_PRINTED_DELAYS)
     print("longest_delays_with_a_path:", *(f"{image_id}={delay_s:.1f}" for image_id, delay_s in delays_s))
     print(f"node_exit_count={sum(node.restart_count for node in record.nodes.values())}\n")
@@ -111,6 +114,12 @@ def main() -> None:
         dest="has_object_store",
         action="store_true",
         help="keep the archive's images in a MinIO bucket that fails too; needs `minio` on PATH",
+    )
+    parser.add_argument(
+        "--no-consumers",
+        dest="has_consumers",
+        action="store_false",
+        help="omit the arrivals feeds and the private program, which release 0.6.0 lacks",
     )
     arguments = vars(parser.parse_args())
     if arguments["standin_interval"] < 1:

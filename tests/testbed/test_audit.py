@@ -21,12 +21,16 @@ from polaris_relay.testbed.audit.commit_waits import check_attestations
 from polaris_relay.testbed.audit.copies import CopyInspector
 from polaris_relay.testbed.audit.corruption import flip_bit
 from polaris_relay.testbed.audit.paths import list_disabling_faults, list_sites_with_path
+from polaris_relay.testbed.audit.private_program import ROUTES
 from polaris_relay.testbed.audit.record import (
     AuditRecord,
     BatchRecord,
     CopyReport,
+    FeedRecord,
     InjectedFault,
+    MemberDelivery,
     NodeRecord,
+    ProgramRecord,
     ReferenceRecord,
     SubmissionRecord,
     SummitLoss,
@@ -113,6 +117,24 @@ def add_supplement(
         BATCH, **{"parent_image_id": IMAGE_ID, "correct_detectors": ["B"]} | supplement_values
     )
     return {"run": run, "batches": {IMAGE_ID: parent, "supplement": supplement}}
+
+
+ORIGINAL, WITHDRAWAL = MemberDelivery("private-0", "1"), MemberDelivery("private-0+supp1", "2", "private-0")
+
+
+def change_feeds(**values):
+    return {"feeds": replace(FeedRecord({"a"}, {"b"}, {"main": {"a"}, "base": {"a", "b"}}), **values)}
+
+
+def change_program(batches=(ORIGINAL, WITHDRAWAL), **values):
+    record = ProgramRecord(
+        {"private-0": 1},
+        deliveries={"main": list(batches)},
+        batch_digests={"private-0": {"1"}},
+        stored_digests={"main": {batch.image_id: batch.digest for batch in batches}},
+        answered_routes=set(ROUTES),
+    )
+    return {"program": replace(record, **values)}
 
 
 def change_cameras(acknowledged, conflict_count, published):
@@ -216,6 +238,33 @@ LATE_RUN = change_run(deliveries=[LATE_DELIVERY])
         (add_supplement(FAILED) | add_fault(FaultKind.EMPTY_DISK, "summit-relay-0"), []),
         (change_batch(reference_id=None), ["Newest"]),
         ({"references": {"old": REFERENCE, "new": ReferenceRecord(PLAN.field, 2, 3, SITES)}}, ["Newest"]),
+        (change_feeds(), []),
+        (change_feeds(listed_files={"main": {"a"}, "base": set()}), ["Arrivals"]),
+        (change_feeds(listed_files={"main": {"a", "unknown"}}), ["Arrivals"]),
+        (change_feeds(errors=["exit_status=1"]), ["Arrivals"]),
+        (change_program(), []),
+        (change_program(deliveries={"main": [ORIGINAL]}), ["Withdrawals"]),
+        (change_program(deliveries={"main": [ORIGINAL, WITHDRAWAL, WITHDRAWAL]}), ["Withdrawals"]),
+        (
+            change_program(deliveries={"main": [ORIGINAL, replace(WITHDRAWAL, withdrawn_image_id=None)]}),
+            ["Withdrawals"],
+        ),
+        (
+            change_program([ORIGINAL, WITHDRAWAL, replace(WITHDRAWAL, image_id="private-0+supp2")]),
+            ["Withdrawals"],
+        ),
+        (change_program(withdrawal_counts={"private-0": 0}), ["Withdrawals"]),
+        (change_program(batch_digests={"private-0": {"changed"}}), ["Withdrawals"]),
+        (
+            change_program(stored_digests={"main": {"private-0": "changed", "private-0+supp1": "2"}}),
+            ["Withdrawals"],
+        ),
+        (change_program(stored_digests={"main": {"private-0": "1"}}), ["Withdrawals"]),
+        (change_program(unfinished_ids={"private-0"}), ["Withdrawals"]),
+        (change_program(errors=["exit_status=1"]), ["Withdrawals"]),
+        (change_program(disclosures=["200"]), ["Private"]),
+        (change_program(answered_routes=set(ROUTES[1:])), ["Private"]),
+        (change_run(deliveries=[DELIVERY, replace(DELIVERY, image_id="private-0")]), ["P3", "Private"]),
         ({"nodes": {"main-ledger": NodeRecord(1, [])}}, ["No crash"]),
         (DATABASE_EXIT, ["No crash"]),
         (DATABASE_EXIT | add_fault(FaultKind.DELETED_CATALOG, "main-ledger"), []),

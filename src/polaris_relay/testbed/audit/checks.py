@@ -7,8 +7,10 @@ from collections.abc import Callable, Iterator
 from msgspec.structs import replace
 
 from polaris_relay.model.batch import DetectorStatus
+from polaris_relay.testbed.audit.arrivals import check_arrivals
 from polaris_relay.testbed.audit.commit_waits import check_attestations, list_usable_paths
 from polaris_relay.testbed.audit.paths import compute_uptime_s
+from polaris_relay.testbed.audit.private_program import check_privacy, check_withdrawals
 from polaris_relay.testbed.audit.record import AuditRecord, BatchRecord, SubmissionRecord
 from polaris_relay.testbed.audit.schedule import FaultKind
 from polaris_relay.testbed.audit.workload import Disturbance, IngestMethod
@@ -270,6 +272,9 @@ CHECKS: dict[str, Callable[[AuditRecord], Iterator[str]]] = {
     "P4 correct late flags": lambda record: checker.check_late_flags(_include_supplements(record)),
     "Alerts of each detector exactly once": check_detectors,
     "Newest reference is used": check_references,
+    "Arrivals skip nothing": check_arrivals,
+    "Withdrawals come once and change no batch": check_withdrawals,
+    "Private images reach only members": check_privacy,
     "No crash or hang": check_processes,
     "Recovery without an operator": lambda record: iter(record.run.problems),
 }

@@ -90,6 +90,41 @@ class NodeRecord(msgspec.Struct):
     """Log lines of level CRITICAL."""
 
 
+class FeedRecord(msgspec.Struct):
+    """Each file is its image ID, its name and its digest."""
+
+    expected_files: set[str] = set()
+    contested_files: set[str] = set()
+    """Of two cameras with one image ID. Only those of a published exposure are also expected."""
+    listed_files: dict[str, set[str]] = {}
+    """By site."""
+    errors: list[str] = []
+
+
+class MemberDelivery(msgspec.Struct, frozen=True):
+    image_id: str
+    digest: str
+    withdrawn_image_id: str | None = None
+
+
+class ProgramRecord(msgspec.Struct):
+    """The images of the private program."""
+
+    withdrawal_counts: dict[str, int] = {}
+    """By submitted image, 1 if the operators withdraw or supersede it, and otherwise 0."""
+    unfinished_ids: set[str] = set()
+    errors: list[str] = []
+    deliveries: dict[str, list[MemberDelivery]] = {}
+    """By the site of the member's gateways."""
+    batch_digests: dict[str, set[str]] = {}
+    """By image ID, of the bytes that the member has fetched during the run."""
+    stored_digests: dict[str, dict[str, str]] = {}
+    """By site and image ID, at the end of the run."""
+    answered_routes: set[str] = set()
+    """Those that have shown a private image to the member."""
+    disclosures: list[str] = []
+
+
 class AuditRecord(msgspec.Struct):
     run: RunRecord
     faults: list[InjectedFault] = []
@@ -108,3 +143,5 @@ class AuditRecord(msgspec.Struct):
     references: dict[str, ReferenceRecord] = {}
     batches: dict[str, BatchRecord] = {}
     nodes: dict[str, NodeRecord] = {}
+    feeds: FeedRecord = msgspec.field(default_factory=FeedRecord)
+    program: ProgramRecord = msgspec.field(default_factory=ProgramRecord)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import shutil
 import sys
 from collections.abc import Callable, Sequence
@@ -11,13 +12,14 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from polaris_relay.client.operator import AsyncOperatorClient
-from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.config.cluster import ClusterConfig, ProgramConfig
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.rival_ids import get_supplemented_id, is_rival_id
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.testbed.audit.alerts import create_batch_records, list_problems, list_subtracted_detectors
+from polaris_relay.testbed.audit.arrivals import check_arrivals, follow_feed, hash_files
 from polaris_relay.testbed.audit.attestation import Attestor
 from polaris_relay.testbed.audit.cameras import Cameras
 from polaris_relay.testbed.audit.claims import ClaimRecorder
@@ -28,12 +30,18 @@ from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.object_store import BUCKET_SITE, AuditBucket, run_audit_bucket
 from polaris_relay.testbed.audit.paths import list_disabling_faults, list_sites_with_path
 from polaris_relay.testbed.audit.phases import OverloadPhase, Phase, PhaseRunner, SavedFileLostError
+from polaris_relay.testbed.audit.private_program import (
+    PrivateProgram,
+    check_privacy,
+    check_withdrawals,
+    is_private,
+)
 from polaris_relay.testbed.audit.product import ClientError, Product
 from polaris_relay.testbed.audit.record import AuditRecord, NodeRecord
 from polaris_relay.testbed.audit.rivals import record_rivals
 from polaris_relay.testbed.audit.schedule import draw_faults
 from polaris_relay.testbed.audit.subscribers import Subscribers
-from polaris_relay.testbed.audit.workload import STANDIN_INTERVAL, Disturbance, Workload
+from polaris_relay.testbed.audit.workload import PRIVATE_PROGRAM, STANDIN_INTERVAL, Disturbance, Workload
 from polaris_relay.testbed.cluster import LocalCluster
 from polaris_relay.testbed.cluster_config import ClusterOptions
 from polaris_relay.testbed.network.conditions import DIRECTIONS
@@ -58,6 +66,9 @@ _PHASE_DURATIONS_S: dict[Phase, float] = {
     OverloadPhase.BURST_WITH_FAULTS: 60.0,
 }
 """The longest time for which each phase waits by its own schedule. The drain timeout is added to it."""
+_PRIVATE_IMAGE_INTERVAL = 10
+"""The private program adds one image for this many others."""
+_CONSUMER_TIMEOUT_S = 120.0
 _COSTLY_START_SHARE = 0.6
 _COSTLY_DURATION_S = 100.0
 """Longer than the deadline, so that P4 fails if the costly subscriber blocks the others."""
@@ -91,6 +102,8 @@ class AuditOptions(NamedTuple):
 
     The links are then TCP proxies, because a site's network namespace cannot reach MinIO on loopback.
     """
+    has_consumers: bool = True
+    """Whether arrivals feeds are followed, and a private program adds images. Release 0.6.0 has neither."""
 
 
 def _create_cluster_options(options: AuditOptions, bucket: AuditBucket | None) -> ClusterOptions:
@@ -101,6 +114,8 @@ def _create_cluster_options(options: AuditOptions, bucket: AuditBucket | None) -
         if ledger_count > 1 and options.image_count:
             settings = replace(settings, relay_replacement_timeout_s=_RELAY_REPLACEMENT_TIMEOUT_S)
         site = replace(config.sites[BUCKET_SITE], object_store=bucket.config if bucket else None)
+        if options.has_consumers:
+            config = replace(config, programs={PRIVATE_PROGRAM: ProgramConfig(private_alerts=True)})
         return replace(config, settings=settings, sites=config.sites | {BUCKET_SITE: site})
 
     return ClusterOptions(
@@ -177,6 +192,8 @@ class _AuditRun:
         self._claims = ClaimRecorder(operator, eviction_logs, *observers)
         self._cameras = Cameras(product, workload, self._claims, *observers)
         self._subscribers = Subscribers(cluster, product, self._record, self._clock)
+        self._program = PrivateProgram(cluster, product, self._record.program, self._clock)
+        self._private_images: dict[str, list[Path]] = {}
         self._attestor = Attestor(product, operator, self._record, self._clock)
         self._injector = FaultInjector(
             cluster, hosts, operator, self._attestor, *observers, self._report_progress
@@ -185,6 +202,9 @@ class _AuditRun:
 
     async def record_run(self, options: AuditOptions) -> AuditRecord:
         self._injector.allows_loss_after_death = options.allows_loss_after_death
+        if options.has_consumers:
+            private_count = math.ceil(options.image_count / _PRIVATE_IMAGE_INTERVAL)
+            self._private_images = await asyncio.to_thread(self._workload.write_private_images, private_count)
         async with self._cameras.start_clients(), asyncio.TaskGroup() as tasks:
             observers = [
                 tasks.create_task(self._monitor_paths()),
@@ -195,6 +215,8 @@ class _AuditRun:
             for reference in self._workload.references:
                 if not reference.start_s:
                     await self._cameras.submit_reference(reference, 0)
+            if options.has_consumers:
+                observers.append(tasks.create_task(self._run_consumers(options.cadence_s)))
             try:
                 async with asyncio.timeout(options.image_count * options.cadence_s + options.drain_timeout_s):
                     if options.image_count:
@@ -212,6 +234,8 @@ class _AuditRun:
                 await self._run_phases(options)
             self._report_progress("Comparing every copy and every batch with the camera's files")
             await self._lacks_exposures()
+            if options.has_consumers:
+                await self._wait_for_consumers()
             await asyncio.to_thread(self._record_copies)
             await self._record_batches()
             await self._record_fetches()
@@ -242,6 +266,37 @@ class _AuditRun:
                 self._record.bucket_fault_counts = await self._bucket.inject_faults(
                     config, self._inspector, options.seed, duration_s, self._report_progress
                 )
+
+    async def _run_consumers(self, cadence_s: float) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._program.run_clients())
+            for site in self._run.sites:
+                tasks.create_task(follow_feed(self._product, site, self._record.feeds))
+            for index, (image_id, paths) in enumerate(self._private_images.items()):
+                start_s = self._clock.elapsed_s + index * _PRIVATE_IMAGE_INTERVAL * cadence_s
+                tasks.create_task(self._program.submit_image(image_id, paths, start_s))
+
+    async def _wait_for_consumers(self) -> None:
+        """Return when their checks pass, or after a timeout. No wait can undo a wrong answer."""
+        record, inspector = self._record, self._inspector
+        keys = (submission.plan.key for submission in record.submissions.values())
+        images = [(inspector.storage_keys.get(key, key).object_id, inspector.originals[key]) for key in keys]
+        contested = [
+            (key.object_id, paths)
+            for key, exposures in inspector.contested_exposures.items()
+            for paths in exposures
+        ]
+        record.feeds.expected_files = await asyncio.to_thread(
+            hash_files, [*images, *self._private_images.items()]
+        )
+        record.feeds.contested_files = await asyncio.to_thread(hash_files, contested)
+        end_s = self._clock.elapsed_s + _CONSUMER_TIMEOUT_S
+        while True:
+            await asyncio.to_thread(self._program.record_stored_batches, inspector)
+            checks = check_arrivals, check_withdrawals, check_privacy
+            if self._clock.elapsed_s > end_s or not any(any(check(record)) for check in checks):
+                return
+            await asyncio.sleep(_DISK_POLL_INTERVAL_S)
 
     async def _run_phases(self, options: AuditOptions) -> None:
         """Stop at the first phase after which the cluster does not drain."""
@@ -361,6 +416,8 @@ class _AuditRun:
         batches_by_site: dict[str, dict[str, CommittedBatch]] = {
             site: await asyncio.to_thread(self._inspector.read_batches, site) for site in self._run.sites
         }
+        for site, batches in batches_by_site.items():
+            batches_by_site[site] = {key: batch for key, batch in batches.items() if not is_private(key)}
         async with self._product.start_program("pipeline") as program:
             self._record.batches = await create_batch_records(
                 self._subscribers.batches, batches_by_site, self._workload.originals, program

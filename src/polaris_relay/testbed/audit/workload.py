@@ -17,6 +17,10 @@ from polaris_relay.testbed.sky.generator import SkyProfile
 
 STANDIN_INTERVAL = 100
 """By default, one image in this many is a 60 MB frame."""
+PRIVATE_PROGRAM = "private"
+"""Also the prefix of its image IDs."""
+_PRIVATE_FIRST_INDEX = 50_000
+"""Beyond the exposures of the plans and the phases, so that no two images have equal pixels."""
 _REPLACEMENT_COUNT = 3
 _THREAD_COUNT = 4
 _DISTURBANCE_INTERVAL = 7
@@ -203,6 +207,15 @@ class Workload:
             paths = [path.rename(directory / f"{name_rng.randbytes(3).hex()}_{path.name}") for path in paths]
         self.originals[key] = paths
         return ImagePlan(key, field_index, method, disturbance, delay_s, is_renamed=name_rng is not None)
+
+    def write_private_images(self, image_count: int) -> dict[str, list[Path]]:
+        """Return the files by image ID. They are not in `originals`, from which faults draw their targets."""
+        images = {}
+        for index in range(image_count):
+            image_id = f"{PRIVATE_PROGRAM}-{index:04}"
+            directory, sky = self._directory / image_id, self._skies[TINY_FIELD]
+            images[image_id] = sky.write_exposure(directory, _PRIVATE_FIRST_INDEX + index).paths
+        return images
 
     def add_mosaic_reference(self) -> Reference:
         key = _create_reference_key(next(self._spare_indexes) + len(self.references))

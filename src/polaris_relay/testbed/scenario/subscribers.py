@@ -36,24 +36,25 @@ class RecordingSubscriber:
         self._clock = clock
         self._on_delivery = on_delivery
 
-    async def receive_batches(self, cluster: LocalCluster) -> None:
-        """Run until cancelled."""
-        await (self._read_sse(cluster) if self._table.kind == "sse" else self._read_with_library(cluster))
+    async def receive_batches(self, cluster: LocalCluster, token: str | None = None) -> None:
+        """Run until cancelled. `token` defaults to the cluster's subscriber token."""
+        read_batches = self._read_sse if self._table.kind == "sse" else self._read_with_library
+        await read_batches(cluster, token or cluster.subscriber_token)
 
     def record_delivery(self, batch: BatchEnvelope, alerts: bytes) -> None:
         delivery = _create_delivery(batch, self._clock.elapsed_s, blake3(alerts).hexdigest())
         self.record.deliveries.append(delivery)
         self._on_delivery(delivery)
 
-    async def _read_with_library(self, cluster: LocalCluster) -> None:
-        access = (cluster.list_gateway_urls(self._table.site), cluster.subscriber_token, cluster.ca_path)
+    async def _read_with_library(self, cluster: LocalCluster, token: str) -> None:
+        access = (cluster.list_gateway_urls(self._table.site), token, cluster.ca_path)
         async with AsyncSubscriber(*access, filter=self._table.filter, start="earliest") as subscriber:
             async for batch in subscriber:
                 self.record_delivery(batch, batch.records)
 
-    async def _read_sse(self, cluster: LocalCluster) -> None:
+    async def _read_sse(self, cluster: LocalCluster, token: str) -> None:
         """Behave like a browser's EventSource: reconnect with the last event ID, and filter no duplicates."""
-        headers = {"Authorization": f"Bearer {cluster.subscriber_token}"}
+        headers = {"Authorization": f"Bearer {token}"}
         query = {"start": "earliest"} | ({"filter": self._table.filter} if self._table.filter else {})
         connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=cluster.ca_path))
         async with aiohttp.ClientSession(connector=connector, timeout=_SSE_TIMEOUT) as session:
