@@ -9,7 +9,7 @@ site. Siblings exchange theirs, and only the active replica sends its inventory 
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import asdict, replace
@@ -36,6 +36,12 @@ _ACKNOWLEDGEMENT_INTERVAL_S = 0.4
 SILENCE_FACTOR = 1.5
 """A ledger is unreachable after this many link timeouts, which leaves time to route around a failure."""
 SAVED_COPY_COUNT = 2
+
+
+def has_saved_copies(receipts_by_site: Iterable[SequenceSet], sequences: Sequence[SequenceNumber]) -> bool:
+    """The definition of "saved": two sites each have a receipt for every manifest of `sequences`."""
+    holder_count = sum(all(item in receipts for item in sequences) for receipts in receipts_by_site)
+    return bool(sequences) and holder_count >= SAVED_COPY_COUNT
 
 
 @dataclass
@@ -158,7 +164,7 @@ class InventoryExchange:
 
     def is_saved(self, *sequences: SequenceNumber) -> bool:
         """Whether two sites each report all of `sequences` now. An unreachable site may be destroyed."""
-        return self._count_holders(sequences, self.current_sites) >= SAVED_COPY_COUNT
+        return has_saved_copies(self._iterate_receipts(self.current_sites), sequences)
 
     def find_saved(self, sequences: SequenceSet) -> SequenceSet:
         """Return those of `sequences` for which `is_saved` is true."""
@@ -167,11 +173,10 @@ class InventoryExchange:
 
     def was_saved(self, sequence: SequenceNumber) -> bool:
         """Whether the last inventories of two sites have a receipt for `sequence`."""
-        return self._count_holders((sequence,), self._sources) >= SAVED_COPY_COUNT
+        return has_saved_copies(self._iterate_receipts(self._sources), (sequence,))
 
-    def _count_holders(self, sequences: tuple[SequenceNumber, ...], other_sites: Iterable[str]) -> int:
-        inventories = map(self.get_inventory, (self._site, *other_sites))
-        return sum(all(sequence in item.receipts for sequence in sequences) for item in inventories)
+    def _iterate_receipts(self, other_sites: Iterable[str]) -> Iterable[SequenceSet]:
+        return (self.get_inventory(site).receipts for site in (self._site, *other_sites))
 
     def handle_update(self, ledger: str, update: InventoryUpdate, now: float, delay_s: float = 0.0) -> None:
         """`delay_s` is the time since `ledger` sent the update."""

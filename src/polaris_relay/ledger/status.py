@@ -95,7 +95,7 @@ def get_object_status(
     replaced = contents.replaced_sequences
     waits = (_explain_wait(core, item.sequence) for item in manifests if item.sequence not in replaced)
     reason = reason or next(filter(None, waits), None)
-    if reason is None and not core.inventories.is_saved(*contents.sequences):
+    if reason is None and contents.sequences and not core.inventories.is_saved(*contents.sequences):
         reason = "no two sites have both the first and the late files"
     if commit_wait := next(filter(None, (_explain_commit_wait(core, item) for item in manifests)), None):
         is_about_files = reason is not None and not reason.startswith("no batch yet")

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from polaris_relay.ledger.inventories import SAVED_COPY_COUNT
+from polaris_relay.ledger.inventories import has_saved_copies
 from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
@@ -37,12 +37,11 @@ def get_copy_states(
 def is_saved(
     copies: dict[str, SiteCopies | None], sequences: list[SequenceNumber], *, is_confirmed: bool
 ) -> bool:
-    """The definition of "saved": two sites that answer now each hold every manifest of `sequences`.
+    """Whether the sites that answer now have saved the object with the manifests `sequences`.
 
     `is_confirmed` means that the object can have no further manifest which this ledger lacks.
     """
-    held_count = list(get_copy_states(copies, sequences).values()).count(CopyState.HELD)
-    return is_confirmed and held_count >= SAVED_COPY_COUNT
+    return is_confirmed and has_saved_copies((sets.receipts for sets in copies.values() if sets), sequences)
 
 
 @dataclass(frozen=True)
