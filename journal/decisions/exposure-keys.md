@@ -59,9 +59,12 @@ Other mistakes of the first version:
 
 ## What remains undetectable
 
-- A changed key together with a new quantization, or a lost journal.
+- A changed key together with an encoding that leaves no sample to compare ([K280](../bugs/watcher/k280-static-structure-hides-noise.md)).
 - Two exposures with equal keys and equal or absent times, of which the first lacks a detector. The second's file is
   then exactly what a late detector looks like. The generated camera's stopped clock is exempt from the check for mixing for that reason.
-- Files of a release without keys, if that release's journal is lost and they were modified long after their readout. The
-  summit withholds the others by their modification times (`ledger/ingest/unkeyed_images.py`). An index of every stored digest would have
-  189 rows for each image, and would still miss a compressed file.
+- An undated file of a release without keys that is edited or tile-compressed after that release's journal was lost ([K26](../bugs/watcher/k26-lost-journal.md)).
+
+## Size
+
+The target was about 1,500 lines. `client/watch/` has 2,085, of which 1,597 are neither blank nor imports. The import of older journals (`unkeyed_journal.py`, 163) and the order of
+a backlog (`backlog.py`, 99, for K555) are the largest parts outside the contract, and each prevents repeated alerts.

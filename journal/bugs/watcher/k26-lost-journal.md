@@ -1,4 +1,4 @@
-# K26: A watcher without its journal published changed files again (fixed, except K561 and a new quantization)
+# K26: A watcher without its journal published changed files again (fixed, except for changed undated files of release 0.6)
 
 Found by a review of the manual. If all files of an exposure had been renamed or edited, it got a second batch under
 another ID.
@@ -79,7 +79,7 @@ that counts only if one of the files is tiled, since the data digest is exact fo
 **Cost.** Two catalog rows, 16 bytes of digest in the manifest and four to six lookups for each watched file. Equal pixels are now also withheld between two watchers of one instrument.
 
 **A failure.** The first version compared all instruments. The tester's scenarios share one cluster, and give each instrument the same synthetic frames, so they withheld each other's files.
-So would any replay of one data set as several cameras, and one camera could withhold another's alerts. The index is now by instrument. The price is K563, which is open (`test_equal_pixels_of_another_instrument_after_a_lost_journal`): a file whose
+So would any replay of one data set as several cameras, and one camera could withhold another's alerts. The index is now by instrument. The price is K563: a file whose
 instrument is corrected after a lost journal gets alerts under both instruments. That is a choice, and not a case that no rule can decide.
 
 **What the argument covers now.** A new quantization together with a lost journal. `encode_twins` builds a new exposure and a version with equal bytes, and
@@ -87,8 +87,41 @@ instrument is corrected after a lost journal gets alerts under both instruments.
 The journal errs the other way, and withholds both. Ledgers could too, with each sample in the manifest and an R*Tree in the catalog. We did not build or measure that:
 a lookup compares up to 1,024 samples for each file, which would run in the ledger's event loop.
 
-**Open (K561).** An undated file of release 0.6 that is copied back unchanged, after its journal was lost, repeats its alerts. The old manifest has its file digest, so a rule exists. It needs an index over
-every file of the earlier releases, which each ledger would have to build from all its manifests before it publishes. `test_undated_file_of_release_0_6_that_is_copied_back_is_withheld` is the expected failure.
+**K561.** An undated file of release 0.6 that is copied back unchanged, after its journal was lost, repeats its alerts. The old manifest has its file digest, so a rule exists. It needs an index over
+every file of the earlier releases, which each ledger would have to build from all its manifests before it publishes.
 
 **K562.** A key that changed together with the lossless tile coding, such as Rice to gzip, repeated the alerts even with the journal, because samples were compared only between a tiled and a
 plain file. They now count if either is tiled. The "recoded" cases of `test_file_whose_key_and_encoding_change_is_withheld` failed first.
+
+## One rule: any other image with these bytes or pixels (K561, K563, K280)
+
+The twins showed that no rule gives both histories alerts exactly once. But the promise also allows a named reason, so withholding both is correct, and the
+argument covered nothing that the present release stores. Nine new cases of `tests/watcher/test_changed_identity.py` failed first.
+
+**Rule.** A watched file is withheld as `repeated_pixels` if another image, of any instrument or release, has its data digest, its file digest, the digest of its content before gzip or
+bzip2, or a pixel sample within one quantization. The manifest has the sample in place of its digest, and the catalog shares the journal's R*Tree code (`runtime/sample_index.py`).
+The catalog's migration indexes the file digests of earlier releases in one sorted transaction, before the ledger starts.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When to index the old manifests | At the first start | In the background: the summit, the proposer and the sealer would each need a wait for it. |
+| Other instruments | Compared, unless the pixels span under four quantization steps | Always: one valid file with a step of 10^6 agrees with any sky, and would withhold other cameras' files. Never: K563. A replay of one data set as several cameras now needs a release. |
+| The R*Tree's fifth dimension | The day of the readout. A dated file searches from a day before its exposure. | A fifth pixel: 56 ms for each mosaic image after two nights, which grows with the catalog. Only the newest samples: a limit that users must know. |
+
+**Cost.** CPU time of `SqliteCatalog` for one image of 189 quantized files, on one core of a busy machine, with 378,000 files of one noise level and a sky that varies by 20%. Each ran once.
+
+| Operation | Over 2 nights | Over 40 nights |
+| --- | --- | --- |
+| Insertion, at each ledger | 19 ms | 16 ms |
+| Lookup of a fresh dated image, at the summit and at the proposer | 88 ms | 12 ms |
+| Lookup of an undated image | 122 ms | 229 ms |
+
+A watched file takes 730 bytes of catalog, of which 261 are the sample in its manifest. The migration of 378,000 files took 2.5 s. A gzip or bzip2 file is decompressed once more.
+Images from other clients pay nothing. The undated lookup grows with the number of nights, and larger catalogs were not measured.
+
+**Left.** All need a lost journal.
+
+- A file of release 0.6 without a usable date that is edited or tile-compressed, and written again after the new journal's creation. Its manifest has only a digest of the whole file, so
+  every catalog is as for a new exposure, and withholding both would withhold every undated file of an upgraded cluster for good. Only the stored file differs, and no reachable site need have it.
+  Decoding the whole archive of 0.6 would narrow the case to files that are unreachable. We did not build that. `test_quantized_undated_file_of_release_0_6_after_a_lost_journal` is the expected failure.
+- A changed key together with a quantization that leaves no evidence: under four steps across a change of instrument, or so coarse that over 4,096 samples overlap it.

@@ -46,7 +46,6 @@ The sample only withholds; it never assigns a file, which was the cause of the o
 | The last N samples of each detector | A limit that users must know, and a linear scan. |
 | SQLite's R*Tree over five pixels' intervals | Chosen. No limit on the history. |
 
-**Left.** The journal is lost as well, which is at the edge of the fault model: the twins then differ in nothing that the watcher has, and withholding both would withhold every
-first file. Also a key change together with two unseen quantizations, tiles other than Rice or gzip rows, or under eight distinct values in the sample. Each needs a camera that breaks its promise of a constant key.
+**Left.** We first held that a lost journal left no evidence. That was wrong: [the ledgers now keep the samples](k26-lost-journal.md). What remains is a key change together with two unseen quantizations, tiles other than Rice or gzip rows, or under eight distinct values in the sample. Each needs a camera that breaks its promise of a constant key.
 
 **Tests.** `tests/watcher/test_changed_identity.py`.
