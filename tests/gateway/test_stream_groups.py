@@ -84,7 +84,7 @@ class Reader(TlsTransport):
     def set_cork(self, is_corked):
         pass
 
-    def set_long_queue(self, is_long):
+    def set_queue_size(self, size_bytes):
         pass
 
     @property

@@ -58,7 +58,6 @@ _EXTRAS_PER_ALERT_SIZE = 4
 """About this many extra fields take as many bytes as the rest of an alert."""
 _MAX_FAST_BYTES = 4096
 """Entropy coding gains nothing for a record of at most this size, or for columns that share a block."""
-_fast_compressor = zstandard.ZstdCompressor(level=-1, write_checksum=True)
 _ALL_DETECTORS = "*"
 _ALERT_MEMORY_BYTES = 1250
 """The memory of one alert's columns, Avro record and JSON object."""
@@ -316,6 +315,8 @@ class StreamFormat(Hashable, Protocol):
     """Identifies the format in every worker."""
     has_suffixes: bool
     """Whether a Checkpoint may have a suffix in place of a cursor."""
+    has_fragments: bool
+    """Whether a payload may be sent in fragments (gateway.fragments)."""
     is_checkpoint_first: bool
     """Whether a Checkpoint precedes its batch. An SSE `id:` takes effect only when its event is complete."""
 
@@ -335,6 +336,7 @@ class AvroFormat:
         self.preamble = stream_codec.encode_header(codec, schema)
         self.digest = blake3(repr((codec, schema)).encode()).digest()
         self.has_suffixes = schema.has_columns
+        self.has_fragments = schema.has_columns and codec is Codec.ZSTANDARD
 
     def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
         digest, chunks = yield from batch.select_records(selected, self.schema.alert_version)
@@ -348,9 +350,7 @@ class AvroFormat:
         if (size := sum(map(len, parts))) > _MAX_UNSLICED_BYTES:
             plane_bytes = min(len(selected.indexes), BLOCK_ROW_COUNT) if is_columnar else None
             return frame_block((yield from self._compress_in_steps(parts, plane_bytes)))
-        if self.codec is Codec.ZSTANDARD and (is_columnar or size <= _MAX_FAST_BYTES):
-            return frame_block(_fast_compressor.compress(b"".join(parts)))
-        return encode_block(b"".join(parts), self.codec)
+        return encode_block(b"".join(parts), self.codec, is_fast=is_columnar or size <= _MAX_FAST_BYTES)
 
     def _compress_in_steps(self, chunks: list[bytes], plane_bytes: int | None) -> Steps[bytes]:
         """A byte plane that is a Zstandard block of its own gets its own entropy code, which saves 6%."""
@@ -378,7 +378,7 @@ class _EventStreamFormat:
     """Server-sent events. Heartbeats and failures are comments, so every event with data is a batch."""
 
     is_checkpoint_first = True
-    has_suffixes = False
+    has_suffixes = has_fragments = False
 
     def __init__(self, is_multiline: bool) -> None:
         """With `is_multiline`, each alert has its own `data:` line. A reader joins them with newlines."""

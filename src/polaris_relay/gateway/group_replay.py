@@ -103,7 +103,7 @@ class GroupReplay:
         worker, cohort, now = self._worker, group.cohort, time.monotonic()
         if cohort is None or cohort.is_loading or not group.members or not plan.covered:
             return False
-        if plan.covered_set & cohort.cursor.value.received or now > plan.expiry_time:
+        if plan.covered_set - worker.cursors.get_pending(cohort.cursor) or now > plan.expiry_time:
             return False  # A batch was fresh at the selection.
         current_round = Round(worker, cohort.cursor, plan, is_replay=True)
         chunks = current_round.create_chunks(payloads, group.stream_format, group.frame_chunk)

@@ -43,6 +43,8 @@ class InternedCursor(msgspec.Struct, eq=False, weakref=True):
     value: Cursor
     text: str
     principal: Principal
+    in_transit: SequenceNumber | None = None
+    """The batch that the stream sends in fragments. It is neither part of `value` nor pending."""
     backlog: Backlog = Backlog()
     backlog_version: int = -1
     """The version of the table's state for which `backlog` was computed."""
@@ -60,7 +62,7 @@ class _View(NamedTuple):
 class CursorTable:
     def __init__(self, config: ClusterConfig = EMPTY_CONFIG) -> None:
         self._config = config
-        self._cursors: WeakValueDictionary[tuple[str, Principal], InternedCursor] = WeakValueDictionary()
+        self._cursors: WeakValueDictionary[tuple[object, ...], InternedCursor] = WeakValueDictionary()
         self._version = 0
         self.set_state(GatewayState())
         self.advance_cursor = lru_cache(maxsize=256)(self._advance_cursor)
@@ -93,7 +95,9 @@ class CursorTable:
         """Whether every gateway can decode a cursor with a sketch or a suffix."""
         return self._state.knows_old_epochs and not self._state.has_old_peer
 
-    def intern_cursor(self, cursor: Cursor, principal: Principal = PUBLIC) -> InternedCursor:
+    def intern_cursor(
+        self, cursor: Cursor, principal: Principal = PUBLIC, in_transit: SequenceNumber | None = None
+    ) -> InternedCursor:
         """Raises RetryableError instead of issuing a cursor that no other gateway may be able to decode."""
         state = self._state
         if not state.knows_old_epochs and len(cursor.received.epochs) > MAX_LISTED_EPOCHS:
@@ -102,7 +106,9 @@ class CursorTable:
         text = encode_cursor(cursor, self._sketched, max_listed_epochs)
         if len(text) > MAX_CURSOR_LENGTH // 2:  # A member's private epochs are too many to list.
             text = encode_cursor(cursor, self._get_view(principal).known, max_listed_epochs)
-        return self._cursors.setdefault((text, principal), InternedCursor(cursor, text, principal))
+        return self._cursors.setdefault(
+            (text, principal, in_transit), InternedCursor(cursor, text, principal, in_transit)
+        )
 
     def create_start_cursor(
         self, earlier: SequenceSet, start_time_ms: int, principal: Principal
@@ -111,7 +117,7 @@ class CursorTable:
         return self.intern_cursor(Cursor(visible, start_time_ms), principal)
 
     def find_cursor(self, text: str, principal: Principal) -> InternedCursor | None:
-        return self._cursors.get((text, principal))
+        return self._cursors.get((text, principal, None))
 
     def parse_cursor(self, text: str, principal: Principal = PUBLIC) -> InternedCursor:
         if cursor := self.find_cursor(text, principal):
@@ -124,7 +130,7 @@ class CursorTable:
             value = decode_cursor(text, self._get_view(principal).known)
         if SUFFIX_SEPARATOR in text:  # Suffixes would accumulate over reconnections.
             return self.intern_cursor(value, principal)
-        return self._cursors.setdefault((text, principal), InternedCursor(value, text, principal))
+        return self._cursors.setdefault((text, principal, None), InternedCursor(value, text, principal))
 
     def get_latest_cursor(self, principal: Principal = PUBLIC) -> InternedCursor:
         if principal not in self._latest:
@@ -132,8 +138,9 @@ class CursorTable:
         return self._latest[principal]
 
     def get_pending(self, cursor: InternedCursor) -> SequenceSet:
-        """Return the held batches that `cursor` lacks."""
-        return self._get_view(cursor.principal).held - cursor.value.received
+        """Return the held batches that `cursor` lacks, except the one in transit."""
+        pending = self._get_view(cursor.principal).held - cursor.value.received
+        return pending.without_number(cursor.in_transit) if cursor.in_transit else pending
 
     def get_backlog(self, cursor: InternedCursor) -> Backlog:
         if cursor.backlog_version != self._version:
@@ -143,7 +150,7 @@ class CursorTable:
             pending_count = len(pending)
             cursor.backlog = Backlog(
                 next(iter(fresh or pending), None),
-                pending_count + len(unfetched),
+                pending_count + len(unfetched) + (cursor.in_transit is not None),
                 pending_count > len(fresh),
                 fresh,
                 next(iter(unfetched), None),
@@ -153,11 +160,13 @@ class CursorTable:
 
     def extend_cursor(self, cursor: InternedCursor, sequences: SequenceSet) -> InternedCursor:
         return self.intern_cursor(
-            Cursor(cursor.value.received | sequences, cursor.value.start_time_ms), cursor.principal
+            Cursor(cursor.value.received | sequences, cursor.value.start_time_ms),
+            cursor.principal,
+            cursor.in_transit,
         )
 
     def _advance_cursor(self, cursor: InternedCursor, sequence: SequenceNumber) -> InternedCursor:
-        value = cursor.value
+        value, in_transit = cursor.value, None if sequence == cursor.in_transit else cursor.in_transit
         return self.intern_cursor(
-            Cursor(value.received.with_number(sequence), value.start_time_ms), cursor.principal
+            Cursor(value.received.with_number(sequence), value.start_time_ms), cursor.principal, in_transit
         )

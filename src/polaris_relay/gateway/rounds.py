@@ -4,8 +4,11 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
 from polaris_relay.gateway.encoding import StreamFormat, encode_checkpoint
+from polaris_relay.gateway.fragments import END_OF_FRAGMENTS, MAX_UNFRAGMENTED_BYTES, split_payload
 from polaris_relay.gateway.interned_cursors import InternedCursor
+from polaris_relay.gateway.payloads import PayloadKey
 from polaris_relay.gateway.round_plans import RoundPlan
+from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway_api.stream import Checkpoint
 from polaris_relay.model.sequence import SequenceSet
 
@@ -24,6 +27,7 @@ class Chunk(NamedTuple):
     """The batches of the round that are complete after this chunk."""
     offset: int
     """The bytes of the next batch's payload that are sent after this chunk."""
+    is_fragment: bool = False
 
 
 def slice_payload(payload: bytes, offset: int, checkpoint: bytes, stream_format: StreamFormat) -> bytes:
@@ -42,7 +46,7 @@ class Round:
         self.start_cursor = cursor
         self.end_cursor = worker.cursors.extend_cursor(cursor, plan.covered_set)
         self.plan, self.batches, self.expiry_time = plan, plan.batches, plan.expiry_time
-        self.is_replay = is_replay
+        self.is_replay, self.is_fresh_large = is_replay, plan.is_large and not is_replay
         self._worker, self._counters = worker, worker.counters
         self._successor: Round | None = None
         self._pending_count = worker.cursors.get_backlog(cursor).batch_count + (not worker.state.is_current)
@@ -57,6 +61,10 @@ class Round:
             sequences = SequenceSet.from_numbers(self.plan.covered[:stop])
             cursor = self._cursors[stop] = self._worker.cursors.extend_cursor(self.start_cursor, sequences)
         return cursor
+
+    def get_payload_key(self, index: int, stream_format: StreamFormat, selector: AlertSelector) -> PayloadKey:
+        sequence = self.batches.batches[index].served.sequence
+        return PayloadKey(sequence, stream_format, selector.key, self.batches.late_flags[index])
 
     def get_successor(self, now: float) -> "Round":
         """Return the round that replaces this one after `expiry_time`. Raises RetryableError."""
@@ -82,6 +90,9 @@ class Round:
     def create_chunks(
         self, payloads: list[bytes], stream_format: StreamFormat, frame_chunk: Callable[[bytes], bytes]
     ) -> list[Chunk]:
+        if self.is_fresh_large and stream_format.has_fragments and len(payloads[0]) > MAX_UNFRAGMENTED_BYTES:
+            end = Chunk(frame_chunk(END_OF_FRAGMENTS + self.get_checkpoint(stream_format, 0)), 1, 0)
+            return [*(Chunk(data, 0, 0, True) for data in split_payload(payloads[0], frame_chunk)), end]
         if self._allows_suffixes and stream_format.has_suffixes and len(payloads) > 1:
             inner = self.plan.get_suffixes(stream_format)
         else:

@@ -4,7 +4,7 @@ Invariants:
 - The stream sends exactly the held batches that its cursor lacks, each once, fresh ones first. A batch that
   the BatchSelection does not match only advances the cursor, which the next event carries.
 - Nothing is queued for a subscriber. One that stops reading holds a cursor, an offset into a payload that
-  can be encoded again, and at most one unsent slice.
+  can be encoded again, and at most two unsent slices.
 - A fresh batch never waits for bulk work: it cancels the preparation of a replayed batch, and makes the rest
   of one that is partly sent urgent.
 - A packet stream leaves a batch between two packets, and resumes it later, if the batch is a replay or its
@@ -13,7 +13,9 @@ Invariants:
 - A batch that waits for its cutouts blocks no other, and follows only fresh ones after its timeout.
 - A stream without packets is a member of a group (gateway.stream_groups), which sends its batches. The
   stream's own task only completes a blocked write, or repeats a batch that has failed in the group.
-- A heartbeat never interrupts a batch.
+- A stream whose write of a fragment blocks rejoins its group at once, with that batch in transit, and its own
+  task sends the other fragments (gateway.fragments). It sends at least one each time it joins.
+- A heartbeat never interrupts a record.
 - A stream that waits for a batch which the gateway fails to fetch is not current, so its client moves.
 """
 
@@ -30,6 +32,7 @@ from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.cohorts import StreamGroup
 from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
+from polaris_relay.gateway.fragments import END_OF_FRAGMENTS, FRAGMENT_QUEUE_BYTES, Transfer, split_payload
 from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
 from polaris_relay.gateway.interned_cursors import Backlog, InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
@@ -38,7 +41,12 @@ from polaris_relay.gateway.rounds import SLICE_BYTES, Chunk, Round, slice_payloa
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import UPDATE_INTERVAL_S
-from polaris_relay.gateway.tls_transport import RECORD_BYTES, TlsTransport
+from polaris_relay.gateway.tls_transport import (
+    LONG_QUEUE_BYTES,
+    RECORD_BYTES,
+    SHORT_QUEUE_BYTES,
+    TlsTransport,
+)
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api.socket_messages import SLOW_HEARTBEAT_INTERVAL_S
 from polaris_relay.gateway_api.stream import HEARTBEAT_INTERVAL_S, OVERLOAD_DELAY_S, Checkpoint, StreamFailure
@@ -120,6 +128,8 @@ class Subscription:
         self.group: StreamGroup | None = None
         self._interrupted_write: _Write | None = None
         """The batch in which a write of the group has blocked."""
+        self._transfer: Transfer | None = None
+        """Of `cursor.in_transit`."""
         self._has_change = asyncio.Event()
         self._is_inside_batch = self._was_blocked = False
         self._write_time = self._heartbeat_time = 0.0
@@ -169,6 +179,8 @@ class Subscription:
         worker = self._worker
         worker.ungrouped_listeners.remove(self)
         worker.groups.add_member(self, self._format, self._selector, self._encode_chunk)
+        if had_transfer := self._transfer is not None:
+            await self._send_fragments()
         await self._has_change.wait()
         worker.ungrouped_listeners.add(self)
         if (write := self._interrupted_write) is not None:
@@ -176,6 +188,9 @@ class Subscription:
             await self._write_payload(write)
             if write.delay_s:
                 self.report_delay(write.delay_s)
+        if had_transfer or self._transfer is not None:
+            self._was_blocked = False
+            return True
         is_blocked, self._was_blocked = (
             self._was_blocked or self._transport.get_write_buffer_size() > 0,
             False,
@@ -185,6 +200,53 @@ class Subscription:
             self._idle_time = time.monotonic()
         return is_blocked
 
+    async def _send_fragments(self) -> None:
+        """Return when the group has released this stream. The end of the transfer does so."""
+        transfer, account, uninterrupted_s = self._transfer, self.urgent_account, 0.0
+        assert transfer is not None
+        while True:
+            if uninterrupted_s > _MAX_WRITE_INTERVAL_S:
+                await account.run_call(lambda: None)
+                uninterrupted_s = 0.0
+            if self._transport.get_write_buffer_size() or not transfer.fragments:
+                await self._wait_for_fragment(transfer)
+                uninterrupted_s = 0.0
+            if self._is_inside_batch:
+                return
+            self._worker.check_claims(self._claims)
+            if transfer.sent_count == len(transfer.fragments):
+                self._finish_transfer(transfer)
+                return
+            start_time = time.monotonic()
+            self._transport.write(transfer.fragments[transfer.sent_count])
+            transfer.sent_count, self._write_time = transfer.sent_count + 1, time.monotonic()
+            uninterrupted_s += self._write_time - start_time
+            account.budget.charge_time(self._write_time - start_time, self._write_time)
+            if self._has_change.is_set() and not transfer.is_exclusive:
+                return
+
+    async def _wait_for_fragment(self, transfer: Transfer) -> None:
+        """A stalled stream releases the fragments, and restores them when the subscriber reads again."""
+        if not await self._drain_before_stall():
+            transfer.fragments = []
+            self._worker.counters["stalled_deliveries"] += 1
+            if self._is_inside_batch:  # That write has a payload to release too.
+                return
+            await self._transport.drain()
+        if not transfer.fragments:
+            payload = await self._worker.get_payload(transfer.key, transfer.selector, self.urgent_account)
+            transfer.fragments = await self.urgent_account.run_call(
+                partial(split_payload, payload, self._encode_chunk)
+            )
+
+    def _finish_transfer(self, transfer: Transfer) -> None:
+        self.leave_group()
+        cursor, checkpoint = self._create_checkpoint(transfer.key.sequence, transfer.deadline_monotonic)
+        self._write_chunk(END_OF_FRAGMENTS + checkpoint)
+        self.cursor = self._reported_cursor = cursor
+        self._transfer, self._idle_time = None, self._write_time
+        self._count_delivery(transfer.key, transfer.size_bytes)
+
     def leave_group(self) -> None:
         self._worker.groups.remove_member(self)
         self._has_change.set()
@@ -192,41 +254,64 @@ class Subscription:
     def write_chunks(
         self, current_round: Round, payloads: list[bytes], chunks: list[Chunk], selector: AlertSelector
     ) -> int:
-        transport = self._transport
-        self._was_blocked = transport.get_write_buffer_size() > 0
+        transport, max_unsent_bytes = self._transport, 0
+        if self._transfer is not None:
+            max_unsent_bytes = SLICE_BYTES + RECORD_BYTES * 3  # One fragment, and some small rounds.
+            if not current_round.plan.may_overtake:
+                self._transfer.is_exclusive, max_unsent_bytes = True, -1
+        self._was_blocked = transport.get_write_buffer_size() > max_unsent_bytes
         if self._was_blocked or time.time() >= self._claims.expiry_time:
             self.leave_group()
             return 0
-        data, batch_count, offset = chunks[0]
-        if len(chunks) > 1 or transport.has_long_queue:
-            is_fresh_large = current_round.plan.is_large and not current_round.is_replay
-            transport.set_long_queue(self._is_websocket and is_fresh_large)
+        data, batch_count, offset, is_fragment = chunks[0]
+        if self._transfer is None:
+            is_long = len(chunks) > 1 and self._is_websocket and current_round.is_fresh_large
+            whole_bytes = LONG_QUEUE_BYTES if is_long else SHORT_QUEUE_BYTES
+            transport.set_queue_size(FRAGMENT_QUEUE_BYTES if is_fragment else whole_bytes)
         if len(chunks) == 1 and len(data) <= RECORD_BYTES:
             transport.write(data)
         else:
             transport.set_cork(True)
-            for data, batch_count, offset in chunks:  # noqa: B007
+            for index, (data, batch_count, offset, is_fragment) in enumerate(chunks):  # noqa: B007
                 transport.write(data)
                 if transport.get_write_buffer_size():
                     break
             transport.set_cork(False)
+            if is_fragment:
+                self._start_transfer(current_round, len(payloads[0]), chunks, index + 1, selector)
         self._write_time = self._idle_time = time.monotonic()
         if batch_count:
             self.cursor = self._reported_cursor = current_round.get_cursor(batch_count - 1)
         if offset:
-            batches = current_round.batches
             checkpoint = current_round.get_checkpoint(self._format, batch_count)
-            sequence, is_late = batches.batches[batch_count].served.sequence, batches.late_flags[batch_count]
-            key, self._bound_selector = PayloadKey(sequence, self._format, selector.key, is_late), selector
-            cursor = current_round.get_cursor(batch_count)
+            key = current_round.get_payload_key(batch_count, self._format, selector)
+            cursor, self._bound_selector = current_round.get_cursor(batch_count), selector
             account = self.bulk_account if current_round.is_replay else self.urgent_account
             self._interrupted_write = _Write(key, account, checkpoint, cursor, offset)
             self._payload = self._worker.payloads.intern_payload(key, payloads[batch_count])
-            self._sequence, self._is_inside_batch = sequence, True
-        if transport.get_write_buffer_size():
+            self._sequence, self._is_inside_batch = key.sequence, True
+        if offset or batch_count < len(payloads) or transport.get_write_buffer_size() > max_unsent_bytes:
             self._was_blocked = True
             self.leave_group()
         return batch_count
+
+    def _start_transfer(
+        self,
+        current_round: Round,
+        size_bytes: int,
+        chunks: list[Chunk],
+        sent_count: int,
+        selector: AlertSelector,
+    ) -> None:
+        key, deadline = (
+            current_round.get_payload_key(0, self._format, selector),
+            current_round.plan.deadlines[0],
+        )
+        fragments = [chunk.data for chunk in chunks[:-1]]
+        self._transfer = Transfer(key, selector, deadline, size_bytes, fragments, sent_count)
+        self.cursor = self._worker.cursors.intern_cursor(
+            self.cursor.value, self.cursor.principal, key.sequence
+        )
 
     def report_delay(self, delay_s: float) -> None:
         if self._interrupted_write is not None:
@@ -448,14 +533,16 @@ class Subscription:
             return None
         return await self._load_payload(batch, account, progress.list_warnings())
 
+    def _create_checkpoint(self, sequence: SequenceNumber, deadline: float) -> tuple[InternedCursor, bytes]:
+        """Return the cursor after the batch `sequence`, and its encoded Checkpoint."""
+        cursors = self._worker.cursors
+        cursor = cursors.advance_cursor(self.cursor, sequence)
+        pending_count = cursors.get_backlog(cursor).batch_count + self._count_unknown_batches()
+        return cursor, encode_checkpoint(self._format, Checkpoint(cursor.text, pending_count, deadline))
+
     async def _write_batch(self, delivery: _Delivery) -> None:
         self._worker.check_claims(self._claims)
-        cursors = self._worker.cursors
-        cursor = cursors.advance_cursor(self.cursor, delivery.key.sequence)
-        pending_count = cursors.get_backlog(cursor).batch_count + self._count_unknown_batches()
-        checkpoint = encode_checkpoint(
-            self._format, Checkpoint(cursor.text, pending_count, delivery.deadline_monotonic)
-        )
+        cursor, checkpoint = self._create_checkpoint(delivery.key.sequence, delivery.deadline_monotonic)
         await self._write_payload(_Write(delivery.key, delivery.account, checkpoint, cursor))
 
     async def _write_payload(self, write: _Write) -> None:
@@ -482,9 +569,12 @@ class Subscription:
         self._is_inside_batch, self._payload = False, b""
         self.cursor = self._reported_cursor = write.cursor
         self._packet_progress.pop(write.key.sequence, None)
+        self._count_delivery(write.key, size)
+
+    def _count_delivery(self, key: PayloadKey, size_bytes: int) -> None:
         self._worker.counters["delivered_batches"] += 1
-        self._worker.counters["delivered_bytes"] += size
-        self._worker.counters["late_deliveries"] += write.key.is_late
+        self._worker.counters["delivered_bytes"] += size_bytes
+        self._worker.counters["late_deliveries"] += key.is_late
 
     async def _wait_for_reader(self, key: PayloadKey) -> None:
         """Release the payload, wait until the subscriber reads again, and restore the payload."""

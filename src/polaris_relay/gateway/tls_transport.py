@@ -22,10 +22,10 @@ HANDSHAKE_TIMEOUT_S = 30.0
 _ACCEPTS_PER_ITERATION = 512
 RECORD_BYTES = 16_384
 """The largest TLS record. A read of this size leaves nothing inside OpenSSL that epoll would not report."""
-_UNSENT_KERNEL_BYTES = 65_536
+SHORT_QUEUE_BYTES = 65_536
 """Bounds the kernel memory of a stalled reader, and the replayed bytes queued ahead of a fresh batch."""
-_LONG_QUEUE_BYTES = 1024**2
-"""Holds an unfiltered batch of 20,000 alerts. Blocked writes would double the CPU time of its delivery."""
+LONG_QUEUE_BYTES = 1024**2
+"""Holds an unfiltered batch of 25,000 alerts. Blocked writes would double the CPU time of its delivery."""
 _MAX_WRITE_BYTES = 256 * 1024
 _WOULD_BLOCK = (SSL.WantReadError, SSL.WantWriteError)
 
@@ -41,7 +41,7 @@ def _has_peer_closed(descriptor: int) -> bool:
 class TlsTransport(asyncio.Transport):
     """The server side of one connection. The protocol is paused whenever any byte is unsent."""
 
-    has_long_queue = False
+    _queue_bytes = SHORT_QUEUE_BYTES
     is_public = False
     """Whether the client has asked for the server name of the public certificate."""
 
@@ -150,13 +150,11 @@ class TlsTransport(asyncio.Transport):
             self._is_corked = is_corked
             set_tcp_option(self._socket, "TCP_CORK", is_corked)
 
-    def set_long_queue(self, is_long: bool) -> None:
-        """Let the kernel hold _LONG_QUEUE_BYTES that it cannot send yet, instead of _UNSENT_KERNEL_BYTES."""
-        if is_long != self.has_long_queue and not self._is_closing:
-            self.has_long_queue = is_long
-            set_tcp_option(
-                self._socket, "TCP_NOTSENT_LOWAT", _LONG_QUEUE_BYTES if is_long else _UNSENT_KERNEL_BYTES
-            )
+    def set_queue_size(self, size_bytes: int) -> None:
+        """Let the kernel hold `size_bytes` that it cannot send yet."""
+        if size_bytes != self._queue_bytes and not self._is_closing:
+            self._queue_bytes = size_bytes
+            set_tcp_option(self._socket, "TCP_NOTSENT_LOWAT", size_bytes)
 
     def _send_unsent(self) -> None:
         del self._unsent[: self._send_available(self._unsent)]
@@ -221,7 +219,7 @@ async def accept_connections(
         try:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            set_tcp_option(connection, "TCP_NOTSENT_LOWAT", _UNSENT_KERNEL_BYTES)
+            set_tcp_option(connection, "TCP_NOTSENT_LOWAT", SHORT_QUEUE_BYTES)
         except OSError:  # The client has reset the connection.
             connection.close()
         else:

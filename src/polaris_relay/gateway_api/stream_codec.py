@@ -118,7 +118,7 @@ class StreamSchema(NamedTuple):
 
     @property
     def has_columns(self) -> bool:
-        """Whether a batch may be columnar, and a Checkpoint may have a suffix."""
+        """Whether a batch may be columnar or in fragments, and a Checkpoint may have a suffix."""
         return self.version >= 6
 
 
@@ -141,7 +141,7 @@ def _define_array(item_type: object) -> dict[str, Any]:
 
 
 def define_stream_schema(schema: StreamSchema) -> list[dict[str, Any]]:
-    """Return a union of the records of _EVENT_TYPES, of Batch, and from version 6 of ColumnBatch."""
+    """Return a union of the records of _EVENT_TYPES, of Batch, and of those that version 6 adds."""
     define_record = functools.partial(_define_record, schema.version)
     envelope = define_record(
         "BatchEnvelope",
@@ -176,6 +176,7 @@ def define_stream_schema(schema: StreamSchema) -> list[dict[str, Any]]:
             "Batch", envelope=envelope, alerts=_define_array(define_alert_schema(schema.alert_version))
         ),
         *[define_record("ColumnBatch", envelope=envelope["name"], columns="bytes")] * schema.has_columns,
+        *[define_record("Fragment", data="bytes")] * schema.has_columns,
     ]
 
 
@@ -186,7 +187,7 @@ _EVENT_TYPES: list[type[Checkpoint | Heartbeat | StreamFailure | Packet]] = [
     Packet,
 ]
 _BATCH_BRANCH = len(_EVENT_TYPES)
-_COLUMNS_BRANCH = _BATCH_BRANCH + 1
+_COLUMNS_BRANCH, _FRAGMENT_BRANCH = _BATCH_BRANCH + 1, _BATCH_BRANCH + 2
 
 
 class BatchRecord(msgspec.Struct, frozen=True):
@@ -195,8 +196,17 @@ class BatchRecord(msgspec.Struct, frozen=True):
     is_columnar: bool
 
 
+class Fragment(msgspec.Struct, frozen=True):
+    """A part of the compressed record of one batch. Other records may come between the parts.
+
+    An empty one ends the batch, whose Checkpoint follows.
+    """
+
+    data: bytes
+
+
 StreamEvent = BatchDelivery | Heartbeat | StreamFailure | Packet
-StreamRecord = BatchRecord | Checkpoint | Heartbeat | StreamFailure | Packet
+StreamRecord = BatchRecord | Fragment | Checkpoint | Heartbeat | StreamFailure | Packet
 
 
 def _write_value(parsed_schema: Any, value: object) -> bytes:
@@ -257,6 +267,12 @@ def encode_packet(alert_record: bytes, cutouts: Iterable[bytes | None], codec: C
     """Return the block of a Packet. Deflate only stores it: cutouts are mostly noise."""
     fields = (encode_long(_EVENT_TYPES.index(Packet)), alert_record, *map(encode_optional_bytes, cutouts))
     return encode_block(b"".join(fields), codec, deflate_level=0)
+
+
+def encode_fragment(data: bytes | memoryview) -> bytes:
+    """Return the Zstandard block of a Fragment."""
+    record = b"".join((encode_long(_FRAGMENT_BRANCH), encode_long(len(data)), data))
+    return encode_block(record, Codec.ZSTANDARD, is_fast=True)
 
 
 def encode_problems(problems: Sequence[DetectorProblem]) -> bytes:
@@ -338,6 +354,8 @@ class BlockDecoder:
 
     def _decode_record(self, data: bytes) -> StreamRecord:
         branch, offset = decode_long(data, 0)
+        if branch == _FRAGMENT_BRANCH:  # The checksum of the joined frame covers its length.
+            return Fragment(data[decode_long(data, offset)[1] :])
         source = io.BytesIO(data)
         source.seek(offset)
         if branch < _BATCH_BRANCH:
@@ -393,10 +411,15 @@ class StreamDecoder:
         self._group: list[tuple[BatchRecord, Checkpoint]] = []
         """The batches with a suffix, until the whole cursor and `pending_count` that end their group."""
         self._cursor = ""
+        self._fragments: list[bytes] = []
 
     @property
     def is_inside_event(self) -> bool:
-        return self._batch is not None or bool(self._group) or self._splitter.has_partial_block
+        return (
+            self._batch is not None
+            or bool(self._group or self._fragments)
+            or self._splitter.has_partial_block
+        )
 
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""
@@ -416,12 +439,24 @@ class StreamDecoder:
                 batch = record
             elif batch is not None or self._group or isinstance(record, Checkpoint | BatchRecord):
                 raise ProtocolError("expected exactly one Checkpoint directly after each Batch")
+            elif isinstance(record, Fragment):
+                batch = self._add_fragment(record, decoder)
             else:
                 if isinstance(record, Heartbeat) and record.cursor:
                     self._cursor = record.cursor
                 events.append(record)
         self._batch = batch
         return events
+
+    def _add_fragment(self, fragment: Fragment, decoder: BlockDecoder) -> BatchRecord | None:
+        """Return the batch that `fragment` completes."""
+        if fragment.data:
+            self._fragments.append(fragment.data)
+            return None
+        body, self._fragments = b"".join(self._fragments), []
+        if not isinstance(record := self._decode_block(decoder, body), BatchRecord):
+            raise ProtocolError(f"expected a batch in the fragments, found {type(record).__name__}")
+        return record
 
     def _finish_group(self, events: list[StreamEvent], version: int) -> None:
         group, self._group, cursor = self._group, [], self._cursor

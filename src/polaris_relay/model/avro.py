@@ -18,6 +18,7 @@ MAX_BLOCK_BYTES = 8 * 1024**3
 """Exceeds a million alerts with the longest names, five matches each, and 2 GiB of extra fields."""
 _MAX_VARINT_BYTES = 10
 _compressor = zstandard.ZstdCompressor(level=1, write_checksum=True)
+_fast_compressor = zstandard.ZstdCompressor(level=-1, write_checksum=True)
 
 
 class Codec(enum.StrEnum):
@@ -70,10 +71,13 @@ def encode_optional_bytes(data: bytes | None) -> bytes:
     return encode_long(0) if data is None else encode_long(1) + encode_long(len(data)) + data
 
 
-def encode_block(record: bytes, codec: Codec, deflate_level: int = 1) -> bytes:
-    """Compress `record` into one container block. Not thread-safe: the compression context is shared."""
+def encode_block(record: bytes, codec: Codec, deflate_level: int = 1, *, is_fast: bool = False) -> bytes:
+    """Compress `record` into one container block. Not thread-safe: the compression context is shared.
+
+    With `is_fast`, Zstandard omits the entropy coding.
+    """
     if codec is Codec.ZSTANDARD:
-        body = _compressor.compress(record)
+        body = (_fast_compressor if is_fast else _compressor).compress(record)
     else:
         body = zlib.compress(record, deflate_level, wbits=-zlib.MAX_WBITS)
     return frame_block(body)
@@ -82,6 +86,11 @@ def encode_block(record: bytes, codec: Codec, deflate_level: int = 1) -> bytes:
 def frame_block(body: bytes) -> bytes:
     """Return the container block whose one compressed record is `body`."""
     return b"".join((encode_long(1), encode_long(len(body)), body, SYNC_MARKER))
+
+
+def get_block_body(block: bytes) -> memoryview:
+    """The inverse of `frame_block`."""
+    return memoryview(block)[decode_long(block, 1)[1] : -len(SYNC_MARKER)]
 
 
 def _take_short_blocks(data: bytes, blocks: list[bytes]) -> int:

@@ -1,0 +1,144 @@
+"""Small batches between the fragments of a large one, on a virtual clock and links of a fixed rate."""
+
+import asyncio
+import random
+import time
+from unittest.mock import patch
+
+import pytest
+from msgspec.structs import replace
+
+from polaris_relay.client.subscription.alert_batch import AlertBatch
+from polaris_relay.gateway_api.cursor import decode_cursor
+from polaris_relay.gateway_api.stream import BatchDelivery
+from polaris_relay.model.alert_values import list_alerts
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.testbed.gateway_batches import create_random_batch
+from tests.client.simulated_gateways import use_virtual_time
+from tests.gateway import test_stream_groups
+from tests.gateway.test_stream_groups import Gateway, Reader, config  # noqa: F401
+
+LARGE_COUNT = 30_000
+
+
+class SlowReader(Reader):
+    """Takes 10 ms of its rate at a time, and nothing while it is not reading."""
+
+    def __init__(self):
+        super().__init__()
+        self.bytes_per_s, self.max_unsent_bytes = 400_000, 0
+        self._unsent, self._is_drained = bytearray(), asyncio.Event()
+        self._reading = asyncio.create_task(self._read_bytes())
+
+    def write(self, data):
+        self._unsent += data
+        self.max_unsent_bytes = max(self.max_unsent_bytes, len(self._unsent))
+        self._is_drained.clear()
+
+    async def _read_bytes(self):
+        while await asyncio.sleep(0.01, True):
+            await self.is_reading.wait()
+            data = bytes(self._unsent[: self.bytes_per_s // 100])
+            del self._unsent[: len(data)]
+            deliveries = [
+                item for item in self._decoder.decode_events(data) if isinstance(item, BatchDelivery)
+            ]
+            self.deliveries += deliveries
+            self.times += [time.monotonic()] * len(deliveries)
+            if not self._unsent:
+                self._is_drained.set()
+
+    def get_write_buffer_size(self):
+        return len(self._unsent)
+
+    async def drain(self):
+        if self._unsent:
+            await self._is_drained.wait()
+
+
+async def open_slow_stream(gateway, **options):
+    with patch.object(test_stream_groups, "Reader", SlowReader):
+        reader = await gateway.open_stream(**options)
+    await asyncio.sleep(0.1)
+    return reader
+
+
+async def add_small_batches(gateway, count):
+    for _ in range(count):
+        await gateway.add_batch(5)
+        await asyncio.sleep(0.1)
+
+
+def check_deliveries(gateway, reader):
+    """Each batch arrives once, and each cursor has exactly the batches that have arrived."""
+    assert not reader.task.done()
+    assert sorted(reader.image_ids) == sorted(gateway.batches)
+    for index, delivery in enumerate(reader.deliveries):
+        received = decode_cursor(delivery.cursor, EMPTY_SEQUENCES).received
+        assert {str(sequence.counter) for sequence in received} == set(reader.image_ids[: index + 1])
+    assert reader.max_unsent_bytes < 3 * 65_536
+
+
+@pytest.mark.parametrize(("version", "is_overtaken"), [(6, True), (5, False)])
+@use_virtual_time
+async def test_small_batches_overtake_a_large_one(config, version, is_overtaken):  # noqa: F811
+    gateway = Gateway(config)
+    reader = await open_slow_stream(gateway, version=version)
+    await gateway.add_batch(LARGE_COUNT)
+    await add_small_batches(gateway, 80)
+    await asyncio.sleep(5)
+    check_deliveries(gateway, reader)
+    delays_s, index = gateway.list_delays_s(reader), reader.image_ids.index("0")
+    assert delays_s.pop(index) > 2
+    assert (max(delays_s) < 0.5, index > 15) == (is_overtaken, is_overtaken)
+    assert all(delivery.pending_count for delivery in reader.deliveries[:index])
+    assert AlertBatch.from_delivery(reader.deliveries[index]).alerts == list_alerts(gateway.batches["0"])
+
+
+@use_virtual_time
+async def test_withdrawal_or_second_large_batch_waits_for_the_fragments(config):  # noqa: F811
+    gateway = Gateway(config)
+    reader = await open_slow_stream(gateway)
+    await gateway.add_batch(LARGE_COUNT)
+    await add_small_batches(gateway, 5)
+    await gateway.add_batch(LARGE_COUNT)
+    await asyncio.sleep(4)
+    supplement = replace(create_random_batch("7", 0, 0, 2), parent_image_id="6")
+    assert "0" in reader.image_ids and "6" not in reader.image_ids
+    with patch.object(test_stream_groups, "create_random_batch", return_value=supplement):
+        await gateway.add_batch(0)
+    await asyncio.sleep(10)
+    check_deliveries(gateway, reader)
+    assert reader.image_ids[-3:] == ["0", "6", "7"]
+
+
+@use_virtual_time
+async def test_large_batch_arrives_although_small_ones_exceed_the_rate(config):  # noqa: F811
+    gateway = Gateway(config)
+    reader = await open_slow_stream(gateway)
+    await gateway.add_batch(LARGE_COUNT)
+    for _ in range(200):
+        await gateway.add_batch(1000)
+        await asyncio.sleep(0.05)
+    assert "0" in reader.image_ids and len(reader.image_ids) < 150
+
+
+@pytest.mark.parametrize("seed", range(4))
+@use_virtual_time
+async def test_stalls_replays_and_long_small_batches_lose_and_repeat_nothing(config, seed):  # noqa: F811
+    gateway, rng = Gateway(config), random.Random(seed)
+    readers = [await open_slow_stream(gateway) for _ in range(3)]
+    with patch("polaris_relay.gateway.encoding.MAX_SMALL_BATCH_ALERTS", 3000):  # They need several slices.
+        for index in range(60):
+            alert_count = 15_000 if index % 25 == 0 else rng.choice([0, 5, 5, 500, 3000])
+            await gateway.add_batch(alert_count, is_fresh=index == 0 or rng.random() > 0.1)
+            if rng.random() < 0.3:
+                event = rng.choice(readers).is_reading
+                event.clear() if event.is_set() else event.set()
+            await asyncio.sleep(rng.choice([0.01, 0.1, 0.6]))
+        for reader in readers:
+            reader.is_reading.set()
+        await asyncio.sleep(20)
+    for reader in readers:
+        check_deliveries(gateway, reader)
+        assert reader.deliveries[-1].pending_count == 0
