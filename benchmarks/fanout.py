@@ -188,7 +188,7 @@ class FanoutRun:
         offsets_s = sorted(offsets_s + [rng.uniform(0, burst_s) for _ in range(burst_count)])
         sizes = [min(round(rng.lognormvariate(4.5, 1.1)), 1000) * (rng.random() > 0.2) for _ in offsets_s]
         if self.case == "small-mosaic":
-            sizes[len(sizes) // 3] = 10_000
+            sizes[len(sizes) // 3] = round(10_000 * self.options.alert_factor)
         batches = [self.create_batch(size, 1 if size <= 1000 else 189) for size in sizes]
         batches.sort(key=lambda batch: batch.manifest.sequence.counter + rng.uniform(0, MAX_REORDERING))
         await asyncio.sleep(self.options.interval_s)
@@ -257,6 +257,10 @@ class FanoutRun:
                 result["p10_p50_max_s_by_twelfth"] = [
                     np.percentile(part, [10, 50, 100]).round(1).tolist() for part in parts
                 ]
+            if self.case == "small-mosaic":
+                index = list(self.commit_times).index(self.batches[len(self.batches) // 3].manifest.object_id)
+                result["mosaic_median_and_last_s"] = np.percentile(delays[index], [50, 100]).round(2).tolist()
+                result["slowest_small_batch_s"] = max(np.delete(latencies, index).tolist())
             result["p99_and_max_s"] = np.percentile(latencies, [99, 100]).round(3).tolist()
             result["deliveries_per_core_s"] = round(len(filters) * len(latencies) / self.cpu_times[0])
             result["subscriber_us_per_delivery"] = round(

@@ -1,5 +1,7 @@
 import numpy as np
 import pytest
+import zstandard
+from astropy.wcs import WCS
 from msgspec.structs import replace
 
 from polaris_relay.client.subscription.alert_batch import AlertBatch
@@ -8,10 +10,10 @@ from polaris_relay.gateway.filters import compile_filter
 from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.gateway.state import ServedBatch
-from polaris_relay.gateway_api.column_codec import decode_columns
+from polaris_relay.gateway_api.column_codec import ColumnEncoder, decode_columns
 from polaris_relay.gateway_api.stream import Checkpoint
 from polaris_relay.gateway_api.stream_codec import StreamDecoder, StreamSchema
-from polaris_relay.model.alert_values import get_detections
+from polaris_relay.model.alert_values import collect_values, get_detections
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.errors import CorruptDataError
 from polaris_relay.model.sequence import SequenceNumber
@@ -64,3 +66,49 @@ def test_damaged_columns_are_refused():
             decode_columns(data, batch.image_id, batch.alert_count)
     with pytest.raises(CorruptDataError, match="digest mismatch"):
         replace(batch, alerts_digest="0" * 64).split_records()
+
+
+def create_mosaic_values(ra=150.0, dec=-30.0):
+    """Each of eight detectors has 250 alerts, and a tangent projection of its own."""
+    values = collect_values(create_random_batch("image", 2000, 0, 8))
+    wcs = WCS(naxis=2)
+    wcs.wcs.ctype, wcs.wcs.crval, wcs.wcs.cdelt = (
+        ["RA---TAN", "DEC--TAN"],
+        [ra, dec],
+        [-0.2 / 3600, 0.2 / 3600],
+    )
+    offsets = np.repeat(np.arange(8) * 4200.0 - 10_000, 250)
+    values["ra"], values["dec"] = wcs.wcs_pix2world(values["x"] + offsets, values["y"] - offsets / 3, 0)
+    return values
+
+
+def check_round_trip(values, indexes):
+    """Return the compressed size of each alert."""
+    encoder = ColumnEncoder(values, predicts_positions=True)
+    block = encoder.encode_block(indexes)
+    decoded = decode_columns(encoder.header + block, "image", len(indexes))
+    for name, expected in values.items():
+        if isinstance(expected, np.ndarray):
+            assert decoded[name].tobytes() == expected[indexes].tobytes(), name
+    planes = (block[start : start + len(indexes)] for start in range(0, len(block), len(indexes)))
+    return (len(encoder.header) + sum(len(zstandard.compress(plane, 1)) for plane in planes)) / len(indexes)
+
+
+def test_derived_fields_and_positions_take_few_bytes():
+    """Without predictions an alert takes 50 bytes, and 36 without those of the positions."""
+    assert check_round_trip(create_mosaic_values(), np.arange(2000)) < 30
+
+
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize(("ra", "dec"), [(150.0, -32.0), (0.0, 0.0), (10.0, 89.9)])
+@pytest.mark.parametrize("damaged_count", [0, 3, 2000])
+def test_predictions_restore_every_bit_pattern(ra, dec, damaged_count):
+    values, rng = create_mosaic_values(ra, dec), np.random.default_rng(damaged_count)
+    for name, column in values.items():
+        if isinstance(column, np.ndarray) and column.dtype.kind == "f":
+            values[name] = column = column.copy()
+            special = np.array([np.nan, np.inf, -np.inf, 0.0, -0.0, 1e-44, -1e38], column.dtype)
+            patterns = np.concatenate([np.frombuffer(rng.bytes(7 * column.itemsize), column.dtype), special])
+            column[rng.choice(2000, damaged_count)] = rng.choice(patterns, damaged_count)
+    for indexes in (np.arange(2000), np.arange(3, 2000, 7), np.array([1999])):
+        check_round_trip(values, indexes)

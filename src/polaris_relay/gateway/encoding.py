@@ -54,6 +54,8 @@ _DEFLATE_STEP_BYTES = 128 * 1024
 _MAX_UNSLICED_BYTES = 256 * 1024
 """A longer record is compressed in steps."""
 _ALERTS_PER_STEP = 16_384
+_MAX_FITTED_ALERTS = 150_000
+"""The fit of their positions is one step."""
 _EXTRAS_PER_ALERT_SIZE = 4
 """About this many extra fields take as many bytes as the rest of an alert."""
 _MAX_FAST_BYTES = 4096
@@ -143,6 +145,10 @@ class EncodedBatch:
     @cached_property
     def column_encoder(self) -> ColumnEncoder:
         return ColumnEncoder(self.columns.values)
+
+    @cached_property
+    def _dense_column_encoder(self) -> ColumnEncoder:
+        return ColumnEncoder(self.columns.values, predicts_positions=True)
 
     def is_selected(self, cursor: Cursor, batch_selection: BatchSelection) -> bool:
         """Return whether a stream sends this batch. If not, the batch only advances the stream's cursor."""
@@ -272,10 +278,13 @@ class EncodedBatch:
         )
 
     def select_columns(self, selected: SelectedAlerts) -> Steps[list[bytes]]:
-        chunks = [self.column_encoder.header]
+        yield
+        is_dense = self.is_large and 2 * len(selected.indexes) >= self.alert_count <= _MAX_FITTED_ALERTS
+        encoder = self._dense_column_encoder if is_dense else self.column_encoder
+        chunks = [encoder.header]
         for start in range(0, len(selected.indexes), BLOCK_ROW_COUNT):
             yield
-            chunks.append(self.column_encoder.encode_block(selected.indexes[start : start + BLOCK_ROW_COUNT]))
+            chunks.append(encoder.encode_block(selected.indexes[start : start + BLOCK_ROW_COUNT]))
         return chunks
 
     def encode_json(self, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:

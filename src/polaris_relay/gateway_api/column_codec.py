@@ -1,18 +1,26 @@
 """The columnar form of a batch's alerts. See journal/decisions/columnar-encoding.md.
 
-Layout: the size of the dictionaries as an Avro long, the dictionaries, and a block for every BLOCK_ROW_COUNT
-alerts. The dictionaries are a MessagePack map from each text field to the list of its values. An alert is a
-row of little-endian numbers: its index within its detector for `alertId`, an index into the dictionary for
-each other text field, and NaN for a null number. A block has byte 0 of each row, then byte 1, and so on.
+Layout: the size of the header as an Avro long, the _Header in MessagePack, and a block for every
+BLOCK_ROW_COUNT alerts. An alert is a row of little-endian numbers: its index within its detector for
+`alertId`, an index into the dictionary for each other text field, and NaN for a null number. A predicted
+field has its residual (column_predictions, position_predictions). A block has byte 0 of each row, then
+byte 1, and so on.
 """
 
 from collections.abc import Callable
-from typing import Any
+from typing import Annotated, Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.gateway_api.column_predictions import add_predictions, subtract_predictions
+from polaris_relay.gateway_api.position_predictions import (
+    PositionModel,
+    add_positions,
+    fit_positions,
+    subtract_positions,
+)
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, FieldType
 from polaris_relay.model.alert_values import AlertValues, TextValues
 from polaris_relay.model.alerts import format_alert_id
@@ -31,6 +39,14 @@ _TEXT_NAMES = [
 _Dictionaries = dict[str, list[str | None]]
 
 
+class _Header(msgspec.Struct, array_like=True):
+    dictionaries: _Dictionaries
+    """The values of each text field."""
+    predicted_names: list[str]
+    flux_scale: Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
+    position_model: PositionModel | None
+
+
 def _define_row(dictionaries: _Dictionaries) -> np.dtype[np.void]:
     code_types = {name: "u1" if len(dictionaries[name]) <= 256 else "<u4" for name in _TEXT_NAMES}
     code_types[_ALERT_ID] = "<u4"
@@ -40,10 +56,9 @@ def _define_row(dictionaries: _Dictionaries) -> np.dtype[np.void]:
 class ColumnEncoder:
     """The rows of all alerts of a batch, from which a selection is one gather and one transposition."""
 
-    def __init__(self, values: AlertValues) -> None:
+    def __init__(self, values: AlertValues, *, predicts_positions: bool = False) -> None:
+        """`predicts_positions` saves up to 11 bytes a row, and adds 190 to the header for each detector."""
         dictionaries = {name: list(dict.fromkeys(values[name].texts)) for name in _TEXT_NAMES}
-        data = msgspec.msgpack.encode(dictionaries)
-        self.header = encode_long(len(data)) + data
         counts = np.array(values[_ALERT_ID].counts, np.int64)
         rows = np.empty(counts.sum(), _define_row(dictionaries))
         rows[_ALERT_ID] = np.arange(len(rows)) - np.repeat(np.cumsum(counts) - counts, counts)
@@ -53,6 +68,10 @@ class ColumnEncoder:
         for field in ALERT_FIELDS:
             if field.type is not FieldType.STRING:
                 rows[field.name] = values[field.name]
+        if (model := fit_positions(rows) if predicts_positions else None) is not None:
+            subtract_positions(rows, model)
+        data = msgspec.msgpack.encode(_Header(dictionaries, *subtract_predictions(rows), model))
+        self.header = encode_long(len(data)) + data
         self._rows = rows.view(np.uint8).reshape(len(rows), rows.itemsize)
 
     def encode_block(self, indexes: NDArray[np.intp]) -> bytes:
@@ -69,13 +88,17 @@ def decode_columns(data: bytes, image_id: str, alert_count: int) -> AlertValues:
     """Raises CorruptDataError unless `data` holds `alert_count` alerts."""
     try:
         size, offset = decode_long(data, 0)
-        dictionaries = msgspec.msgpack.decode(data[offset : offset + size], type=_Dictionaries)
+        header = msgspec.msgpack.decode(data[offset : offset + size], type=_Header)
+        dictionaries = header.dictionaries
         rows = np.empty(alert_count, _define_row(dictionaries))
         row_bytes = rows.view(np.uint8).reshape(alert_count, rows.itemsize)
         planes = np.frombuffer(data, np.uint8, offset=offset + size).reshape(row_bytes.shape)
         for start in range(0, alert_count, BLOCK_ROW_COUNT):
             block = slice(start, start + BLOCK_ROW_COUNT)
             row_bytes[block] = planes[block].reshape(rows.itemsize, -1).T
+        add_predictions(rows, header.predicted_names, header.flux_scale)
+        if header.position_model is not None:
+            add_positions(rows, header.position_model)
         values: dict[str, Any] = {field.name: rows[field.name] for field in ALERT_FIELDS}
         values |= {name: _decode_texts(rows[name], dictionaries[name]) for name in _TEXT_NAMES}
     except (msgspec.DecodeError, LookupError, ValueError) as error:
