@@ -24,7 +24,7 @@ from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.selector import AlertSelector, MatchReport, SelectedAlerts
 from polaris_relay.gateway.state import ServedBatch
 from polaris_relay.gateway_api import stream_codec
-from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoder, is_columnar_smaller
+from polaris_relay.gateway_api.column_codec import BLOCK_ROW_COUNT, ColumnEncoders
 from polaris_relay.gateway_api.cursor import Cursor
 from polaris_relay.gateway_api.stream import (
     MAX_SMALL_BATCH_ALERTS,
@@ -54,8 +54,6 @@ _DEFLATE_STEP_BYTES = 128 * 1024
 _MAX_UNSLICED_BYTES = 256 * 1024
 """A longer record is compressed in steps."""
 _ALERTS_PER_STEP = 16_384
-_MAX_FITTED_ALERTS = 150_000
-"""The fit of their positions is one step."""
 _EXTRAS_PER_ALERT_SIZE = 4
 """About this many extra fields take as many bytes as the rest of an alert."""
 _MAX_FAST_BYTES = 4096
@@ -143,12 +141,8 @@ class EncodedBatch:
         return AlertColumns(self.batch)
 
     @cached_property
-    def column_encoder(self) -> ColumnEncoder:
-        return ColumnEncoder(self.columns.values)
-
-    @cached_property
-    def _dense_column_encoder(self) -> ColumnEncoder:
-        return ColumnEncoder(self.columns.values, predicts_positions=True)
+    def column_encoders(self) -> ColumnEncoders:
+        return ColumnEncoders(self.columns.values)
 
     def is_selected(self, cursor: Cursor, batch_selection: BatchSelection) -> bool:
         """Return whether a stream sends this batch. If not, the batch only advances the stream's cursor."""
@@ -271,16 +265,12 @@ class EncodedBatch:
             yield
         return digest.hexdigest(), chunks
 
-    def is_columnar(self, selected: SelectedAlerts) -> bool:
-        """Return whether the columns of `selected` are smaller than its records."""
-        return selected.extras is None and is_columnar_smaller(
-            len(selected.indexes), lambda: self.column_encoder
-        )
-
-    def select_columns(self, selected: SelectedAlerts) -> Steps[list[bytes]]:
-        yield
-        is_dense = self.is_large and 2 * len(selected.indexes) >= self.alert_count <= _MAX_FITTED_ALERTS
-        encoder = self._dense_column_encoder if is_dense else self.column_encoder
+    def select_columns(self, selected: SelectedAlerts) -> Steps[list[bytes] | None]:
+        """Return None unless the columns of `selected` are smaller than its records."""
+        if selected.extras is not None or not (
+            encoder := self.column_encoders.find_encoder(len(selected.indexes))
+        ):
+            return None
         chunks = [encoder.header]
         for start in range(0, len(selected.indexes), BLOCK_ROW_COUNT):
             yield
@@ -349,8 +339,8 @@ class AvroFormat:
 
     def encode_batch(self, batch: EncodedBatch, selected: SelectedAlerts, is_late: bool) -> Steps[bytes]:
         digest, chunks = yield from batch.select_records(selected, self.schema.alert_version)
-        if is_columnar := self.schema.has_columns and batch.is_columnar(selected):
-            chunks = yield from batch.select_columns(selected)
+        columns = (yield from batch.select_columns(selected)) if self.schema.has_columns else None
+        chunks, is_columnar = columns or chunks, columns is not None
         report = selected.matches
         blocks = None if report is None else (yield from report.encode_chunks(MatchReport.encode_avro))
         parts = batch.get_template(self.schema, is_late, selected.has_footprints).encode_parts(

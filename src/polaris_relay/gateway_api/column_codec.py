@@ -7,7 +7,7 @@ field has its residual (column_predictions, position_predictions). A block has b
 byte 1, and so on.
 """
 
-from collections.abc import Callable
+from functools import cached_property
 from typing import Annotated, Any
 
 import msgspec
@@ -21,6 +21,7 @@ from polaris_relay.gateway_api.position_predictions import (
     fit_positions,
     subtract_positions,
 )
+from polaris_relay.gateway_api.stream import MAX_SMALL_BATCH_ALERTS
 from polaris_relay.model.alert_fields import ALERT_FIELDS, DTYPES, FieldType
 from polaris_relay.model.alert_values import AlertValues, TextValues
 from polaris_relay.model.alerts import format_alert_id
@@ -29,8 +30,10 @@ from polaris_relay.model.errors import CorruptDataError
 
 BLOCK_ROW_COUNT = 16_384
 _MIN_ALERT_COUNT = 16
+_MAX_FITTED_ALERTS = 150_000
+"""The fit of their positions blocks a gateway's worker for about 0.1 s."""
 _GAIN_BYTES = 32
-"""For each alert. A selection is columnar if this gain exceeds the size of the batch's dictionaries."""
+"""For each alert. A selection is columnar if this gain exceeds the size of the header."""
 _ALERT_ID = "alertId"
 _TEXT_NAMES = [
     field.name for field in ALERT_FIELDS if field.type is FieldType.STRING and field.name != _ALERT_ID
@@ -79,9 +82,30 @@ class ColumnEncoder:
         return self._rows.take(indexes, axis=0).T.tobytes()
 
 
-def is_columnar_smaller(alert_count: int, get_encoder: Callable[[], ColumnEncoder]) -> bool:
-    """Return whether a selection of `alert_count` alerts takes fewer bytes as columns than as records."""
-    return alert_count >= _MIN_ALERT_COUNT and alert_count * _GAIN_BYTES >= len(get_encoder().header)
+class ColumnEncoders:
+    """Chooses the form of each selection from one batch."""
+
+    def __init__(self, values: AlertValues) -> None:
+        self._values = values
+
+    @cached_property
+    def _sparse_encoder(self) -> ColumnEncoder:
+        return ColumnEncoder(self._values)
+
+    @cached_property
+    def _dense_encoder(self) -> ColumnEncoder:
+        return ColumnEncoder(self._values, predicts_positions=True)
+
+    def find_encoder(self, selected_count: int) -> ColumnEncoder | None:
+        """Return None if `selected_count` alerts take fewer bytes as Avro records."""
+        alert_count = len(self._values["x"])
+        if MAX_SMALL_BATCH_ALERTS < alert_count <= min(2 * selected_count, _MAX_FITTED_ALERTS):
+            encoder = self._dense_encoder
+        elif selected_count >= _MIN_ALERT_COUNT:
+            encoder = self._sparse_encoder
+        else:
+            return None
+        return encoder if selected_count * _GAIN_BYTES >= len(encoder.header) else None
 
 
 def decode_columns(data: bytes, image_id: str, alert_count: int) -> AlertValues:
