@@ -22,6 +22,7 @@ from pathlib import Path
 import numpy as np
 import uvloop
 from fanout_nats import start_nats
+from msgspec.structs import replace
 
 from polaris_relay.gateway.encoding import EncodedBatch, get_avro_format
 from polaris_relay.gateway.filters import compile_filter
@@ -32,6 +33,7 @@ from polaris_relay.gateway_api.stream import STREAM_VERSION
 from polaris_relay.gateway_api.stream_codec import StreamSchema
 from polaris_relay.model.avro import Codec
 from polaris_relay.model.batch import CommittedBatch
+from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.host import raise_open_file_limit
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
@@ -293,6 +295,9 @@ async def run_cases(options: argparse.Namespace) -> None:
             sites = ("main", "base")[: 1 + options.two_sites]
             harness = GatewayHarness(Path(directory), gateway_count, options.workers, sites=sites)
             harness.remove_unstarted_gateways()
+            for name, node in harness.config.nodes.items():
+                if node.role is NodeRole.GATEWAY:
+                    harness.config.nodes[name] = replace(node, egress_mbps=options.egress_mbps)
             async with harness:
                 print(json.dumps(await FanoutRun(case, options, harness).measure_case()), flush=True)
 
@@ -312,6 +317,7 @@ def main() -> None:
     parser.add_argument("--history", type=int, default=1000, help="batches to replay")
     parser.add_argument("--preview-s", type=float, default=0, help="time from a preview to its commit")
     parser.add_argument("--nats", action="store_true", help="then send the same payloads with nats-server")
+    parser.add_argument("--egress-mbps", type=float, help="the setting of each gateway")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     if unknown_cases := set(options.cases).difference(CASES):

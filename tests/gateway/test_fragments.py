@@ -9,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from polaris_relay.client.subscription.alert_batch import AlertBatch
+from polaris_relay.client.subscription.hedging import HedgePolicy
+from polaris_relay.gateway.pacing import EgressPacer
 from polaris_relay.gateway_api.cursor import decode_cursor
 from polaris_relay.gateway_api.stream import BatchDelivery
 from polaris_relay.model.alert_values import list_alerts
@@ -123,10 +125,45 @@ async def test_large_batch_arrives_although_small_ones_exceed_the_rate(config): 
     assert "0" in reader.image_ids and len(reader.image_ids) < 150
 
 
+@use_virtual_time
+async def test_paced_batches_go_one_after_another_at_the_rate_despite_a_stalled_stream(config):  # noqa: F811
+    gateway = Gateway(config)
+    gateway.workers[0].pacer = EgressPacer(8)
+    stalled = await open_slow_stream(gateway)
+    stalled.is_reading.clear()
+    readers = [await gateway.open_stream() for _ in range(4)]
+    filtered = await gateway.open_stream("snr > 55")
+    await gateway.add_batch(LARGE_COUNT)
+    await add_small_batches(gateway, 60)
+    await asyncio.sleep(1)
+    large_delays_s = []
+    for reader in (filtered, *readers):
+        delays_s = gateway.list_delays_s(reader)
+        large_delays_s.append(delays_s.pop(reader.image_ids.index("0")))
+        assert max(delays_s) <= 0.25
+    assert large_delays_s[0] < 0.3
+    assert sorted(large_delays_s[1:]) == pytest.approx([1.2, 2.3, 3.4, 4.5], abs=0.4)  # Each has 1.07 MB.
+    stalled.is_reading.set()
+    await asyncio.sleep(10)
+    check_deliveries(gateway, stalled)
+
+
+@use_virtual_time
+async def test_subscriber_waits_for_an_announced_batch_only_while_it_is_paced():
+    policy = HedgePolicy(has_packets=False)
+    policy.add_announced_ids(["large", "other"])
+    policy.record_read(30, 0.0, [], is_inside_event=True, is_paced=True)
+    assert policy.credit_s == 10 and policy.is_waiting_long
+    policy.record_read(65_536, 2.0, [], is_inside_event=False, is_paced=False)
+    assert policy.credit_s == 0.25
+
+
+@pytest.mark.parametrize("is_paced", [False, True])
 @pytest.mark.parametrize("seed", range(4))
 @use_virtual_time
-async def test_stalls_replays_and_long_small_batches_lose_and_repeat_nothing(config, seed):  # noqa: F811
+async def test_stalls_replays_and_long_small_batches_lose_and_repeat_nothing(config, seed, is_paced):  # noqa: F811
     gateway, rng = Gateway(config), random.Random(seed)
+    gateway.workers[0].pacer = EgressPacer(8) if is_paced else None
     readers = [await open_slow_stream(gateway) for _ in range(3)]
     with patch("polaris_relay.gateway.encoding.MAX_SMALL_BATCH_ALERTS", 3000):  # They need several slices.
         for index in range(60):

@@ -127,6 +127,10 @@ class NodeConfig(_Table, frozen=True):
     generation: Annotated[int, msgspec.Meta(ge=0, lt=2**31)] = 0
     """How often the node has been replaced. See `security.generations`."""
     public_certificate: PublicCertificateConfig | None = None
+    egress_mbps: LinkRateMbps | None = None
+    """What a gateway can send to its subscribers. It paces large batches at this rate, so that small ones
+    do not queue behind them in the network. No default suits every host. Set it if a large batch saturates
+    the link for over a second: journal/decisions/large-batches.md."""
 
     @property
     def public_url(self) -> str | None:

@@ -235,6 +235,8 @@ def _validate_node(config: ClusterConfig, name: str) -> None:
             )
     if node.draining and node.role is not NodeRole.RELAY:
         raise ConfigError(f"nodes.{name}.draining: only a relay can drain, and this node is a {node.role}")
+    if node.egress_mbps is not None and node.role is not NodeRole.GATEWAY:
+        raise ConfigError(f"nodes.{name}.egress_mbps: only a gateway has it, and this node is a {node.role}")
     if node.public_certificate is not None:
         _validate_public_name(name, node, node.public_certificate.name)
 

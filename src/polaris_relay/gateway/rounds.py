@@ -4,7 +4,12 @@ from collections.abc import Callable
 from typing import TYPE_CHECKING, NamedTuple
 
 from polaris_relay.gateway.encoding import StreamFormat, encode_checkpoint
-from polaris_relay.gateway.fragments import END_OF_FRAGMENTS, MAX_UNFRAGMENTED_BYTES, split_payload
+from polaris_relay.gateway.fragments import (
+    EMPTY_FRAGMENT,
+    MAX_UNFRAGMENTED_BYTES,
+    MAX_UNPACED_BYTES,
+    split_payload,
+)
 from polaris_relay.gateway.interned_cursors import InternedCursor
 from polaris_relay.gateway.payloads import PayloadKey
 from polaris_relay.gateway.round_plans import RoundPlan
@@ -75,7 +80,9 @@ class Round:
     def count_deliveries(self, payloads: list[bytes], stream_count: int) -> None:
         """`payloads` are those of the first batches."""
         self._counters["delivered_batches"] += stream_count * len(payloads)
-        self._counters["delivered_bytes"] += stream_count * sum(map(len, payloads))
+        self._counters["delivered_bytes"] += (size_bytes := stream_count * sum(map(len, payloads)))
+        if self._worker.pacer is not None:
+            self._worker.pacer.charge_unpaced_bytes(size_bytes)
         if late_count := sum(self.batches.late_flags[: len(payloads)]):
             self._counters["late_deliveries"] += stream_count * late_count
 
@@ -90,8 +97,9 @@ class Round:
     def create_chunks(
         self, payloads: list[bytes], stream_format: StreamFormat, frame_chunk: Callable[[bytes], bytes]
     ) -> list[Chunk]:
-        if self.is_fresh_large and stream_format.has_fragments and len(payloads[0]) > MAX_UNFRAGMENTED_BYTES:
-            end = Chunk(frame_chunk(END_OF_FRAGMENTS + self.get_checkpoint(stream_format, 0)), 1, 0)
+        max_whole_bytes = MAX_UNFRAGMENTED_BYTES if self._worker.pacer is None else MAX_UNPACED_BYTES
+        if self.is_fresh_large and stream_format.has_fragments and len(payloads[0]) > max_whole_bytes:
+            end = Chunk(frame_chunk(EMPTY_FRAGMENT + self.get_checkpoint(stream_format, 0)), 1, 0)
             return [*(Chunk(data, 0, 0, True) for data in split_payload(payloads[0], frame_chunk)), end]
         if self._allows_suffixes and stream_format.has_suffixes and len(payloads) > 1:
             inner = self.plan.get_suffixes(stream_format)

@@ -32,7 +32,7 @@ from aiohttp import HttpVersion11, web
 
 from polaris_relay.gateway.cohorts import StreamGroup
 from polaris_relay.gateway.encoding import AvroFormat, EncodedBatch, StreamFormat, encode_checkpoint
-from polaris_relay.gateway.fragments import END_OF_FRAGMENTS, FRAGMENT_QUEUE_BYTES, Transfer, split_payload
+from polaris_relay.gateway.fragments import EMPTY_FRAGMENT, FRAGMENT_QUEUE_BYTES, Transfer, split_payload
 from polaris_relay.gateway.framing import encode_binary_frame, encode_http_chunk
 from polaris_relay.gateway.interned_cursors import Backlog, InternedCursor
 from polaris_relay.gateway.packets import PacketProgress, generate_packets
@@ -203,6 +203,7 @@ class Subscription:
     async def _send_fragments(self) -> None:
         """Return when the group has released this stream. The end of the transfer does so."""
         transfer, account, uninterrupted_s = self._transfer, self.urgent_account, 0.0
+        pacer = self._worker.pacer
         assert transfer is not None
         while True:
             if uninterrupted_s > _MAX_WRITE_INTERVAL_S:
@@ -211,6 +212,8 @@ class Subscription:
             if self._transport.get_write_buffer_size() or not transfer.fragments:
                 await self._wait_for_fragment(transfer)
                 uninterrupted_s = 0.0
+            if pacer and transfer.priority and transfer.sent_count < len(transfer.fragments):
+                await pacer.wait_for_turn(transfer.priority, len(transfer.fragments[transfer.sent_count]))
             if self._is_inside_batch:
                 return
             self._worker.check_claims(self._claims)
@@ -242,7 +245,7 @@ class Subscription:
     def _finish_transfer(self, transfer: Transfer) -> None:
         self.leave_group()
         cursor, checkpoint = self._create_checkpoint(transfer.key.sequence, transfer.deadline_monotonic)
-        self._write_chunk(END_OF_FRAGMENTS + checkpoint)
+        self._write_chunk(EMPTY_FRAGMENT + checkpoint)
         self.cursor = self._reported_cursor = cursor
         self._transfer, self._idle_time = None, self._write_time
         self._count_delivery(transfer.key, transfer.size_bytes)
@@ -268,7 +271,10 @@ class Subscription:
             is_long = len(chunks) > 1 and self._is_websocket and current_round.is_fresh_large
             whole_bytes = LONG_QUEUE_BYTES if is_long else SHORT_QUEUE_BYTES
             transport.set_queue_size(FRAGMENT_QUEUE_BYTES if is_fragment else whole_bytes)
-        if len(chunks) == 1 and len(data) <= RECORD_BYTES:
+        if is_fragment and self._worker.pacer is not None:
+            transport.write(self._encode_chunk(EMPTY_FRAGMENT))
+            self._start_transfer(current_round, len(payloads[0]), chunks, 0, selector)
+        elif len(chunks) == 1 and len(data) <= RECORD_BYTES:
             transport.write(data)
         else:
             transport.set_cork(True)
@@ -308,7 +314,8 @@ class Subscription:
             current_round.plan.deadlines[0],
         )
         fragments = [chunk.data for chunk in chunks[:-1]]
-        self._transfer = Transfer(key, selector, deadline, size_bytes, fragments, sent_count)
+        priority = pacer.create_priority(size_bytes) if (pacer := self._worker.pacer) else None
+        self._transfer = Transfer(key, selector, deadline, size_bytes, fragments, sent_count, priority)
         self.cursor = self._worker.cursors.intern_cursor(
             self.cursor.value, self.cursor.principal, key.sequence
         )

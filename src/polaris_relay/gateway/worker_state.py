@@ -20,6 +20,7 @@ from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
 from polaris_relay.gateway.handshakes import HandshakeQueue
 from polaris_relay.gateway.histories import HistoryClient
 from polaris_relay.gateway.interned_cursors import CursorTable
+from polaris_relay.gateway.pacing import EgressPacer
 from polaris_relay.gateway.payloads import PayloadEncoder, PayloadKey
 from polaris_relay.gateway.round_plans import RoundPlanner
 from polaris_relay.gateway.scheduler import Account, WorkScheduler
@@ -72,10 +73,12 @@ class WorkerState:
         backend: RpcChannel,
         cutout_ring: SharedRing,
         shared_cache: SharedCache,
+        pacer: EgressPacer | None = None,
     ) -> None:
         self.config = config
         self.cutout_ring = cutout_ring
         self.backend = backend
+        self.pacer = pacer
         self.state = GatewayState()
         self.cursors = CursorTable(config)
         self.scheduler = WorkScheduler()

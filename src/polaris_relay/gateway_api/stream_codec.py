@@ -199,7 +199,8 @@ class BatchRecord(msgspec.Struct, frozen=True):
 class Fragment(msgspec.Struct, frozen=True):
     """A part of the compressed record of one batch. Other records may come between the parts.
 
-    An empty one ends the batch, whose Checkpoint follows.
+    An empty one ends the batch, whose Checkpoint follows. If it is the first, it says that the gateway paces
+    the others, which may then begin seconds later.
     """
 
     data: bytes
@@ -421,6 +422,11 @@ class StreamDecoder:
             or self._splitter.has_partial_block
         )
 
+    @property
+    def is_paced(self) -> bool:
+        """Whether a batch is incomplete whose fragments the gateway paces."""
+        return bool(self._fragments) and not self._fragments[0]
+
     def decode_events(self, data: bytes) -> list[StreamEvent]:
         """Return the events that `data` completes. After ProtocolError or CorruptDataError, reconnect."""
         events: list[StreamEvent] = []
@@ -450,7 +456,7 @@ class StreamDecoder:
 
     def _add_fragment(self, fragment: Fragment, decoder: BlockDecoder) -> BatchRecord | None:
         """Return the batch that `fragment` completes."""
-        if fragment.data:
+        if fragment.data or not self._fragments:
             self._fragments.append(fragment.data)
             return None
         body, self._fragments = b"".join(self._fragments), []

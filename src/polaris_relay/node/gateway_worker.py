@@ -14,6 +14,7 @@ from OpenSSL import SSL
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.backend import GatewayBackend
+from polaris_relay.gateway.pacing import EgressPacer
 from polaris_relay.gateway.process_metrics import TotalsCollector
 from polaris_relay.gateway.public_certificate import CertificateSelector
 from polaris_relay.gateway.request_errors import SubscriberRequestHandler
@@ -46,12 +47,13 @@ async def serve_subscribers(
     node_name: str,
     context: SSL.Context,
     shared_cache: SharedCache,
+    pacer: EgressPacer | None,
     connection: socket.socket,
     listener_fd: int,
     ring_fd: int,
 ) -> None:
     backend = await RpcChannel.open(connection)
-    worker = WorkerState(config, node_name, backend, SharedRing(ring_fd), shared_cache)
+    worker = WorkerState(config, node_name, backend, SharedRing(ring_fd), shared_cache, pacer)
     totals = TotalsCollector()
     totals.replace_default_collectors()
 
@@ -116,14 +118,17 @@ def load_worker(config: ClusterConfig, node_name: str, log_level: str) -> RunWor
     configure_logging(node_name, log_level)
     record_process_metrics(config, node_name)
     context = create_subscriber_context(config, node_name)
-    shared_cache = SharedCache()
+    shared_cache, egress_mbps = SharedCache(), config.nodes[node_name].egress_mbps
+    pacer = None if egress_mbps is None else EgressPacer(egress_mbps)
     # In a worker, this import would stop all streams for 0.5 s at the first watch list.
     importlib.import_module("cdshealpix")
 
     def run_worker(connection: socket.socket, *descriptors: int) -> None:
         try:
             run_under_watchdog(
-                lambda: serve_subscribers(config, node_name, context, shared_cache, connection, *descriptors),
+                lambda: serve_subscribers(
+                    config, node_name, context, shared_cache, pacer, connection, *descriptors
+                ),
                 config.settings.watchdog_timeout_s,
             )
         except BaseException as error:

@@ -170,9 +170,9 @@ class EventStream:
                 await self._send_commands(connection)
                 data, wait_s = await self._read_data(connection)
                 events = decoder.decode_events(data)
-                if data and self._has_slow_heartbeats and not decoder.is_inside_event:
+                if data and self._has_slow_heartbeats and (decoder.is_paced or not decoder.is_inside_event):
                     self._silence_s = HEARTBEAT_INTERVAL_S - SLOW_HEARTBEAT_INTERVAL_S
-                self._hedge.record_read(len(data), wait_s, events, decoder.is_inside_event)
+                self._hedge.record_read(len(data), wait_s, events, decoder.is_inside_event, decoder.is_paced)
                 for event in events:
                     if type(event) is BatchDelivery:
                         self._cursor, self._pending_count = event.cursor, event.pending_count

@@ -48,6 +48,8 @@ class HedgePolicy:
         self.credit_s = 0.0
         self.penalty_s = 0.0
         """The least credit, after moves that may have been needless."""
+        self.is_paced = False
+        """Whether a batch is queued at a gateway that paces its egress. Only silence then shows a fault."""
         self.is_lagging = False
         """Whether the stream's lag has grown by _MAX_LAG_GROWTH_S since `reset_lag`."""
         self._lag_s = self._min_lag_s = math.inf
@@ -79,13 +81,21 @@ class HedgePolicy:
         self.awaited_ids.update(image_id for image_id in image_ids if image_id not in self._known_ids)
 
     def record_read(
-        self, size: int, wait_s: float, events: Sequence[StreamEvent], is_inside_event: bool
+        self,
+        size: int,
+        wait_s: float,
+        events: Sequence[StreamEvent],
+        is_inside_event: bool,
+        is_paced: bool = False,
     ) -> None:
         """Account for `size` bytes, which arrived after `wait_s` and completed `events`."""
         envelopes = [event.envelope for event in events if type(event) is BatchDelivery]
         has_content = envelopes or any(isinstance(event, Packet) for event in events)
+        has_pacing_changed, self.is_paced = is_paced != self.is_paced, is_paced
         full_credit_s = self._get_full_credit_s(is_transferring=True)
-        if has_content or (is_inside_event and not self._transfer_bytes):
+        if has_pacing_changed:
+            self.credit_s = full_credit_s
+        elif has_content or (is_inside_event and not self._transfer_bytes):
             if not (self._has_reported_lag and envelopes):
                 self.credit_s = full_credit_s
         elif is_inside_event:
@@ -106,6 +116,7 @@ class HedgePolicy:
         self._known_ids.extendleft(self.awaited_ids)
         self._moved_ids, self.awaited_ids, self._move_time = self.awaited_ids, set(), time.monotonic()
         self._transfer_bytes, self._transfer_s, self._has_reported_lag = 0, 0.0, False
+        self.is_paced = False
 
     def _record_batches(self, envelopes: list[BatchEnvelope]) -> None:
         if self._transfer_bytes >= _MIN_MEASURED_BYTES:
@@ -134,4 +145,6 @@ class HedgePolicy:
         credit_s = _TRANSFER_CREDIT_S if is_transferring else _IDLE_CREDIT_S
         if self._moved_ids and time.monotonic() - self._move_time < _MAX_CREDIT_S:
             credit_s = SILENCE_TIMEOUT_S
-        return max(credit_s, self.penalty_s, _PACKET_CREDIT_S * self._has_packets)
+        return max(
+            credit_s, self.penalty_s, _MAX_CREDIT_S * self.is_paced, _PACKET_CREDIT_S * self._has_packets
+        )
