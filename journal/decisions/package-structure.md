@@ -48,3 +48,29 @@ I expected dead and repeated code after a release that grew by 12,000 lines, and
 
 Declaring the command options as three dataclasses saved 58 lines, with the same help texts. The size of the product comes from the
 number of its mechanisms, so a smaller product needs fewer features or a simpler protocol, and not more clean-up.
+
+At 105,000 lines the search was repeated, with the same result.
+
+| Search | Result |
+| --- | --- |
+| vulture, and members that no expression reaches according to mypy's types | Four methods and one attribute, deleted |
+| Optional parameters that no call passes | Five, each a one-line default or a protocol's argument; kept |
+| Runs of six lines (`src`) | 229 pairs, 178 of them alike only in shape. The 70 largest are signatures, option lists and constants. |
+| Mentions of releases 0.3 to 0.5 | They describe stored data, which must still open. No code for such peers was found. |
+| Benchmarks | `summit_failure.py` no longer imported. It and `node_failure.py` are deleted, because `host_failure.py` injects their faults by host. Both are in 3218b086. |
+
+## The modules of `client`
+
+Its 57 modules beside `watch` were in one directory. The entry points, whose paths the manual or programs for several releases import, and the
+connection code that all users share, stay there. The rest is in `camera`, `watch`, `subscription`, `selections` and `operations`.
+Packages named `subscriber` and `operator` were rejected: the manual documents modules of these names, so their `__init__` would
+have had to re-export them, and every command that imports a part would have loaded the whole client.
+
+`client/ingest.py` stays one file. Since uploads, waits and the requests to the summit have their own modules, it is only the public class.
+
+## The batch replicator
+
+`BatchReplicator` had 692 lines, with branches on the node's role throughout. It now keeps the exchange of advertisements and batches.
+`LedgerReplicator` and `GatewayReplicator` select the peers, and `BatchOffers`, `BatchFetcher` and `CompletenessEvidence` each own a part of
+the state. The cost is 330 more lines, mostly imports, constructors and the abstract methods. The simulator's fingerprints were equal before and after
+for 150 commit schedules, 30 whole schedules and 100 with host rollbacks.

@@ -104,6 +104,7 @@ def test_batch_waits_for_a_relay_that_restarts(outage_s, restart_s):
     assert list_reasons(cluster, submission.key.object_id) == [None, None]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_at_base", [False, True])
 def test_batch_waits_for_a_file_that_is_slow(monkeypatch, is_at_base):
     """No chunk passes for two deadlines. The file is on a live relay of the summit, or only at base."""
