@@ -45,7 +45,7 @@ from polaris_relay.testbed.subscriber_load.mix import FIELD_CENTER, FIELD_SIDE_D
 
 CASES = {
     "none": "No watch lists, and a filter of each subscriber's own, for comparison.",
-    "sky": "1% of each list is in the image's field, and the rest covers the sky.",
+    "sky": "1%% of each list is in the image's field, and the rest covers the sky.",
     "field": "Every position is in the field.",
     "costly": "Like sky. Another token uploads a million overlapping circles and streams their matches.",
 }
