@@ -89,6 +89,7 @@ def write_deployment(
     subscriber_count: int = 50_000,
     mosaic_side_pixels: Annotated[int, typer.Option(help="205 detectors of the default have 6 GB.")] = 3840,
     worker_count: Annotated[int | None, typer.Option(help="Of each relay and gateway.")] = None,
+    egress_mbps: Annotated[float | None, typer.Option(help="Of each gateway.")] = None,
 ):
     """Write polaris.toml, with a relay on each --host and a gateway on each --gateway-host."""
 
@@ -114,7 +115,9 @@ def write_deployment(
     for name, node in config.nodes.items():
         if node.role is NodeRole.GATEWAY:
             address = gateway_hosts[node.site].pop(0)
-            node = replace(node, host=address, listen_host=select_listen_host(address))
+            node = replace(
+                node, host=address, listen_host=select_listen_host(address), egress_mbps=egress_mbps
+            )
         if node.role is not NodeRole.LEDGER:
             config.nodes[name] = replace(node, worker_count=worker_count)
     directory.mkdir(parents=True)

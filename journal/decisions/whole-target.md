@@ -117,5 +117,29 @@ The machines were returned before that timeout, so this run did not end with an 
 2. On the same machines: does the time for one batch stay the same when gateways and subscribers double together?
 3. On 60 machines: does the whole run end with an intact cluster, now that K618, K651 and K660 are fixed, and is the tail at the gateways or at the subscribers' hosts?
 
-These runs use an MTU of 60,000. At 9,000 the machines' user-space tunnels set the limit at 2 Gb/s a host, which a network card with segmentation offload does not have.
-The larger packets also make a loss of 1% cheaper, so no difference from the earlier runs counts as a gain.
+### 6 GB against release 0.6.0 (c91e779a, 22 machines, 79 core-hours with the next table)
+
+Four hosts a site, four gateways of 4 cores and two subscriber hosts, MTU 60,000. Each run had an empty cluster and three images 25 s apart. `base-archive` had no rate limit. *Plain TCP* is the slowest summit host's time for its 1.5 GB over eight connections, just before the run.
+
+| Run | Plain TCP, s | Last file at the summit, s | Last of 5,000 subscribers, s | Difference of the last two |
+| --- | --- | --- | --- | --- |
+| 0.6.0 | 17.3 | 15.3, 18.6, 8.0 | 18.0, 22.5, 9.4 | 2.7, 3.9, 1.3 |
+| c91e779a | 14.0 | 11.3, 16.8, 5.2 | 13.7, 19.4, 7.0 | 2.3, 2.6, 1.8 |
+| 0.6.0 | 10.1 | 7.4, 18.6, 12.1 | 9.5, 19.8, 14.6 | 2.1, 1.3, 2.5 |
+| c91e779a | 13.6 | 9.3, 14.0, 18.0 | 11.8, 21.7, not within the 18 s that my script left it | 2.4, 7.7 |
+| 0.6.0 | 12.0 | 7.8, 6.6, 5.9 | 10.3, 8.3, 7.6 | 2.5, 1.7, 1.6 |
+| c91e779a | 6.4 | 4.9, 14.4, 6.6 | 6.4, 15.5, 7.8 | 1.5, 1.1, 1.2 |
+
+**This shows no difference.** The hypervisor took twice as much CPU time from one summit host as that host got, so its camera and its plain TCP set every figure. The other three hosts needed 4.1 to 9.4 s for plain TCP.
+Read the stolen time in `/proc/stat` before a run, and replace such a host.
+
+**A wrong guess.** I chose the large MTU because I took the tunnels' cost per packet for the limit. One connection carried 1.2 Gb/s with segments of 60,000 and of 8,900 bytes alike, so the other runs keep 9,000.
+I also repeated the mistake above: each host computed the start time, and two values came out.
+
+| Gateways of 4 cores, each with 10,000 subscribers | Seconds from the first to the last subscriber, five batches of 10,000 alerts |
+| --- | --- |
+| 1 | No figure: the subscribers had not all connected after 100 s |
+| 2, both at `main` | 1.6, 1.2, 1.0, 1.2, 1.1 |
+| 4, two at each site | 2.1, 2.4, 1.7, 1.5, 1.6 |
+
+Four gateways delivered 1.3 times as fast as two. The hypervisor took half the time of one of the added gateways, and the two sites get a batch 0.15 s apart, so this is a lower bound.
