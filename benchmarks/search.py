@@ -223,10 +223,12 @@ async def time_light_curves(subscriber: AsyncSubscriber, oracle: Oracle, repeats
         print(f"{name} ({len(points):,} exposures), s: {' '.join(times)}", flush=True)
 
 
-async def time_histories(harness: GatewayHarness, directory: Path, token: str, oracle: Oracle) -> None:
+async def time_histories(
+    harness: GatewayHarness, directory: Path, token: str, oracle: Oracle, idle_s: float
+) -> None:
     """Time each probe from its commit to its delivery, with and without a history, on concurrent streams.
 
-    The first two probes find no cache and no compiled loop. The others wait until the cache is complete.
+    The first probe comes 2 + `idle_s` seconds after the streams open. The third waits for a complete cache.
     """
     (url,), _, ca_path = harness.access
     conditions = "reliability < 0.4", "history.count = 1 OR history.count > 5"
@@ -243,6 +245,7 @@ async def time_histories(harness: GatewayHarness, directory: Path, token: str, o
                 AsyncSubscriber(url, token, ca_path, filter=condition)
             )
             stack.callback(asyncio.create_task(receive_batches(subscriber, queue)).cancel)
+        await asyncio.sleep(idle_s)
         for number, (index, center) in enumerate(oracle.probes.items()):
             await asyncio.sleep(2)
             while number > 1 and not all(
@@ -301,6 +304,7 @@ async def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
                     break
                 await asyncio.sleep(0.1)
             await subscriber.search_alerts(alert_id=alert_id)  # It starts the query process.
+            await asyncio.sleep(arguments.idle_s)
             await time_light_curves(subscriber, oracle, arguments.repeats)
 
         async def search_http(options: dict) -> int:
@@ -349,7 +353,7 @@ async def run_benchmark(directory: Path, arguments: argparse.Namespace) -> None:
                     times.append(f"{time.monotonic() - start_time:.2f}")
                 columns.append(f"{label} {' '.join(times)}")
             print(f"{name} ({counts[name]:,} alerts), s:", " | ".join(columns), flush=True)
-        await time_histories(harness, data_directory, token, oracle)
+        await time_histories(harness, data_directory, token, oracle, arguments.idle_s)
 
 
 def main() -> None:
@@ -357,6 +361,7 @@ def main() -> None:
     parser.add_argument("--images", type=int, default=100)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--processes", type=int, default=7, help="processes that write the history")
+    parser.add_argument("--idle-s", type=float, default=0, help="before the first light curve and history")
     parser.add_argument("--searches", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--directory", help="parent of the temporary data directory")
     arguments = parser.parse_args()

@@ -40,8 +40,16 @@ The manual's first filter compared `magnitude` with `history.previousMagnitude` 
 source seen in g and then in r (K642). `history.previousBandMagnitude` costs 4 bytes an alert in the cache, a CRC-32 of the band. An operand with the previous band
 would have cost the same, but a survey that alternates its bands would never have matched. The figures above are from before that change.
 
-A gateway that finds the cache's directory at its start loads the loop at once, on the index's thread (K644). Loading it everywhere would put numba into the query process
-of gateways where nobody uses a history, so the first use ever at a gateway still waits for it.
+### The first request (K644)
+
+The first history compiled the loop and read Parquet. Loading the loop at every start would put numba into gateways where nobody uses a history, and loading it where the cache's directory exists
+missed the first use. A stream with such a filter now announces itself to the query process when it opens, so the loop and the cache are ready while it waits for a batch.
+
+With 30 million alerts on a shared machine, without numba's cache, three alternating runs of `search.py --idle-s 10` added 1.99, 1.67 and 3.44 s before, and 0.10, 0.12 and 0.14 s after.
+A batch that came 2 s after the stream opened still waited 0.7 to 1.3 s, against 1.6 to 3.5 s. So does a replay that starts at once: only a cache that is always written could avoid that.
+
+The first light curve parsed each file's metadata, 11 ms for 512 batches. The query process now opens up to 48 files when it starts. It also read every batch's header to find the withdrawals, 0.2 s
+for 3,000 under a profiler. It now scans the image IDs instead whenever over 1% of the batches are new, where the threshold was 20,000 batches.
 
 ## Streams
 

@@ -97,9 +97,9 @@ async def test_searches_leave_withdrawn_alerts_out_unless_asked(served):
     assert {alert["imageId"]: alert["withdrawnBy"] for alert in result["alerts"]} == expected
 
 
-@pytest.mark.parametrize("max_lookup_count", [0, 100])
-def test_withdrawals_are_found_in_any_order_of_arrival(tmp_path, monkeypatch, max_lookup_count):
-    monkeypatch.setattr(withdrawals, "_MAX_HEADER_LOOKUPS", max_lookup_count)
+@pytest.mark.parametrize("ids_per_lookup", [0, 100])
+def test_withdrawals_are_found_in_any_order_of_arrival(tmp_path, monkeypatch, ids_per_lookup):
+    monkeypatch.setattr(withdrawals, "_SCANNED_IDS_PER_LOOKUP", ids_per_lookup)
     store, withdrawn = FileBatchStore(tmp_path), withdrawals.WithdrawnImages(tmp_path)
     for counter, batch in reversed(list(enumerate(list_batches()))):
         store.put_batch(create_committed_batch(batch, SequenceNumber(1, counter), 0))

@@ -1,6 +1,8 @@
 """A stream worker's access to the histories of batches. Only a filter that names `history.*` uses it."""
 
 import asyncio
+import contextlib
+import math
 import pickle
 import time
 from collections.abc import Iterable
@@ -16,6 +18,7 @@ from polaris_relay.gateway.state import GatewayState
 from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.runtime.query_process import send_query
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.security.access import Principal
 
 if TYPE_CHECKING:
@@ -25,6 +28,7 @@ _CACHE_BYTES = 8 * 1024**2
 _MAX_AGE_S = 5.0
 _MAX_BULK_SLOTS = 4
 _TIMEOUT_S = 60.0
+_PREPARATION_INTERVAL_S = 60.0
 
 
 class HistoryKey(NamedTuple):
@@ -57,6 +61,20 @@ class HistoryClient:
         self._cache = LoadingCache[HistoryKey, tuple[History, str]](
             _CACHE_BYTES, lambda item: get_history_size(item[0])
         )
+        self._tasks = TaskSet()
+        self._preparation_time = -math.inf
+
+    def request_preparation(self) -> None:
+        """Have the query process load its loop and write its cache while a new stream waits for a batch."""
+        if (now := time.monotonic()) > self._preparation_time + _PREPARATION_INTERVAL_S:
+            self._preparation_time = now
+            self._tasks.start_task(self._prepare_histories())
+
+    async def _prepare_histories(self) -> None:
+        with contextlib.suppress(PolarisError):  # The first history reports it.
+            address = await self._worker.backend.call_method(GatewayBackend.get_query_address)
+            async with send_query(address, "prepare_histories"):
+                pass
 
     async def bind_selector(self, selector: AlertSelector, batches: Iterable[EncodedBatch]) -> AlertSelector:
         """Return `selector` with the present histories of `batches`. A failure has status 503."""

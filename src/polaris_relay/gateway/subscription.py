@@ -114,6 +114,8 @@ class Subscription:
         self.cursor = cursor
         self._selector = self._bound_selector = selector
         """The second has the histories of the batch in delivery, with which its payload can be restored."""
+        if selector.needs_history:
+            worker.histories.request_preparation()
         self._format = stream_format
         self._packet_format = packet_format
         self._packet_progress: dict[SequenceNumber, PacketProgress] = {}

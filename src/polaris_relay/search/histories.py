@@ -73,19 +73,29 @@ class HistoryFinder:
         self._withdrawn = sources.withdrawn
         self._files = HistoryFiles(sources.directory, sources.index)
         self._use_time = -math.inf
-        self._needs_warm_up = self._files.has_directory()
+
+    def start_use(self) -> None:
+        """Have `update_files` write the history files, and load the loop. Any thread may call it."""
+        self._use_time = time.monotonic()
+        _load_loop()
 
     def update_files(self) -> bool:
         """Call it on the thread that updates the index. Return False if idle."""
-        if self._needs_warm_up:  # A subscriber from before the restart will probably return.
-            self._needs_warm_up = False
-            _load_loop()
         return self._files.update_files(time.monotonic() < self._use_time + _USE_INTERVAL_S)
 
     def prepare_batch(self, sequence: SequenceNumber) -> None:
         """Convert a stored batch now, so that the history of the next one does not wait for that."""
         if not any(sequence in file.sequences for file in self._sources.index.files):
             next(self._files.read_blocks(self._sources.get_batch(sequence)[1], [0]))
+
+    def load_sources(self, stored: SequenceSet) -> Steps[None]:
+        """Read the withdrawals and the images of each source, and convert the batches outside the index."""
+        yield from self._withdrawn.read_withdrawals(stored)
+        for source in self._sources.list_sources(stored):
+            self._describe_images(source, BatchSelection())
+            if source.file is None:
+                next(self._files.read_blocks(source, [0]))
+            yield
 
     def find_history(
         self,

@@ -61,10 +61,6 @@ class HistoryFiles:
         self._directory = data_directory / DIRECTORY_NAME
         self._index = index
 
-    def has_directory(self) -> bool:
-        """Whether this gateway has computed histories before."""
-        return self._directory.exists()
-
     def _get_path(self, file: IndexFile) -> Path:
         return self._directory / file.path.stem
 
@@ -102,7 +98,7 @@ class HistoryFiles:
 
     def update_files(self, is_in_use: bool) -> bool:
         """Delete the obsolete files, and write one that is missing if `is_in_use`. Return False if idle."""
-        if not (is_in_use or self.has_directory()):
+        if not (is_in_use or self._directory.exists()):
             return False
         files, paths = (
             {self._get_path(file): file for file in self._index.files},

@@ -54,6 +54,13 @@ class HistoryService:
     async def get_history(self, request: HistoryRequest) -> History:
         return await self._histories.get_value(request.key, partial(self._compute_history, request))
 
+    async def prepare_histories(self) -> None:
+        """Do the work of a first history that does not depend on its batch."""
+        await asyncio.to_thread(self._finder.start_use)
+        async with self._replay_lock:
+            for _ in self._finder.load_sources(self._read_stored()):
+                await asyncio.sleep(0)
+
     async def _compute_history(self, request: HistoryRequest) -> History:
         sequence, principal, *_ = request.key
         async with contextlib.nullcontext() if request.is_fresh else self._replay_lock:

@@ -52,7 +52,7 @@ from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.light_curves import LightCurveSearch, parse_light_curve_query
 from polaris_relay.search.results import ResultSet
 from polaris_relay.search.scan import AlertScanner
-from polaris_relay.search.sources import SourceReader
+from polaris_relay.search.sources import MAX_OPEN_FILES, SourceReader
 from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.readers import BatchReader
 
@@ -190,6 +190,11 @@ class QueryService:
         await self._is_index_loaded.wait()
         return web.Response(body=pickle.dumps(await self._histories.get_history(history_request)))
 
+    async def prepare_histories(self, request: web.Request) -> web.Response:
+        await self._is_index_loaded.wait()
+        await self._histories.prepare_histories()
+        return web.Response()
+
     async def take_unreadable_batches(self, request: web.Request) -> web.Response:
         return web.Response(body=pickle.dumps(self._index.take_unreadable()))
 
@@ -210,6 +215,10 @@ class QueryService:
             await asyncio.to_thread(self._index.load_files)
         finally:
             self._is_index_loaded.set()
+        for file in self._index.files[:MAX_OPEN_FILES]:  # The first light curve would open each of them.
+            with contextlib.suppress(PolarisError):
+                _ = self._sources.get_file_source(file).images
+            await asyncio.sleep(0)
         while True:
             try:
                 delay_s = 0 if await asyncio.to_thread(self._update_index) else _INDEX_INTERVAL_S

@@ -32,7 +32,7 @@ from polaris_relay.storage.readers import BatchReader
 
 MAX_UNINDEXED_BATCHES = 2000
 _TABLE_CACHE_BYTES = 32 * 1024**2
-_MAX_OPEN_FILES = 48
+MAX_OPEN_FILES = 48
 
 GroupReader = Callable[[int, list[str]], pa.Table]
 """Takes the index of a row group, and the names of the columns."""
@@ -117,7 +117,7 @@ class SourceReader:
         self._batches = LRUCache[SequenceNumber, tuple[pa.Table, Source]](
             _TABLE_CACHE_BYTES, lambda item: min(max(item[0].nbytes, 16_384), _TABLE_CACHE_BYTES)
         )
-        self._readers = LRUCache[IndexFile, pq.ParquetFile](_MAX_OPEN_FILES)
+        self._readers = LRUCache[IndexFile, pq.ParquetFile](MAX_OPEN_FILES)
         self._files: dict[IndexFile, Source] = {}
 
     def list_inputs(

@@ -19,8 +19,8 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.storage.readers import BatchReader
 
-_MAX_HEADER_LOOKUPS = 20_000
-"""With more new batches, a scan of all image IDs for the supplementary ones is faster."""
+_SCANNED_IDS_PER_LOOKUP = 100
+"""A scan of this many image IDs for the supplementary ones takes about as long as reading one header."""
 
 
 class WithdrawnImages:
@@ -38,9 +38,11 @@ class WithdrawnImages:
         if not (new_sequences := stored - self._examined):
             return
         with contextlib.closing(BatchReader(self._directory)) as batches:
-            is_scan = len(new_sequences) > _MAX_HEADER_LOOKUPS
+            is_scan = len(new_sequences) * _SCANNED_IDS_PER_LOOKUP > len(stored)
             for sequence in batches.list_supplement_sequences() if is_scan else new_sequences:
                 yield
+                if sequence not in new_sequences:
+                    continue
                 if (header := batches.get_listed_header(sequence)) is None:
                     raise RetryableError(f"this gateway has lost the header of batch {sequence}")
                 self.add_header(header)

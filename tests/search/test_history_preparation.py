@@ -1,0 +1,18 @@
+"""K644: the first history of a gateway that has never computed one."""
+
+import pytest
+
+from polaris_relay.search import history_files
+from tests.gateway.conftest import gateway as gateway
+from tests.polling import wait_until
+from tests.search.test_alert_search import get_data_directory, list_index_files
+from tests.search.test_brute_force import visits as visits
+
+pytestmark = [pytest.mark.asyncio(loop_scope="module"), pytest.mark.slow]
+
+
+async def test_cache_is_written_when_a_stream_with_a_history_opens(gateway, visits):
+    directory = get_data_directory(gateway) / history_files.DIRECTORY_NAME
+    assert list_index_files(gateway) and not directory.exists()
+    async with gateway.open_stream(filter="history.count > 0", start="latest"):
+        await wait_until(lambda: all((directory / path.stem).exists() for path in list_index_files(gateway)))
