@@ -2,6 +2,7 @@
 
 import re
 
+from astropy.coordinates import SkyCoord
 from playwright.async_api import expect
 
 from polaris_relay.client.ingest import AsyncIngestClient
@@ -67,3 +68,8 @@ async def test_supernova_has_its_cutouts_and_its_light_curve(start_cluster, tmp_
         await page.keyboard.press("Shift+Tab")
         await submit_fields(page, "9")
         await expect(page.locator("#curve")).to_contain_text("No exposure covers this position.")
+
+        position = SkyCoord(ra, dec, unit="deg").to_string("hmsdms", sep=":", precision=3)
+        await page.locator("#ra").select_text()
+        await submit_fields(page, *position.split())
+        await expect(page.locator("#curve")).to_contain_text("2 detections · 3 limits · 2 not searched")

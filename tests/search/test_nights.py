@@ -19,7 +19,7 @@ from cdshealpix.nested import healpix_to_lonlat, lonlat_to_healpix, neighbours
 from mocpy import MOC
 
 from polaris_relay.client import Subscriber, load_config
-from polaris_relay.model.times import format_time
+from polaris_relay.model.times import decode_time, format_time
 from polaris_relay.security.tokens import issue_token
 from tests.pipeline.frames import SIDE, TANGENT_WCS, create_stars, observe_sources
 from tests.polling import block_until
@@ -163,7 +163,7 @@ def test_formats_and_the_example_of_the_manual(cluster, live_alerts, tmp_path, m
     cluster.read_output("lightcurve", *position, "--output", tmp_path / "curve.png")
     assert (tmp_path / "curve.png").read_bytes().startswith(b"\x89PNG")
     assert "needs --output" in cluster.read_error("lightcurve", *position, "--format", "plot")
-    assert "invalid dec '-91.0'" in cluster.read_error("lightcurve", 10, -91)
+    assert "invalid dec '-91'" in cluster.read_error("lightcurve", 10, -91)
     assert "--typo" in cluster.read_error("lightcurve", *position, "--typo")
     monkeypatch.chdir(tmp_path)
     shutil.copy(cluster.description["ca_certificate"], "ca.pem")
@@ -183,7 +183,16 @@ def test_position_may_be_sexagesimal_or_have_a_unicode_minus(cluster, live_alert
     decimal_texts = position.to_string(precision=7).replace("-", "\N{MINUS SIGN}").split()
     for texts in position.to_string("hmsdms", sep=":", precision=3).split(), decimal_texts:
         assert cluster.read_json("lightcurve", *texts)[-1]["status"] == "detected"
-    assert b"invalid RA '10:99'" in cluster.run_command("lightcurve", "10:99", "0").stderr
+    assert b"invalid ra '10:99'" in cluster.run_command("lightcurve", "10:99", "0").stderr
+
+
+def test_light_curve_of_one_night(cluster, live_alerts):
+    position = list(map(str, get_position(SUPERNOVA)))
+    points = cluster.read_json("lightcurve", *position)
+    nights = [format_time(decode_time(point["readout_time"]) - 12 * 3600)[:10] for point in points]
+    expected = [point for point, night in zip(points, nights, strict=True) if night == nights[-1]]
+    assert cluster.read_json("lightcurve", *position, "--night", nights[-1]) == expected
+    assert cluster.read_json("lightcurve", *position, "--night", "2001-01-01") == []
 
 
 def test_covered_probability_omits_the_failed_detector(cluster, live_alerts, tmp_path):

@@ -12,7 +12,7 @@ from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_table
 from polaris_relay.cli.selection_options import AlertOptions, InstrumentsOption
-from polaris_relay.cli.time_range import SinceOption, UntilOption, parse_time_range
+from polaris_relay.cli.time_range import OptionalNightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.gateway_api.alert_search import MAX_LIMIT, ResultFormat
 from polaris_relay.model.alert_fields import ALERT_FIELDS
 from polaris_relay.model.errors import InvalidInputError
@@ -70,9 +70,7 @@ def search_alerts(
     ] = None,
     since: SinceOption = None,
     until: UntilOption = None,
-    night: Annotated[
-        str | None, typer.Option(metavar="DATE", help="The 24 hours from 12:00 UTC on DATE.")
-    ] = None,
+    night: OptionalNightOption = None,
     limit: Annotated[int | None, typer.Option(min=1, max=MAX_LIMIT, help="Only the newest alerts.")] = None,
     output_format: Annotated[
         OutputFormat | None, typer.Option("--format", help="Default: by the suffix of --output, or table.")

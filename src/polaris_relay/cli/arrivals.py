@@ -14,7 +14,7 @@ import typer
 from polaris_relay.cli.batch_formats import open_stdout
 from polaris_relay.cli.options import ConfigOption, create_app
 from polaris_relay.cli.signals import run_until_signal
-from polaris_relay.cli.time_range import SinceOption, UntilOption, parse_time_range
+from polaris_relay.cli.time_range import OptionalNightOption, SinceOption, UntilOption, parse_time_range
 from polaris_relay.client.operations.arrivals import AsyncArrivalFeed
 from polaris_relay.model.times import format_time
 
@@ -71,9 +71,7 @@ def print_arrivals(
         Literal["science", "calibration", "archive_only"] | None,
         typer.Option(help="Only images of this type."),
     ] = None,
-    night: Annotated[
-        str | None, typer.Option(metavar="DATE", help="The 24 hours from 12:00 UTC on DATE.")
-    ] = None,
+    night: OptionalNightOption = None,
     since: SinceOption = None,
     until: UntilOption = None,
 ) -> None:

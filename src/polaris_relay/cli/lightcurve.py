@@ -1,6 +1,5 @@
 """`polaris lightcurve`."""
 
-import contextlib
 import csv
 import enum
 import io
@@ -14,9 +13,11 @@ from polaris_relay.cli.gateway_options import GatewayOptions
 from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import format_table
 from polaris_relay.cli.selection_options import InstrumentsOption
-from polaris_relay.cli.time_range import SinceOption, UntilOption
+from polaris_relay.cli.time_range import OptionalNightOption, SinceOption, UntilOption, parse_time_range
+from polaris_relay.gateway_api.angles import parse_position
 from polaris_relay.gateway_api.light_curves import MATCH_RADIUS_ARCSEC, LightCurvePoint
 from polaris_relay.model.errors import InvalidInputError
+from polaris_relay.model.times import format_time
 from polaris_relay.runtime.durable import write_atomically
 
 app = create_app()
@@ -67,22 +68,6 @@ def _encode_text(points: list[LightCurvePoint], output_format: OutputFormat) -> 
     return "".join(f"{line}\n" for line in format_table(list(_TABLE_COLUMNS), rows)).encode()
 
 
-def _parse_angle(name: str, text: str, sexagesimal_unit: str) -> float:
-    """Return degrees. `text` has any form that a watch list accepts."""
-    with contextlib.suppress(ValueError):
-        return float(text)
-    from astropy.table import Table
-
-    from polaris_relay.client.selections.table_positions import read_degrees
-
-    try:
-        return float(read_degrees(Table({name: [text]}), name, sexagesimal_unit)[0])
-    except InvalidInputError as error:
-        raise InvalidInputError(
-            f"invalid {name} {text!r}: expected degrees or a sexagesimal angle"
-        ) from error
-
-
 # A negative declination would be taken for an option.
 @app.command(context_settings={"ignore_unknown_options": True})
 @expand_option_groups
@@ -95,6 +80,7 @@ def show_light_curve(
     ] = MATCH_RADIUS_ARCSEC,
     since: SinceOption = None,
     until: UntilOption = None,
+    night: OptionalNightOption = None,
     output_format: Annotated[
         OutputFormat | None, typer.Option("--format", help="Default: by the suffix of --output, or table.")
     ] = None,
@@ -110,7 +96,9 @@ def show_light_curve(
     from polaris_relay.client.subscriber import Subscriber
     from polaris_relay.client.subscription.light_curves import plot_light_curve
 
-    ra, dec = _parse_angle("RA", ra_text, "hourangle"), _parse_angle("DEC", dec_text, "deg")
+    ra, dec = parse_position(ra_text, dec_text)
+    if night is not None:
+        since, until = map(format_time, parse_time_range(night, since, until))
     suffix = output_path.suffix.lower() if output_path else ""
     output_format = OutputFormat.JSON if as_json else output_format or _FORMATS_BY_SUFFIX.get(suffix)
     if output_format is OutputFormat.PLOT and suffix not in _PLOT_SUFFIXES:

@@ -15,6 +15,9 @@ NightOption = Annotated[
     str | None,
     typer.Option(metavar="DATE", help="The 24 hours from 12:00 UTC on DATE. Default: the last 24 hours."),
 ]
+OptionalNightOption = Annotated[
+    str | None, typer.Option(metavar="DATE", help="The 24 hours from 12:00 UTC on DATE.")
+]
 SinceOption = Annotated[str | None, typer.Option(metavar="ISO", help="Earliest readout time (UTC).")]
 UntilOption = Annotated[str | None, typer.Option(metavar="ISO", help="End of the range, exclusive (UTC).")]
 

@@ -239,8 +239,8 @@ _PATHS = {
         "Each exposure of a position as a detection, a limit or not searched, oldest first.",
         _describe_json({"type": "array", "items": _refer_to_type(light_curves.LightCurvePoint)}),
         *(
-            _describe_parameter("query", name, "ICRS degrees.", type="number") | {"required": True}
-            for name in ("ra", "dec")
+            _describe_parameter("query", name, f"ICRS degrees, or {form}.") | {"required": True}
+            for name, form in (("ra", "HH:MM:SS"), ("dec", "DD:MM:SS"))
         ),
         _describe_parameter(
             "query",

@@ -17,6 +17,7 @@ import pyarrow as pa
 
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway_api.angles import parse_position
 from polaris_relay.gateway_api.geometry import (
     compute_separations,
     convert_to_vectors,
@@ -76,8 +77,7 @@ class LightCurveQuery:
 
 def parse_light_curve_query(query: Mapping[str, str], selection: BatchSelection) -> LightCurveQuery:
     return LightCurveQuery(
-        parse_number("ra", query.get("ra", ""), -360, 360, "degrees"),
-        parse_number("dec", query.get("dec", ""), -90, 90, "degrees"),
+        *parse_position(query.get("ra", ""), query.get("dec", "")),
         parse_number("radius_arcsec", query["radius_arcsec"], 0.001, MAX_RADIUS_ARCSEC, "arcseconds"),
         *parse_time_range(query),
         selection,

@@ -3,7 +3,6 @@
 import itertools
 import logging
 import re
-import unicodedata
 from typing import Any
 
 import numpy as np
@@ -13,6 +12,7 @@ from astropy.table import Table
 from numpy.typing import NDArray
 
 from polaris_relay.client.selections.table_files import FRAME_KEY, UNIT_KEY, list_header_frames
+from polaris_relay.gateway_api.angles import SEXAGESIMAL, SIXTIETHS, normalize_angle, parse_sexagesimal
 from polaris_relay.model.errors import InvalidInputError
 
 Floats = NDArray[np.float64]
@@ -58,11 +58,6 @@ _DECIMAL_NUMBER = r"(?i)[^\w.,]?\d*[.,]?\d*(e[-+]?\d+)?|nan"
 _SIGN_WORD = ".*sign(?!at).*"
 """It does not match "designation"."""
 _SIGN = re.compile(rf"(?i)dec?\d*-|{_SIGN_WORD}")
-_SIXTIETHS = r"([0-5]?\d(?:\.\d*)?|60(?:\.0*)?)"
-_SEXAGESIMAL = re.compile(
-    rf"""([+-]?)\s*(\d+)\s*([:hd°\s])\s*{_SIXTIETHS}(?:\s*[:m'\s]\s*{_SIXTIETHS})?[ms'"]*"""
-)
-_PUNCTUATION = str.maketrans("\N{MINUS SIGN}\N{EN DASH}\N{PRIME},", "--'.")
 _OLD_EQUINOX = re.compile(r"\b(?:B1[89]\d\d|1855|1875|1900|1950|1975)\b")
 _OTHER_FRAME = re.compile(
     r"(?i)\b(?:FK4|(?:equinox|FK5)\W*J?(?!2000)\d{4}|JNow\b|(?:equinox|equator) of date"
@@ -304,11 +299,9 @@ def read_degrees(table: Table, name: str, sexagesimal_unit: str = "deg") -> Floa
             pass
     degrees = np.empty(len(column))
     for row, original in enumerate(_join_parts(table, name, parts) if parts else read_texts(table, name)):
-        text = unicodedata.normalize("NFKC", original).translate(_PUNCTUATION)
-        if match := _SEXAGESIMAL.fullmatch(text):
-            value = int(match[2]) + float(match[4]) / 60 + float(match[5] or 0) / 3600
-            row_scale = {"h": 15, "d": 1, "°": 1}.get(match[3], sexagesimal_scale)
-            degrees[row] = (-value if match[1] == "-" else value) * row_scale
+        text = normalize_angle(original)
+        if (value := parse_sexagesimal(text, sexagesimal_scale)) is not None:
+            degrees[row] = value
             continue
         try:
             degrees[row] = float(text or "nan") * scale
@@ -331,7 +324,7 @@ def read_positions(table: Table, ra_name: str, dec_name: str) -> tuple[Floats, F
     if is_valid.any() and not list_parts(table, ra_name):
         _check_unnamed_parts(table, ra_name, dec_name, is_valid.argmax())
         first_text = read_texts(table[is_valid.argmax() :][:1], ra_name)[0]
-        if get_unit(table, ra_name) is None and not _SEXAGESIMAL.fullmatch(first_text):
+        if get_unit(table, ra_name) is None and not SEXAGESIMAL.fullmatch(first_text):
             _check_degrees(ra_name, ra[is_valid], dec[is_valid])
     frame, dec_frame = (_find_column_frame(table, name) for name in (ra_name, dec_name))
     if frame and dec_frame and frame != dec_frame:
@@ -354,7 +347,7 @@ def _check_unnamed_parts(table: Table, ra_name: str, dec_name: str, row: Any) ->
     if abs(ra_index - dec_index) < 2 or max(ra_index, dec_index) + 1 == len(table.colnames):
         return
     names = table.colnames[ra_index : ra_index + 2] + table.colnames[dec_index : dec_index + 2]
-    patterns = [r"[-+]?\d\d?(\.0)?", _SIXTIETHS] * 2
+    patterns = [r"[-+]?\d\d?(\.0)?", SIXTIETHS] * 2
     if all(
         re.fullmatch(pattern, text.replace(",", ".") or "0")
         for name, pattern in zip(names, patterns, strict=True)
