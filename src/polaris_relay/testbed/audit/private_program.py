@@ -25,7 +25,8 @@ from polaris_relay.testbed.scenario.definition import SubscriberTable
 from polaris_relay.testbed.scenario.record import RunClock
 from polaris_relay.testbed.scenario.subscribers import RecordingSubscriber
 
-_WITHDRAWAL_COMMANDS = (("withdraw",), ("reprocess", "--supersede", "--reference-id", "reference-0"), ())
+_WITHDRAWAL_COMMANDS = ((), ("withdraw",), ("reprocess", "--supersede", "--reference-id", "reference-0"))
+"""For the images in turn. The first stands, because a search omits withdrawn alerts also for a member."""
 _BATCH_ROUTE = "/v1/images/{}/batch?format=record"
 ROUTES = (
     _BATCH_ROUTE,
