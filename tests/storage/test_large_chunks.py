@@ -18,11 +18,12 @@ from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.protocol.custody_messages import Forwarding, Refusal, Urgency
 from polaris_relay.runtime import memory_budget
 from polaris_relay.runtime.buffers import allocate_buffer
-from polaris_relay.storage.files import chunk_cache
+from polaris_relay.storage.files import chunk_cache, direct_io
 from polaris_relay.storage.files.digests import is_chunk_valid
 from polaris_relay.storage.files.direct_io import MAX_LARGE_TRANSFERS
 from polaris_relay.storage.files.layout import StoreLayout
 from polaris_relay.storage.files.partial_file import PartialFile
+from polaris_relay.storage.thread_pools import THREAD_COUNTS
 from tests.storage.samples import SampleFile, flip_bit, list_held_blocks, read_content
 from tests.storage.test_file_store_write_failures import fail_system_calls
 
@@ -225,3 +226,36 @@ async def test_blocks_with_the_digests_of_release_0_3_0_are_stored_and_recovered
     assert stored.payload == data.payload and is_chunk_valid(chunk, stored)
     assert not is_chunk_valid(chunk, replace(stored, payload=bytes(chunk.size)))
     assert (await write_chunks(store, [2, 3, 4])).is_complete
+
+
+async def test_calls_that_wait_for_the_device_leave_threads_to_small_files(open_store, monkeypatch):
+    """K606. The reads, writes and uploads of large files each outnumber the threads of a pool."""
+    store, small = await open_store(), SampleFile("small", 2 * CHUNK_BLOCKS * BLOCK_BYTES)
+    await write_chunks(store)
+    monkeypatch.setattr(direct_io, "_large_transfer_slots", slots := threading.Semaphore(0))
+
+    async def upload_file(sample):
+        async def read_parts():
+            yield sample.content
+
+        await store.write_file(sample.key, read_parts())
+
+    count = max(THREAD_COUNTS.values()) + 1
+    large_calls = asyncio.gather(
+        *(store.read_chunk(SAMPLE.create_chunk(0, 1, urgency=Urgency.FRESH)[0]) for _ in range(count)),
+        *(write_chunks(store, [0], SampleFile(f"sent-{index}", FILE_BYTES)) for index in range(count)),
+        *(upload_file(SampleFile(f"uploaded-{index}", FILE_BYTES)) for index in range(count)),
+    )
+
+    async def use_small_files():
+        await upload_file(SampleFile("small-upload", small.key.size))
+        assert (await write_chunks(store, range(2), small)).is_complete
+        chunk, data = small.create_chunk(urgency=Urgency.FRESH)
+        assert (await store.read_chunk(chunk)).payload == data.payload
+        assert await store.get_path(small.key)
+
+    await asyncio.sleep(0.1)  # The large calls are queued first.
+    finished, _ = await asyncio.wait([small_calls := asyncio.create_task(use_small_files())], timeout=30)
+    slots.release(MAX_LARGE_TRANSFERS)
+    await asyncio.gather(large_calls, small_calls)
+    assert finished

@@ -1,6 +1,9 @@
 """K606: small images waited behind the chunks of a large one."""
 
+import pytest
+
 from polaris_relay.protocol.network import Priority
+from polaris_relay.transport.frames import Frame, Padding
 from tests.transport.harness import PRIMARY, create_chunk
 from tests.transport.virtual_node import VirtualNode
 
@@ -48,15 +51,43 @@ def test_slow_link_takes_no_express_chunk():
     assert list(node.handler.express_chunks) == EXPRESS_CHUNKS
 
 
-def test_short_channel_keeps_a_stream_for_express_chunks():
-    node = VirtualNode("summit-relay-0", data_stream_count=9)
+def create_short_channel(data_stream_count):
+    node = VirtualNode("summit-relay-0", data_stream_count=data_stream_count)
     channel = node.get_channel("base-relay-0", "summit-base")
     channel.estimator.capacity = channel.estimator.peak_rate = 100e6
     node.receive_feedback(channel, echo_time=node.now - 0.002)
     node.handler.add_chunks("base-relay-0", LARGE_CHUNKS)
-    take_chunks(node, channel)
+    return node, channel
+
+
+@pytest.mark.parametrize("open_count", [4, 8, 10])
+def test_short_channel_keeps_two_streams_for_express_chunks(open_count):
+    """They get no other chunk, also while the pool is still growing."""
+    node, channel = create_short_channel(open_count)
     assert channel.count_required_streams(is_control=False) == 8
     node.handler.express_chunks.append(EXPRESS_CHUNKS[0])
-    assert take_chunks(node, channel) == EXPRESS_CHUNKS[:1]
-    assert channel.count_required_streams(is_control=False) == 9
-    assert list(channel.data_streams.values())[-1] == EXPRESS_CHUNKS[0].size
+    assert take_chunks(node, channel)[0] == EXPRESS_CHUNKS[0]
+    assert channel.count_required_streams(is_control=False) == 10
+    node.handler.express_chunks.append(EXPRESS_CHUNKS[1])
+    assert take_chunks(node, channel) == EXPRESS_CHUNKS[1:]
+    unacknowledged_bytes = list(channel.data_streams.values())
+    assert unacknowledged_bytes[:2] == [chunk.size for chunk in EXPRESS_CHUNKS]
+    assert min(unacknowledged_bytes[2:]) > LARGE_CHUNKS[0].size
+
+
+def test_express_chunks_avoid_a_stream_that_has_stopped():
+    node, channel = create_short_channel(10)
+    for index in range(5):
+        node.now += 0.1
+        node.handler.express_chunks.append(create_chunk(1000 + index))
+        take_chunks(node, channel)
+    assert list(channel.data_streams.values())[:2] == [EXPRESS_CHUNKS[0].size, 4 * EXPRESS_CHUNKS[0].size]
+
+
+def test_padding_follows_an_unacknowledged_express_chunk_on_a_short_channel():
+    """Without a later packet, TCP finds the loss of its last one only by a timeout."""
+    node, channel = create_short_channel(10)
+    node.handler.express_chunks.append(EXPRESS_CHUNKS[0])
+    take_chunks(node, channel)
+    channel.pad_tails(node.now + 0.1)
+    assert node.frames[channel] == [Frame(Padding())]

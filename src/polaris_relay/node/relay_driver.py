@@ -312,7 +312,8 @@ class RelayDriver:
         if is_deferring and self._deferred_dispatch is None:
             self._deferred_dispatch = self._loop.call_later(self._file_message_time - now, self._end_deferral)
         for peer in core.list_pending_peers():
-            if (priority := core.get_pending_priority(peer)) is not self._announced_priorities.get(peer):
+            priority = core.get_pending_priority(peer)
+            if priority is not self._announced_priorities.get(peer) or core.has_express_chunk(peer):
                 self._announced_priorities[peer] = priority
                 self.mesh.notify_chunks(peer)
         tick_time = get_next_period_time(max(now, self._previous_tick_time), TICK_INTERVAL_S)

@@ -32,7 +32,7 @@ from polaris_relay.storage.files import shares
 from polaris_relay.storage.files.chunk_cache import join_parts
 from polaris_relay.storage.files.chunk_store import ChunkStore
 from polaris_relay.storage.files.digests import is_chunk_valid
-from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
+from polaris_relay.storage.files.direct_io import LARGE_FILE_BYTES, MIN_DIRECT_BYTES
 from polaris_relay.storage.files.maintenance import Maintenance
 from polaris_relay.storage.files.memory_copies import MemoryCopy
 from polaris_relay.storage.files.partial_file import ChunkWrite
@@ -66,6 +66,16 @@ def _get_batch_key(write: ChunkWrite) -> tuple[Urgency, FileKey | None]:
     """The file is None for the small whole files, which are written together."""
     chunk, size = write[0], len(write[1].payload)
     return chunk.urgency, None if size == chunk.file.size == chunk.size < MIN_DIRECT_BYTES else chunk.file
+
+
+def _get_urgent_write_pool(file: FileKey) -> PoolName:
+    return PoolName.LARGE_WRITE if file.size > LARGE_FILE_BYTES else PoolName.URGENT_WRITE
+
+
+def _get_read_pool(chunk: Chunk) -> PoolName:
+    if chunk.urgency is not Urgency.FRESH:
+        return PoolName.BULK_READ
+    return PoolName.LARGE_READ if chunk.file.size > LARGE_FILE_BYTES else PoolName.URGENT_READ
 
 
 async def _join_results(futures: "list[asyncio.Future[list[T]]]") -> list[T]:
@@ -188,7 +198,7 @@ class FileStore:
             chunk, payload_bytes = items[0][0], sum(len(data.payload) for _, data in items)
             key = chunk.file.object_key
             if urgency is Urgency.FRESH:
-                pool = PoolName.URGENT_WRITE
+                pool = _get_urgent_write_pool(chunk.file)
                 order = self._readouts.record_readout(key, time.monotonic() - chunk.age_s)
                 order += _LARGE_QUEUE_DELAY_S * (self._unwritten_bytes.get(key, 0) >= _LARGE_QUEUE_BYTES)
             is_whole = file is None or chunk.size == file.size
@@ -333,7 +343,7 @@ class FileStore:
         identify_file: Callable[[], FileKey] | None,
         listener: UploadListener | None,
     ) -> None:
-        file, pool = upload.file, PoolName.URGENT_WRITE
+        file, pool = upload.file, _get_urgent_write_pool(upload.file)
         last_part: Buffer = b""
         last_call: asyncio.Future[None] | None = None
         received_bytes = 0
@@ -370,7 +380,7 @@ class FileStore:
 
         The receiver checks the block digests. Call `verify_file` when it reports a mismatch.
         """
-        pool = PoolName.URGENT_READ if chunks[0].urgency is Urgency.FRESH else PoolName.BULK_READ
+        pool = _get_read_pool(chunks[0])
         contents: list[ChunkData | None] = []
         for chunk, parts in zip(chunks, self._cache.take_chunks(chunks), strict=True):
             if len(parts) > 1:

@@ -41,6 +41,9 @@ class PoolName(enum.IntEnum):
 
     URGENT_WRITE = enum.auto()
     URGENT_READ = enum.auto()
+    LARGE_WRITE = enum.auto()
+    """The urgent calls for a file over LARGE_FILE_BYTES, whose threads also wait for the device's queue."""
+    LARGE_READ = enum.auto()
     BULK_WRITE = enum.auto()
     BULK_READ = enum.auto()
     QUERY = enum.auto()
@@ -51,6 +54,8 @@ class PoolName(enum.IntEnum):
 THREAD_COUNTS = {
     PoolName.URGENT_WRITE: 16,
     PoolName.URGENT_READ: 4,
+    PoolName.LARGE_WRITE: 16,
+    PoolName.LARGE_READ: 4,
     PoolName.BULK_WRITE: 8,
     PoolName.BULK_READ: 4,
     PoolName.QUERY: 4,
@@ -224,10 +229,12 @@ class ThreadPools:
 
     def _start_calls(self, pool: _Pool) -> None:
         """Start the calls that a new request or a newly idle thread of `pool` allows."""
-        urgent_pool, bulk_pool = self._pools[PoolName.URGENT_WRITE], self._pools[PoolName.BULK_WRITE]
+        bulk_pool = self._pools[PoolName.BULK_WRITE]
         if pool is not bulk_pool:
             self._fill_pool(pool)
-        if bulk_pool.waiting_count and not urgent_pool.waiting_count:
+        if bulk_pool.waiting_count and not any(
+            self._pools[name].waiting_count for name in (PoolName.URGENT_WRITE, PoolName.LARGE_WRITE)
+        ):
             self._fill_pool(bulk_pool)
 
     def _fill_pool(self, pool: _Pool) -> None:

@@ -119,12 +119,14 @@ def _compute_chunk_bytes(rate: float, stream_count: int, is_flapping: bool) -> i
 
 def _count_useful_streams(rate_bytes_per_s: float, rtt_s: float, partner_count: int) -> int:
     window_bytes = rate_bytes_per_s * rtt_s
-    short_link_count = rate_bytes_per_s / _MIN_SHORT_STREAM_BYTES_PER_S if rtt_s <= LONG_RTT_S else 0
+    if rtt_s <= LONG_RTT_S:  # A loss is repaired quickly, and further streams only overflow the queue.
+        count = min(rate_bytes_per_s / _MIN_SHORT_STREAM_BYTES_PER_S, SHORT_CHANNEL_STREAM_COUNT)
+    else:
+        count = min(window_bytes / _MIN_STREAM_WINDOW_BYTES, LINK_STREAM_COUNT / partner_count)
     return math.ceil(
         max(
-            min(short_link_count, SHORT_CHANNEL_STREAM_COUNT),
+            count,
             MIN_LINK_STREAM_COUNT / partner_count,
-            min(window_bytes / _MIN_STREAM_WINDOW_BYTES, LINK_STREAM_COUNT / partner_count),
             min(window_bytes / MAX_STREAM_WINDOW_BYTES, MAX_STREAM_COUNT),
         )
     )

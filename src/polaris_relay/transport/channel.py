@@ -49,6 +49,8 @@ _CHUNK_TRANSMISSION_S = 0.15
 _SLOW_LINK_STREAMS_PER_S = 4
 _LINK_MESSAGE_STREAM_COUNT = 16
 """Streams of a fast link on which a batch finds no chunk ahead of it, even after the rate has collapsed."""
+_EXPRESS_STREAM_COUNT = 2
+"""Streams of a short channel that carry only express chunks and messages. One may be repairing a loss."""
 _MIN_BATCH_BYTES = 64 * 1024
 """A smaller message, such as a manifest, takes a few packets on each stream and needs no empty link."""
 _OVERDUE_RTT_COUNT = 4
@@ -153,8 +155,8 @@ class Channel:
         """The time of the last hedge, and the channel's delivered bytes at that time."""
         self._unwritten_bytes = [0] * len(Priority)
         self._ready_ids: list[deque[int]] = [deque() for _ in Priority]
-        self._has_express_stream = False
-        """Whether a short channel keeps a stream for express chunks, which then pass the socket buffers."""
+        self._express_stream_count = 0
+        """Above zero once a short channel has had an express chunk. Those pass the socket buffers."""
         self._received_bytes = 0
         self._acknowledged_ids: deque[list[int]] = deque([[]], _ACKNOWLEDGEMENT_REPEAT_COUNT)
         self._refused_ids: list[int] = []
@@ -292,7 +294,7 @@ class Channel:
         message_count = self._count_message_streams() * (stream_count >= FAST_CHANNEL_STREAM_COUNT)
         if self._has_spare_streams(_FLAP_MEMORY_S):
             stream_count = max(stream_count, 2 * min(self.limits.stream_count, stream_count))
-        stream_count += message_count + self._has_express_stream
+        stream_count += message_count + self._express_stream_count
         return max(stream_count, len(self._overdue_streams) + 1)  # A hedge needs another stream.
 
     def _has_spare_streams(self, max_age_s: float) -> bool:
@@ -316,10 +318,24 @@ class Channel:
             item.stream for item in self.transfers.values() if item.stream and item.priority > Priority.ALERT
         }
 
+    def _list_express_streams(self) -> list[Stream]:
+        """They are the first ones, so that they stay the same while the pool grows and shrinks."""
+        count = min(self._express_stream_count, len(self.data_streams) // 2) * (self.rtt_s <= LONG_RTT_S)
+        return list(itertools.islice(self.data_streams, count))
+
+    def _choose_express_stream(self) -> Stream:
+        """Return an idle one, or else the one that has waited least. A stopped one has few bytes too."""
+        wait_starts = dict.fromkeys(self._list_express_streams() or self.data_streams, math.inf)
+        for item in self.transfers.values():
+            if item.stream in wait_starts:
+                wait_starts[item.stream] = min(wait_starts[item.stream], item.write_time)
+        return max(wait_starts, key=wait_starts.__getitem__)
+
     def _list_usable_streams(self, priority: Priority) -> list[Stream]:
         if priority > Priority.ALERT:
             stream_count = self._count_chunk_streams(2 if self._has_spare_streams(_WARM_UP_S) else 1)
-            return [] if self._throttled_streams else list(self.data_streams)[:stream_count]
+            streams = list(self.data_streams)[len(self._list_express_streams()) :]
+            return [] if self._throttled_streams else streams[:stream_count]
         chunk_streams = self._find_chunk_streams() if self.rtt_s > LONG_RTT_S else set()
         return [stream for stream in self.data_streams if stream not in chunk_streams] or list(
             self.data_streams
@@ -540,14 +556,15 @@ class Channel:
         TCP detects a lost packet when a later one arrives. With nothing behind it, a lost last packet or
         retransmission would wait for the retransmission timeout.
         """
-        if self.rtt_s <= LONG_RTT_S or now < self._next_padding_time or not self.transfers:
+        is_long = self.rtt_s > LONG_RTT_S
+        if not (is_long or self._express_stream_count) or now < self._next_padding_time or not self.transfers:
             return
         is_bulk_tail = not any(self._unwritten_bytes) and self.has_capacity(Priority.BULK)
         if is_bulk_tail or any(self.pending_bytes[: Priority.BULK]):
             streams = [
                 stream
-                for stream, size in self.data_streams.items()
-                if size and stream.is_writable and stream not in self._throttled_streams
+                for stream in (self.data_streams if is_long else self._list_express_streams())
+                if self.data_streams[stream] and stream.is_writable and stream not in self._throttled_streams
             ]
             for stream in streams:
                 stream.write_frame(Frame(Padding()))
@@ -602,8 +619,8 @@ class Channel:
         ):
             self._write_transfer(transfer_id, min(streams, key=self.data_streams.__getitem__), now)
         elif transfer.is_express and self.rtt_s <= LONG_RTT_S and self.data_streams:
-            self._has_express_stream = True
-            self._write_transfer(transfer_id, min(self.data_streams, key=self.data_streams.__getitem__), now)
+            self._express_stream_count = _EXPRESS_STREAM_COUNT
+            self._write_transfer(transfer_id, self._choose_express_stream(), now)
         else:
             ready_ids = self._ready_ids[transfer.priority]
             if transfer.is_express:

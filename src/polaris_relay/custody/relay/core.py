@@ -257,6 +257,9 @@ class RelayCore:
         queue = self._sender.queues.get(peer)
         return None if queue is None else queue.take_chunk(max_bytes, priority, now, allows_bulk=allows_bulk)
 
+    def has_express_chunk(self, peer: str) -> bool:
+        return self._sender.queues[peer].find_express_transfer() is not None
+
     def take_express_chunk(self, peer: str, max_bytes: int, now: float) -> Chunk | None:
         queue = self._sender.queues.get(peer)
         return None if queue is None else queue.take_express_chunk(max_bytes, now)

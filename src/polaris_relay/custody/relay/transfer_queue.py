@@ -221,15 +221,20 @@ class TransferQueue:
 
     def take_express_chunk(self, max_bytes: int, now: float) -> Chunk | None:
         """Return a chunk of a small image that would otherwise wait behind those of a large one."""
+        if (transfer := self.find_express_transfer()) is None:
+            return None
+        chunk = self._take_blocks(transfer, max_bytes, now)
+        self._express_credit_bytes -= chunk.size
+        return chunk
+
+    def find_express_transfer(self) -> FileTransfer | None:
         large = self._large_transfer
         if large is None or self._express_credit_bytes <= 0 or large.file.object_key not in self._transfers:
             return None
         while transfer := next(iter(self._small_transfers), None):
             sent_bytes = self._fresh_sent_bytes.get(transfer.file.object_key, 0)
             if sent_bytes < SMALL_IMAGE_BYTES and transfer.order.instrument != large.order.instrument:
-                chunk = self._take_blocks(transfer, max_bytes, now)
-                self._express_credit_bytes -= chunk.size
-                return chunk
+                return transfer
             del self._small_transfers[transfer]
         return None
 
