@@ -398,3 +398,19 @@ Both were reproduced on real nodes with one ledger a site, and **neither is fixe
 2. **A retry of A gets a conflict** while the isolated summit holds B's files. It succeeds after the link returns.
 
 A cure for the first is to withhold saved until the image's partner has seen the manifest. Its cost is that no image would be saved over the bypass while its partner is unreachable.
+
+## Arrivals, withdrawals and private programs
+
+No audit had a client for these. It now follows each site's feed, and a private program adds images that operators withdraw or supersede.
+
+**Why the new images are private.** No existing subscriber may see them, so no existing check needed an exception for a withdrawal. They are also outside `Workload.originals`,
+from which bit rot draws its targets, so each seed keeps its faults. They do add load. Public withdrawals, readers' certificates, embargoes and `arrivals --fetch` remain unchecked.
+
+| Run, with 14 nodes on three cores of a busy machine and `--cadence-s 2` | Listed files at each site | Private images, withdrawals | Result |
+| --- | --- | --- | --- |
+| Seed 1, 60 images, 26 faults | 795 | 6, 4 | Passes |
+| Seed 4902, 100 images, 60 faults, `--loss-after-death` | 1,235 | 10, 7 | Passes |
+| No faults, and a product that shows everything to every token, omits `withdrawn_image_id`, and lists no arrival at `base` | | 2, 2 | Each new check fails, and so does P3 |
+
+The third run also showed a mistake of the audit. Both of its private images were withdrawn, so no search could show one to the member. The first image now stands,
+and with that change all five routes reported the disclosure.
