@@ -1,5 +1,6 @@
 """`fetch` and `reference list` fail if their result may lack saved data."""
 
+import asyncio
 import contextlib
 import json
 from unittest.mock import AsyncMock, Mock
@@ -148,3 +149,25 @@ async def test_emptied_summit_reports_only_the_sites_whose_manifests_it_has_read
     assert await list_merged_sites() == set()
     observatory.set_link_state(True)
     assert await list_merged_sites() == {"base", "main", "archive"}
+
+
+def test_selected_images_share_a_client_and_one_failure_stops_no_other(
+    results, monkeypatch, tmp_path, capsys
+):
+    clients, second_has_started = set(), asyncio.Event()
+
+    async def download_object(client, key, directory, **options):
+        clients.add(client)
+        if key.object_id == "first":
+            await asyncio.wait_for(second_has_started.wait(), 30)
+        elif key.object_id == "second":
+            second_has_started.set()
+            raise RetryableError("second is not sealed")
+        return {FIRST: directory / FIRST.name}
+
+    monkeypatch.setattr(fetch, "download_object", download_object)
+    with pytest.raises(RetryableError, match="1 of 3 images"):
+        fetch._fetch_images(None, ["first", "second", "third"], tmp_path, None, True, False)
+    output = capsys.readouterr()
+    assert [json.loads(line)["image_id"] for line in output.out.splitlines()] == ["first", "third"]
+    assert "second is not sealed" in output.err and len(clients) == 1

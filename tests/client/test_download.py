@@ -14,6 +14,7 @@ from aiohttp.test_utils import make_mocked_request
 from polaris_relay.client.operations.download import _download_file, _rank_status, _Source, download_object
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
+from polaris_relay.model.http_errors import MAX_ERROR_BODY_BYTES
 from polaris_relay.model.manifest import LateFilesManifest
 from polaris_relay.node.relay_api import RelayApi
 from tests.storage.samples import SampleFile
@@ -141,3 +142,23 @@ async def test_relay_lacks_a_file_that_is_released_during_the_request(tmp_path, 
     )
     with pytest.raises(NotFoundError, match="does not hold"):
         await RelayApi._get_file(api, request)
+
+
+@pytest.mark.parametrize(("error_bytes", "expected_count"), [(10, 1), (2 * MAX_ERROR_BODY_BYTES, 3)])
+async def test_connection_is_reused_after_a_whole_not_found_reply(
+    config, serve_node, tmp_path, error_bytes, expected_count
+):
+    """A site with eight relays answers most requests so. The rest of a longer reply is not a later one."""
+    sample, addresses = SampleFile(), []
+
+    async def get_file(request):
+        addresses.append(request.transport.get_extra_info("peername"))
+        if len(addresses) == 3:
+            return web.Response(body=sample.content)
+        return web.Response(status=404, text="x" * error_bytes)
+
+    await serve_node("summit-relay-0", [web.get("/v1/files/{path:.*}", get_file)])
+    async with AsyncOperatorClient(config) as client:
+        await _download_file(client, [_Source("summit-relay-0", False)] * 2, sample.key, tmp_path / "a")
+    assert (tmp_path / "a").read_bytes() == sample.content
+    assert len(set(addresses)) == expected_count

@@ -25,6 +25,7 @@ from polaris_relay.cli.options import AllowPartialOption, JsonOption, create_app
 from polaris_relay.cli.output import format_bytes, print_json, show_progress
 from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption
 from polaris_relay.client.operations.download import download_object
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.config.file import load_config
 from polaris_relay.gateway_api.stream import ImageListing
 from polaris_relay.model.errors import (
@@ -34,7 +35,7 @@ from polaris_relay.model.errors import (
     PolarisError,
     RetryableError,
 )
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 from polaris_relay.runtime.durable import write_atomically
 
@@ -45,6 +46,7 @@ if TYPE_CHECKING:
 _RATE_LIMIT_DELAY_S = 1.0
 """The gateway's Retry-After."""
 _MAX_RATE_LIMIT_RETRIES = 60
+_CONCURRENT_IMAGES = 4
 
 T = TypeVar("T")
 app = create_app()
@@ -79,6 +81,12 @@ def _fetch_files(
                 on_progress=update,
             ),
         )
+    _print_files(object_key, files, output_directory, as_json)
+
+
+def _print_files(
+    object_key: ObjectKey, files: dict[FileKey, Path], output_directory: Path, as_json: bool
+) -> None:
     if as_json:
         records = [
             {"path": str(path), "size": file.size, "digest": file.digest} for file, path in files.items()
@@ -90,16 +98,39 @@ def _fetch_files(
 
 
 def _fetch_images(
-    fetch_files: Callable[[ObjectKey, Path], None], image_ids: list[str], output_directory: Path
+    config_path: Path,
+    image_ids: list[str],
+    output_directory: Path,
+    site: str | None,
+    as_json: bool,
+    allow_partial: bool,
 ) -> None:
-    """Fetch each image into a subdirectory. One that fails does not stop the others."""
+    """Fetch each image into a subdirectory, and report them in order. One that fails stops no other."""
     errors: list[PolarisError] = []
-    for image_id in image_ids:
-        try:
-            fetch_files(ObjectKey(ObjectKind.IMAGE, image_id), output_directory / image_id)
-        except PolarisError as error:
-            errors.append(error)
-            typer.echo(f"Error: {error}", err=True)
+
+    async def download_images(client: AsyncOperatorClient) -> None:
+        semaphore = asyncio.Semaphore(_CONCURRENT_IMAGES)
+
+        async def download_image(key: ObjectKey) -> dict[FileKey, Path] | PolarisError:
+            async with semaphore:
+                try:
+                    directory = output_directory / key.object_id
+                    return await download_object(
+                        client, key, directory, site=site, allow_partial=allow_partial
+                    )
+                except PolarisError as error:
+                    return error
+
+        keys = [ObjectKey(ObjectKind.IMAGE, image_id) for image_id in image_ids]
+        async with asyncio.TaskGroup() as tasks:
+            for key, download in [(key, tasks.create_task(download_image(key))) for key in keys]:
+                if isinstance(result := await download, PolarisError):
+                    errors.append(result)
+                    typer.echo(f"Error: {result}", err=True)
+                else:
+                    _print_files(key, result, output_directory / key.object_id, as_json)
+
+    run_operator_query(load_config(config_path), download_images)
     if errors:
         error_type = (
             RetryableError if all(isinstance(error, RetryableError) for error in errors) else PolarisError
@@ -305,15 +336,13 @@ def fetch_data(
         raise InvalidInputError(
             "an image's files need --config and take no --format; for its alerts, add --batch"
         )
+    elif identifier is None:
+        _fetch_images(config_path, identifiers, output_directory or Path(), site, as_json, allow_partial)
     else:
-        fetch_files = partial(
-            _fetch_files, config_path, site=site, as_json=as_json, allow_partial=allow_partial
+        object_key = ObjectKey(ObjectKind.REFERENCE if is_reference else ObjectKind.IMAGE, identifier)
+        _fetch_files(
+            config_path, object_key, output_directory or Path(identifier), site, as_json, allow_partial
         )
-        if identifier is None:
-            _fetch_images(fetch_files, identifiers, output_directory or Path())
-        else:
-            object_key = ObjectKey(ObjectKind.REFERENCE if is_reference else ObjectKind.IMAGE, identifier)
-            fetch_files(object_key, output_directory or Path(identifier))
     if selection_error is not None:
         if not allow_partial:
             raise selection_error

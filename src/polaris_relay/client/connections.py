@@ -22,7 +22,13 @@ from polaris_relay.client.node_connection import Connection, TicketedFile
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import ReloadingConfig
 from polaris_relay.model.api import Milestone, ObjectStatus
-from polaris_relay.model.errors import AuthenticationError, PolarisError, ProtocolError, RetryableError
+from polaris_relay.model.errors import (
+    AuthenticationError,
+    NotFoundError,
+    PolarisError,
+    ProtocolError,
+    RetryableError,
+)
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.times import format_time
 from polaris_relay.protocol.adaptive_timeout import AdaptiveTimeout
@@ -129,14 +135,19 @@ class ConnectionPool:
     ) -> T:
         """Send `request`, and call `read_reply` in a thread to consume the whole of a successful reply."""
 
-        def send_and_read(connection: Connection) -> T:
-            return read_reply(
-                connection.send_request(
+        def send_and_read(connection: Connection) -> T | NotFoundError:
+            try:
+                reply = connection.send_request(
                     request.method, request.target, request.body, request.headers, request.timeout_s
                 )
-            )
+            except NotFoundError as error:
+                return error  # An exception would close the connection.
+            return read_reply(reply)
 
-        return await self._use_connection(node_name, send_and_read, is_upload=False)
+        result = await self._use_connection(node_name, send_and_read, is_upload=False)
+        if isinstance(result, NotFoundError):
+            raise result
+        return result
 
     async def open_upload_stream(self, node_name: str) -> None:
         """Leave an upload stream to the relay in the pool. Concurrent calls leave one each."""

@@ -76,7 +76,10 @@ class Connection(http.client.HTTPConnection):
         self.request(method, target, body, headers)
         reply = self.getresponse()
         if reply.status >= 300:
-            raise create_http_error(self._node_name, reply.status, reply.read(MAX_ERROR_BODY_BYTES))
+            error_body = reply.read(MAX_ERROR_BODY_BYTES)
+            if not reply.isclosed():
+                self.close()
+            raise create_http_error(self._node_name, reply.status, error_body)
         return reply
 
     def open_stream(self, path: str, timeout_s: float) -> FrameSocket:

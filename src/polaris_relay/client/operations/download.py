@@ -38,7 +38,7 @@ from polaris_relay.runtime.local_files import READ_BYTES, compute_file_key
 
 logger = logging.getLogger(__name__)
 
-_CONCURRENT_DOWNLOADS = 4
+_CONCURRENT_DOWNLOADS = 8
 _SITE_PREFERENCE = [SiteRole.PRIMARY, SiteRole.ARCHIVE, SiteRole.STANDBY, SiteRole.SOURCE]
 """The summit is last, because its disks and network are on the path of every alert."""
 
