@@ -34,7 +34,7 @@ from polaris_relay.search.index_files import (
     write_index_file,
 )
 from polaris_relay.search.tables import CELL, DecodedBatch, create_table
-from polaris_relay.storage.readers import read_batch
+from polaris_relay.storage.readers import BatchSeriesReader
 
 logger = logging.getLogger(__name__)
 
@@ -101,8 +101,12 @@ class AlertIndex:
             raise
 
     def read_batch(self, sequence: SequenceNumber) -> DecodedBatch:
+        with BatchSeriesReader(self._data_directory) as reader:
+            return self._decode_batch(reader, sequence)
+
+    def _decode_batch(self, reader: BatchSeriesReader, sequence: SequenceNumber) -> DecodedBatch:
         try:
-            return DecodedBatch(read_batch(self._data_directory, sequence))
+            return DecodedBatch(reader.load_batch(sequence))
         except RetryableError:
             with self._lock:
                 self._unreadable = self._unreadable.with_number(sequence)
@@ -146,18 +150,19 @@ class AlertIndex:
         self._prepare_directory(0)
         groups: defaultdict[tuple[object, ...], list[DecodedBatch]] = defaultdict(list)
         size_bytes = 0
-        for sequence in sequences:
-            try:
-                part = self.read_batch(sequence)
-            except RetryableError as error:
-                logger.warning("not indexed yet: %s", error)
-                continue
-            groups[tuple((name, array.type) for name, array in part.extras.items())].append(part)
-            size_bytes += _ROW_BYTES * (part.batch.alert_count + len(part.batch.results))
-            if (
-                size_bytes := size_bytes + sum(a.nbytes for a in part.extras.values())
-            ) >= _MAX_NEW_FILE_BYTES:
-                break
+        with BatchSeriesReader(self._data_directory) as reader:
+            for sequence in sequences:
+                try:
+                    part = self._decode_batch(reader, sequence)
+                except RetryableError as error:
+                    logger.warning("not indexed yet: %s", error)
+                    continue
+                groups[tuple((name, array.type) for name, array in part.extras.items())].append(part)
+                size_bytes += _ROW_BYTES * (part.batch.alert_count + len(part.batch.results))
+                if (
+                    size_bytes := size_bytes + sum(a.nbytes for a in part.extras.values())
+                ) >= _MAX_NEW_FILE_BYTES:
+                    break
         for parts in groups.values():
             rows = create_table(parts).combine_chunks().sort_by(CELL)
             indexed = SequenceSet.from_numbers(part.manifest.sequence for part in parts)

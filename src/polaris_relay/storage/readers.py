@@ -94,15 +94,25 @@ class BatchReader(FileBatchStore):
         return decode_record(rows[0][0], tuple[SequenceSet, SequenceSet])[0] if rows else EMPTY_SEQUENCES
 
 
+class BatchSeriesReader(BatchFileReader):
+    """Opens the index and each segment once for any number of batches."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        self._index: BatchReader | None = None
+
+    def load_batch(self, sequence: SequenceNumber) -> CommittedBatch:
+        try:
+            if get_batch_path(self._directory, sequence).exists():
+                return self.read_batch(sequence, None)
+            self._index = self._index or self.enter_context(contextlib.closing(BatchReader(self._directory)))
+            return self.read_batch(sequence, self._index.get_location(sequence))
+        except (OSError, CorruptDataError) as error:
+            raise RetryableError(
+                f"batch {sequence} is unreadable at this node: {type(error).__name__}"
+            ) from error
+
+
 def read_batch(directory: Path, sequence: SequenceNumber) -> CommittedBatch:
-    try:
-        location = None
-        if not get_batch_path(directory, sequence).exists():
-            with contextlib.closing(BatchReader(directory)) as index:
-                location = index.get_location(sequence)
-        with BatchFileReader(directory) as reader:
-            return reader.read_batch(sequence, location)
-    except (OSError, CorruptDataError) as error:
-        raise RetryableError(
-            f"batch {sequence} is unreadable at this node: {type(error).__name__}"
-        ) from error
+    with BatchSeriesReader(directory) as reader:
+        return reader.load_batch(sequence)

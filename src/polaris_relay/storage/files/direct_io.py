@@ -51,6 +51,21 @@ def read_payload(descriptor: int, size: int, offset: int, *, is_direct: bool) ->
     return buffer[: os.preadv(descriptor, [buffer[:size]], offset)]
 
 
+def read_file_directly(path: str, size: int) -> Buffer:
+    """Read a file of `size` bytes from the device, in three system calls. A longer file gives more bytes.
+
+    Raises OSError, also if the file system has no direct I/O.
+    """
+    if not _O_DIRECT:
+        raise OSError(errno.EINVAL, "this system has no O_DIRECT", path)
+    buffer = allocate_buffer(size + PAGE_BYTES - size % PAGE_BYTES)
+    descriptor = os.open(path, os.O_RDONLY | _O_DIRECT)
+    try:
+        return buffer[: os.preadv(descriptor, [buffer], 0)]
+    finally:
+        os.close(descriptor)
+
+
 def _is_eligible(offset: int) -> bool:
     return bool(_O_DIRECT) and offset % PAGE_BYTES == 0
 

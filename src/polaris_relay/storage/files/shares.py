@@ -5,6 +5,8 @@ import itertools
 import logging
 from collections.abc import Callable, Iterable, Mapping, Sequence
 
+from blake3 import blake3
+
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.identifiers import FileKey
 from polaris_relay.model.manifest import Manifest
@@ -12,8 +14,7 @@ from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.model.shares import Share, ShareRule, StorageFault
 from polaris_relay.storage.files.chunk_store import ChunkStore
-from polaris_relay.storage.files.digests import hash_file
-from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES
+from polaris_relay.storage.files.direct_io import MIN_DIRECT_BYTES, read_file_directly
 from polaris_relay.storage.files.file_index import Confirmation, IndexEntry, ObjectRow
 from polaris_relay.storage.files.layout import list_directory
 
@@ -108,7 +109,7 @@ def _is_small_and_intact(store: ChunkStore, file: FileKey) -> bool:
     if file.size < MIN_DIRECT_BYTES:
         with contextlib.suppress(OSError):  # `_check_file` repeats the read, and reports its error.
             path = f"{store.layout.format_object_directory(file.object_key)}/{file.name}"
-            return hash_file(path, from_device=True).matches_file(file)
+            return blake3(read_file_directly(path, file.size)).digest() == file.digest
     return False
 
 
