@@ -47,3 +47,12 @@ def test_gateway_with_a_new_disk_refuses_instead_of_issuing_an_undecodable_curso
     with pytest.raises(RetryableError):
         decode_cursor(sketch, history)
     assert decode_cursor(issue_cursor(history, knows_old_epochs=True), history).received == history
+
+
+@pytest.mark.xfail(strict=True, raises=RetryableError, reason="K78: a cursor lists at most 1,800 epochs")
+def test_gateway_with_a_new_disk_issues_a_cursor_for_any_number_of_epochs():
+    rng = random.Random(0)
+    epochs = [create_epoch(1.8e9 + 86_400 * day, rng) for day in range(MAX_LISTED_EPOCHS + 100)]
+    history = SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
+    known = history.select_epochs(epochs[99:])
+    assert decode_cursor(issue_cursor(known, knows_old_epochs=False), history).received == known

@@ -24,6 +24,8 @@ def test_slow_images_lengthen_the_steps_only_on_a_saturated_host(
     pacer = StepPacer()
     for now in range(1, 12):
         monkeypatch.setattr(scheduler_statistics, "time", Mock(thread_time=lambda now=now: 0.2 * now))
-        monkeypatch.setattr(scheduler_statistics, "read_thread_wait_s", lambda now=now: 0.2 * now * wait_ratio)
+        monkeypatch.setattr(
+            scheduler_statistics, "read_thread_wait_s", lambda now=now: 0.2 * now * wait_ratio
+        )
         intervals = pacer.choose_intervals(core, now)
     assert intervals.step_s == pytest.approx(expected_s, rel=0.01)

@@ -19,6 +19,7 @@ from polaris_relay.runtime import durable
 from polaris_relay.storage.database import Database
 from polaris_relay.storage.files import file_index
 from polaris_relay.storage.files.digests import is_chunk_valid
+from polaris_relay.storage.files.direct_io import read_file_directly
 from polaris_relay.storage.files.file_index import FileIndex
 from polaris_relay.storage.files.layout import StoreLayout
 from tests.polling import wait_until
@@ -56,6 +57,19 @@ async def test_upload_replaces_a_corrupt_file_that_was_adopted_after_a_catalog_l
     await store.write_file(samples[1].key, samples[1].stream_content())
     assert (await store.confirm_share(manifest, True, {})).held == [0, 1, 2]
     assert path.read_bytes() == samples[1].content
+
+
+@pytest.mark.parametrize("size", [0, 1, 4095, 4096, 32_000])
+def test_direct_read_returns_a_whole_file_and_shows_appended_bytes(tmp_path, size):
+    path, content = tmp_path / "file", os.urandom(size)
+    path.write_bytes(content)
+    try:
+        assert read_file_directly(str(path), size) == content
+    except OSError as error:
+        assert error.errno == errno.EINVAL
+        pytest.skip("the file system has no direct I/O")
+    path.write_bytes(content + b"0")
+    assert read_file_directly(str(path), size) == content + b"0"
 
 
 async def test_corrupt_file_is_quarantined_and_replaced(open_store, tmp_path):

@@ -11,7 +11,12 @@ from msgspec.structs import replace
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.protocol.network import Priority
 from polaris_relay.runtime.framing import MAX_HEADER_BYTES
-from polaris_relay.transport.bundles import MAX_SPARE_INTERVAL_S, SPARE_INTERVAL_S, BundleBuilder, decode_bundles
+from polaris_relay.transport.bundles import (
+    MAX_SPARE_INTERVAL_S,
+    SPARE_INTERVAL_S,
+    BundleBuilder,
+    decode_bundles,
+)
 from polaris_relay.transport.fragments import compute_digest
 from polaris_relay.transport.frames import BundleList, Fragment
 from tests.transport.harness import PRIMARY, create_message

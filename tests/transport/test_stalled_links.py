@@ -136,10 +136,21 @@ def test_idle_channel_sends_every_heartbeat_and_repeats_a_change_as_feedback():
     channel, feedback_times = node.get_channel("base-ledger"), []
     for now in (index / 4 for index in range(28)):
         assert now >= channel.next_heartbeat_time
-        channel.write_heartbeat(Priority.BULK if now < 4 else Priority.FRESH, NO_LINK_USAGE, now)
+        channel.write_heartbeat(Priority.BULK if now <= 4 else Priority.FRESH, NO_LINK_USAGE, now)
         if node.frames[channel].pop() != Frame(Padding()):
             feedback_times.append(now)
-    assert feedback_times == [0, 0.25, 0.5, 0.75, 2, 4, 4.25, 4.5, 4.75, 6]
+    assert feedback_times == [0, 0.25, 0.5, 0.75, 2.5, 4.25, 4.5, 4.75, 5, 6.75]
+
+
+def test_idle_feedback_passes_through_every_phase_of_the_periodic_work():
+    """K700. All round trips were sampled at the host's busiest time, so a short link counted as long."""
+    node = VirtualNode("base-relay-0")
+    channel, phases = node.get_channel("main-relay-0", PRIMARY), set()
+    while (now := channel.next_heartbeat_time) < 20:
+        channel.write_heartbeat(Priority.BULK, NO_LINK_USAGE, now)
+        if node.frames[channel].pop() != Frame(Padding()) and now > 2:
+            phases.add(round(10 * now) % 5)
+    assert phases == set(range(5))
 
 
 @pytest.mark.parametrize(("is_announced", "expected_silence_s"), [(True, 0.4), (False, 0.64)])

@@ -5,8 +5,8 @@ frame, whatever their sources and destinations, and decodes none of their messag
 
 A bundle's first copy leaves with the next `write_frames`, on the best channel. Its spare copies race it
 through another relay, on another stream and on the other links. They leave at the same time if the peer has
-had no spare copies for SPARE_INTERVAL_S, and otherwise at the end of that interval, in one frame. The interval
-grows while the host is short of processors, because their frames then delay more messages than they save.
+had no spare copies for SPARE_INTERVAL_S, and otherwise at the end of that interval, in one frame. The
+interval grows while the host is short of processors, because every frame then delays the other messages.
 
 Invariant: the first copies of the messages from one source to one destination are written in order.
 """

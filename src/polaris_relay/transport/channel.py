@@ -412,8 +412,11 @@ class Channel:
         if self.write_control(Frame(feedback)):
             self._acknowledged_ids.append([])
             self._refused_ids = []
-            self._next_feedback_time = get_next_period_time(now, IDLE_FEEDBACK_INTERVAL_S)
-            self.next_heartbeat_time = get_next_period_time(now, self.monitor.heartbeat_interval_s)
+            interval_s = self.monitor.heartbeat_interval_s
+            # A heartbeat earlier each time. At a fixed phase, every sample of the round trip could include
+            # the wait for a processor behind the periodic work of the host's nodes (K700).
+            self._next_feedback_time = now + IDLE_FEEDBACK_INTERVAL_S - 1.5 * interval_s
+            self.next_heartbeat_time = get_next_period_time(now, interval_s)
 
     def handle_bytes(self, byte_count: int, now: float) -> None:
         self._received_bytes += byte_count
