@@ -159,8 +159,9 @@ def _write_catalog(config: ClusterConfig, name: str, directory: Path, dataset: D
         sets.write_changes()
         catalog.commit()
     with contextlib.closing(sqlite3.connect(directory / "catalog.sqlite")) as database, database:
-        columns = f":epoch, n, 'image', {_IMAGE_ID}, {_TIME}, NULL, NULL, 1, {first.total_bytes}, 0, :record"
-        statement = f"INSERT INTO manifests SELECT {columns}, NULL, NULL, 0, 0 FROM c"
+        names = "epoch, counter, kind, object_id, readout_time, is_calibration, total_bytes, is_supplement"
+        columns = f":epoch, n, 'image', {_IMAGE_ID}, {_TIME}, 1, {first.total_bytes}, 0, :record"
+        statement = f"INSERT INTO manifests ({names}, record, has_detectors) SELECT {columns}, 0 FROM c"
         _insert_filler(database, statement, dataset.get_filler() & dataset.get_known(site), first)
 
 
