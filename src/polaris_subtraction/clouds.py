@@ -56,6 +56,18 @@ def _find_nearest(points: Points, targets: Points, count: int) -> NDArray[np.int
     return np.argpartition(np.abs(targets[..., None] - points), count - 1)[..., :count]
 
 
+def _find_clouded_stars(difference: Difference) -> tuple[Points, Column] | None:
+    """Return the points and the transparencies of the stars, or None if no adjacent stars have faded."""
+    points, ratios = _measure_flux_ratios(difference)
+    if len(points) <= _NEIGHBOR_COUNT:
+        return None
+    # A star that has faded without any of its neighbors is variable. Each is nearest to itself.
+    is_clouded = ratios < _MAX_FADED_RATIO
+    neighbors = _find_nearest(points, points[is_clouded], _NEIGHBOR_COUNT + 1)
+    is_clouded[is_clouded.copy()] = is_clouded[neighbors].sum(axis=1) >= _MIN_FADED_COUNT
+    return (points, np.where(is_clouded, ratios, 1)) if is_clouded.any() else None
+
+
 def map_transparency(
     detections: Detections, difference: Difference, match: Match, shape: tuple[int, ...], sample_count: int
 ) -> Column | None:
@@ -64,17 +76,14 @@ def map_transparency(
     The image is scanned only if several stars have alerts for fading, so a clear image costs nothing.
     """
     is_faded = np.add(detections.flux, (1 - _MAX_FADED_RATIO) * np.asarray(detections.reference_flux)) < 0
-    has_faded_stars = np.count_nonzero(is_faded) >= _MIN_FADED_COUNT
-    if not (has_faded_stars or match.flux_variation):
+    stars = _find_clouded_stars(difference) if np.count_nonzero(is_faded) >= _MIN_FADED_COUNT else None
+    if not (stars or match.flux_variation):
         return None
     y, x = ((np.arange(sample_count) + 0.5) * length / sample_count for length in shape)
     targets, values = x + 1j * y[:, None], np.ones((sample_count, sample_count))
     if match.flux_variation:
         values *= match.flux_variation(targets.ravel()).reshape(values.shape)
-    if has_faded_stars and len((stars := _measure_flux_ratios(difference))[0]) > _NEIGHBOR_COUNT:
+    if stars:
         points, ratios = stars
-        # A star that has faded without any of its neighbors is variable. Each is nearest to itself.
-        faded_counts = (ratios < _MAX_FADED_RATIO)[_find_nearest(points, points, _NEIGHBOR_COUNT + 1)].sum(1)
-        ratios = np.where((ratios < _MAX_FADED_RATIO) & (faded_counts >= _MIN_FADED_COUNT), ratios, 1)
         values *= ratios[_find_nearest(points, targets, _NEIGHBOR_COUNT)].min(axis=-1)
     return values
