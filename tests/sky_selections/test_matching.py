@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from astropy import units
 from astropy.coordinates import SkyCoord
-from cdshealpix import vertices
+from cdshealpix import neighbours, vertices
 from mocpy import MOC
 
 from polaris_relay.client import read_region
@@ -50,9 +50,9 @@ def scatter_positions(rng, center, radius, count):
 @pytest.mark.parametrize("center", CENTERS)
 @pytest.mark.parametrize("scale", [0.001, 0.05, 9.9])
 @pytest.mark.parametrize("field_ratio", [1, 20], ids=["overlapping", "sparse"])
-@pytest.mark.parametrize("min_mapped_positions", [0, 1000], ids=["distance map", "cells"])
-def test_matches_equal_astropy(center, scale, field_ratio, min_mapped_positions, monkeypatch):
-    monkeypatch.setattr(matching, "_MIN_MAPPED_POSITIONS", min_mapped_positions)
+@pytest.mark.parametrize("tests_per_step", [1, 100_000])
+def test_matches_equal_astropy(center, scale, field_ratio, tests_per_step, monkeypatch):
+    monkeypatch.setattr(matching, "_TESTS_PER_STEP", tests_per_step)
     rng = np.random.default_rng(1)
     alerts, positions = (scatter_positions(rng, center, min(scale * field_ratio, 90), 600) for _ in range(2))
     radii = scale * 10 ** rng.uniform(-1.5, 0, len(positions))
@@ -80,26 +80,30 @@ def test_largest_radius_of_each_order_reaches_across_cell_corners(order, max_rad
     dec = np.concatenate((rng.uniform(-90, 90, 150), 90 - radius * rng.uniform(0, 5, 50)))
     longitudes, latitudes = vertices(compute_cells(ra, dec) >> 2 * (29 - order), order)
     alerts = SkyCoord(longitudes.ravel(), latitudes.ravel())
-    sky = SkyIndex(alerts.ra.deg, alerts.dec.deg)
-    near = sky.get_neighborhoods(order)
-    members = near.alert_indexes[near.offsets[0] :]
-    pairs = set(zip(np.repeat(near.cells, np.diff(near.offsets)), members, strict=True))
+    near = neighbours(compute_cells(alerts.ra.deg, alerts.dec.deg) >> 2 * (29 - order), order)
+    pairs = set(zip(near.ravel(), np.repeat(np.arange(len(alerts)), 9), strict=True))
     rims = alerts[:, None].directional_offset_by(np.arange(0, 360, 5) * units.deg, radius * units.deg)
     cells = compute_cells(rims.ra.deg.ravel(), rims.dec.deg.ravel()) >> 2 * (29 - order)
     assert set(zip(cells, np.repeat(np.arange(len(alerts)), 72), strict=True)) <= pairs
 
 
 @pytest.mark.parametrize("center", CENTERS)
-@pytest.mark.parametrize("radius", [1e-6, 0.01, 2, 180])
-def test_distance_map_keeps_each_circle_that_reaches_an_alert_and_drops_most_others(center, radius):
+@pytest.mark.parametrize("max_radius", np.minimum(MAX_RADII, MAX_RADIUS_DEGREES).tolist())
+def test_largest_radius_of_each_order_finds_an_alert_on_its_rim(center, max_radius):
+    """Half of the circles are near `center`, where the projection is undistorted, and half cover the sky."""
     rng = np.random.default_rng(2)
-    alerts, positions = (scatter_positions(rng, center, radius * scale, 500) for scale in (0.8, 1))
-    vectors = positions.cartesian.xyz.value.T
-    sky = SkyIndex(alerts.ra.deg, alerts.dec.deg)
-    squared_chords = ((vectors[:, None] - sky.unit_vectors) ** 2).sum(axis=2).min(axis=1)
-    assert len(sky.distance_map.find_candidates(np.column_stack((vectors, squared_chords)))) == 500
-    if radius > 1e-6:
-        assert len(sky.distance_map.find_candidates(np.column_stack((vectors, np.zeros(500))))) < 50
+    parts = [scatter_positions(rng, center, radius, 100) for radius in (min(60 * max_radius, 180), 180)]
+    positions = SkyCoord(
+        np.concatenate([part.ra for part in parts]), np.concatenate([part.dec for part in parts])
+    )
+    angles, distance = rng.uniform(0, 360, 200) * units.deg, 0.999999 * max_radius * units.deg
+    alerts = positions.directional_offset_by(angles, distance)
+    counts = (alerts[:, None].separation(positions[None, :]).deg <= max_radius).sum(axis=1)
+    pairs, _ = find_matches(positions, np.full(200, max_radius), SkyIndex(alerts.ra.deg, alerts.dec.deg))
+    assert counts.all() and len(set(pairs)) == len(pairs)
+    assert np.array_equal(
+        np.bincount([alert for alert, _ in pairs]), np.minimum(counts, MAX_MATCHES_PER_ALERT)
+    )
 
 
 def test_boundary_is_exact_to_a_microarcsecond():

@@ -3,24 +3,21 @@
 Invariant: the memory of a match is proportional to the number of alerts, however many circles overlap.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from polaris_relay.gateway.columns import join_values
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment
-from polaris_relay.gateway.sky_selections.sky_index import Floats, Integers, Neighborhoods, SkyIndex
+from polaris_relay.gateway.sky_selections.sky_index import Floats, Integers, SkyIndex
 from polaris_relay.gateway_api.sky_selections import MAX_MATCHES_PER_ALERT
 
 Mask = NDArray[np.bool_]
-_PAIRS_PER_STEP = 16_384
+_TESTS_PER_STEP = 100_000
 _ROW_BITS = 32
-_MIN_MAPPED_POSITIONS = 1000
-"""A segment with fewer positions near the alerts is matched without the DistanceMap."""
-_MAX_MAPPED_ALERTS = 50_000
-"""For more alerts the map excludes few positions, and takes too long for one step."""
 
 
 class Matches(NamedTuple):
@@ -41,6 +38,15 @@ class Matches(NamedTuple):
 
     def list_names(self, segments: Sequence[WatchlistSegment]) -> list[str]:
         return list(map(bytes.decode, self.list_encoded_names(segments)))
+
+    def locate_names(
+        self, segments: Sequence[WatchlistSegment]
+    ) -> tuple[NDArray[np.uint8], NDArray[np.int32]]:
+        """Return a buffer, and the start and stop of each pair's name in it."""
+        if len(segments) == 1:
+            return segments[0].locate_names(self.position_ids)
+        data, spans = join_values(self.list_encoded_names(segments))
+        return data, spans.astype(np.int32)
 
     def list_encoded_names(self, segments: Sequence[WatchlistSegment]) -> list[bytes]:
         if len(segments) == 1:
@@ -72,102 +78,23 @@ def match_region(segments: Sequence[RegionSegment], sky: SkyIndex) -> Steps[Mask
 
 def match_watchlist(segments: Sequence[WatchlistSegment], sky: SkyIndex, is_eligible: Mask) -> Steps[Matches]:
     """Return the MAX_MATCHES_PER_ALERT nearest positions whose circles contain each eligible alert."""
-    if not len(sky.sorted_cells[0]):
+    from polaris_relay.gateway.sky_selections.matching_loops import list_pairs, match_rows
+
+    if not len(sky.located_indexes):
         return _NO_MATCHES
-    nearest = _NearestPositions(sky.alert_count)
+    # Each matched alert gets the next row of the two tables, whose last column takes what is displaced.
+    slots = np.zeros(sky.alert_count + 1, np.int32)  # The row of each alert, and then the last used row.
+    shape = sky.alert_count + 1, MAX_MATCHES_PER_ALERT + 1
+    nearest = slots, np.empty(shape, np.int64), np.empty(shape)
     for segment_index, segment in enumerate(segments):
-        for near_rows, neighborhoods in (yield from _find_near_rows(segment, sky)):
-            for indexes, alert_indexes in _generate_candidates(segment.cells[near_rows], neighborhoods):
-                rows = near_rows[indexes]
-                circles = segment.circles.take(rows, axis=0)
-                offsets = sky.unit_vectors.take(alert_indexes, axis=0) - circles[:, :3]
-                squared_chords = np.einsum("ij,ij->i", offsets, offsets)
-                pairs = Matches(alert_indexes, rows + (segment_index << _ROW_BITS), squared_chords)
-                is_match = (squared_chords <= circles[:, 3]) & is_eligible[alert_indexes]
-                yield from nearest.add_pairs(pairs.select_pairs(is_match))
+        first_id = segment_index << _ROW_BITS
+        for order, start, stop in segment.row_ranges:
+            grid = tuple(sky.get_grid(order))
+            while start < stop:
                 yield
-    return nearest.get_matches()
-
-
-def _find_near_rows(segment: WatchlistSegment, sky: SkyIndex) -> Steps[list[tuple[Integers, Neighborhoods]]]:
-    """Return for each order the ascending rows that may match, none of them beyond the alerts' cells."""
-    spans = []
-    for order, start, stop in segment.row_ranges:
-        yield
-        near = sky.get_neighborhoods(order)
-        first, last = segment.cells[start:stop].searchsorted((near.cells[0], near.cells[-1] + 1)).tolist()
-        if first < last:
-            spans.append((start + first, start + last, near))
-    row_count = sum(stop - start for start, stop, _ in spans)
-    if row_count < _MIN_MAPPED_POSITIONS or sky.alert_count > _MAX_MAPPED_ALERTS:
-        return [(np.arange(start, stop), near) for start, stop, near in spans]
-    yield
-    rows = sky.distance_map.find_candidates(segment.circles)
-    return [(rows[slice(*rows.searchsorted((start, stop)))], near) for start, stop, near in spans]
-
-
-def _generate_candidates(cells: Integers, near: Neighborhoods) -> Iterator[tuple[Integers, Integers]]:
-    """Yield pairs of an index into the ascending `cells` and an alert in or beside that cell."""
-    slots = near.cells.searchsorted(cells)
-    rows = (near.cells[slots] == cells).nonzero()[0]
-    slots = slots[rows]
-    member_stops = near.offsets[slots + 1]
-    pair_stops = np.cumsum(member_stops - near.offsets[slots], dtype=np.int64)
-    pair_count = int(pair_stops[-1]) if len(rows) else 0
-    for first_pair in range(0, pair_count, _PAIRS_PER_STEP):
-        pairs = np.arange(first_pair, min(first_pair + _PAIRS_PER_STEP, pair_count))
-        owners = pair_stops.searchsorted(pairs, "right")
-        members = member_stops[owners] - (pair_stops[owners] - pairs)
-        yield rows[owners], near.alert_indexes[members].astype(np.int64)
-
-
-def _keep_nearest(parts: Sequence[Matches]) -> tuple[Matches, Integers]:
-    """Return the nearest pairs of each alert in `parts`, and the rank of each. Ties keep their order."""
-    pairs = Matches(*map(np.concatenate, zip(*parts, strict=True)))
-    pairs = pairs.select_pairs(np.lexsort((pairs.squared_chords, pairs.alert_indexes)))
-    ranks = np.arange(len(pairs.alert_indexes)) - pairs.alert_indexes.searchsorted(pairs.alert_indexes)
-    is_kept = ranks < MAX_MATCHES_PER_ALERT
-    return pairs.select_pairs(is_kept), ranks[is_kept]
-
-
-class _NearestPositions:
-    """Collects pairs in a list, and folds them into a table with a row for each alert if there are many."""
-
-    def __init__(self, alert_count: int) -> None:
-        self._shape = alert_count, MAX_MATCHES_PER_ALERT
-        self._pending = [_NO_MATCHES]
-        self._pending_count = 0
-        self._table: tuple[Integers, Floats] | None = None
-        """Position IDs and squared chords, nearest first. An unused entry has an infinite chord."""
-
-    def add_pairs(self, pairs: Matches) -> Steps[None]:
-        if self._table is not None:
-            pairs = pairs.select_pairs(pairs.squared_chords < self._table[1][pairs.alert_indexes, -1])
-        if len(pairs.alert_indexes):
-            self._pending.append(pairs)
-            self._pending_count += len(pairs.alert_indexes)
-        if self._pending_count >= _PAIRS_PER_STEP // 4:
-            yield
-            self._fold_pending()
-
-    def get_matches(self) -> Matches:
-        if self._table is None:
-            return _keep_nearest(self._pending)[0] if self._pending_count else _NO_MATCHES
-        position_ids, squared_chords = self._fold_pending()
-        entries = np.nonzero(np.isfinite(squared_chords))
-        return Matches(entries[0], position_ids[entries], squared_chords[entries])
-
-    def _fold_pending(self) -> tuple[Integers, Floats]:
-        self._table = self._table or (np.zeros(self._shape, np.int64), np.full(self._shape, np.inf))
-        position_ids, squared_chords = self._table
-        pairs, ranks = _keep_nearest(self._pending)
-        self._pending, self._pending_count = [_NO_MATCHES], 0
-        alerts = pairs.alert_indexes[ranks == 0]
-        entries = np.cumsum(ranks == 0) - 1, ranks + MAX_MATCHES_PER_ALERT
-        merged_ids = np.tile(position_ids[alerts], 2)
-        merged_chords = np.hstack((squared_chords[alerts], np.full((len(alerts), self._shape[1]), np.inf)))
-        merged_ids[entries], merged_chords[entries] = pairs.position_ids, pairs.squared_chords
-        columns = np.argsort(merged_chords, kind="stable")[:, :MAX_MATCHES_PER_ALERT]
-        position_ids[alerts] = np.take_along_axis(merged_ids, columns, 1)
-        squared_chords[alerts] = np.take_along_axis(merged_chords, columns, 1)
-        return self._table
+                start = match_rows(
+                    segment.circles, start, stop, first_id, grid, is_eligible, nearest, _TESTS_PER_STEP
+                )
+    capacity = int(slots[-1]) * MAX_MATCHES_PER_ALERT
+    pairs = Matches(np.empty(capacity, np.int64), np.empty(capacity, np.int64), np.empty(capacity))
+    return pairs.select_pairs(slice(list_pairs(nearest, *pairs)))

@@ -1,8 +1,9 @@
-"""A HEALPix index of the positions of alerts, which all watch lists and regions share.
+"""Indexes of the positions of alerts, which all watch lists and regions share.
 
-Invariant: a circle whose radius is at most `MAX_RADII[i]` lies within the cell of its center at `ORDERS[i]`
-and that cell's neighbors. The index only proposes candidates, so it cannot change a result. A DistanceMap
-only removes candidates that cannot match.
+Invariants:
+- A circle whose radius is at most `MAX_RADII[i]` lies within the HEALPix cell of its center at `ORDERS[i]`
+  and that cell's neighbors.
+- An AlertGrid only proposes candidates, so it cannot change a result.
 """
 
 import math
@@ -21,12 +22,8 @@ Integers = NDArray[np.int64]
 ORDERS = np.array([16, 14, 12, 10, 8, 6, 4, 1])
 MAX_RADII = np.degrees(0.6 / 2.0**ORDERS)
 """In degrees. Opposite edges of the narrowest cell are about 0.69 / 2**order radians apart."""
-_MAP_REACH = 7
-"""The largest distance that a DistanceMap records, in pixels."""
-_MAP_PIXELS_PER_ALERT = 400
-_MAX_MAP_SIDE = 2048
-_MIN_PIXEL_SIZE = 1e-7
-"""In radians. Far above the rounding error of a projection."""
+_GRID_CELLS_PER_ALERT = 16
+_MIN_GRID_SIDE, _MAX_GRID_SIDE = 4, 1024
 
 
 def compute_cells(ra: Floats, dec: Floats) -> Integers:
@@ -40,52 +37,39 @@ def compute_cells(ra: Floats, dec: Floats) -> Integers:
     return np.asarray(cells, np.int64)
 
 
-class Neighborhoods(NamedTuple):
-    """The alerts in or beside `cells[i]` are `alert_indexes[offsets[i] : offsets[i + 1]]`."""
+class AlertGrid(NamedTuple):
+    """The alerts by their cell in an orthographic projection, which makes no distance longer.
 
-    cells: Integers
-    offsets: NDArray[np.int32]
-    alert_indexes: NDArray[np.int32]
-
-
-class DistanceMap:
-    """For each pixel of a plane, a lower bound of the distance to the nearest alert.
-
-    Neither the orthographic projection nor clipping to the map makes a distance longer, so the bound holds
-    for the chord between any two positions on the sphere.
+    A cell is wider than the circles of its order, so each of those touches at most four. The grid wraps
+    around, and thus suits one field as well as many that are far apart.
     """
 
-    def __init__(self, unit_vectors: Floats) -> None:
-        """`unit_vectors` has a finite row for each alert, and at least one."""
-        axes = np.linalg.svd(unit_vectors[:1])[2][1:]  # Perpendicular to the first alert.
-        points = np.einsum("ij,kj->ki", unit_vectors, axes)
-        side = min(math.isqrt(_MAP_PIXELS_PER_ALERT * len(unit_vectors)), _MAX_MAP_SIDE)
-        pixel_size = max(float(np.ptp(points, axis=1).max()) / side, _MIN_PIXEL_SIZE)
-        self._side = side + 2 * _MAP_REACH + 4
-        self._axes = np.pad(axes / pixel_size, ((0, 0), (0, 1)))
-        self._origin = points.min(axis=1, keepdims=True) / pixel_size - _MAP_REACH - 2
-        self._squared_pixel_size = 0.999 * pixel_size**2  # The factor covers rounding.
-        offsets = np.arange(-_MAP_REACH, _MAP_REACH + 1)
-        squared_gaps = np.maximum(np.abs(offsets) - 1, 0) ** 2
-        squared_distances = np.add.outer(squared_gaps, squared_gaps)
-        pixel_offsets = np.add.outer(offsets * self._side, offsets)
-        self._squared_distances = np.full(self._side**2, _MAP_REACH**2, np.uint8)
-        pixels = np.sort(self._locate_pixels(np.pad(unit_vectors, ((0, 0), (0, 1)))))[:, None]
-        for value in np.unique(squared_distances[squared_distances < _MAP_REACH**2])[::-1]:
-            self._squared_distances[pixels + pixel_offsets[squared_distances == value]] = value
+    axes: tuple[float, ...]
+    """Two vectors that project a unit vector to cell coordinates."""
+    bounds: tuple[float, ...]
+    """The minimum and maximum of each coordinate at which a circle can contain an alert."""
+    cells_per_radian: float
+    side: int
+    offsets: NDArray[np.uint32]
+    """The alerts of a cell are those from its offset up to the next in the two arrays below."""
+    unit_vectors: Floats
+    alert_indexes: Integers
 
-    def _locate_pixels(self, circles: Floats) -> Integers:
-        points = self._axes @ circles.T
-        points -= self._origin
-        rows, columns = points.clip(0, self._side - 1, out=points).astype(np.int32)
-        rows *= self._side
-        pixels: Integers = np.add(rows, columns, dtype=np.int64)
-        return pixels
 
-    def find_candidates(self, circles: Floats) -> Integers:
-        """Return the rows of `circles` (unit vector and squared chord) that may contain an alert."""
-        bounds = self._squared_distances.take(self._locate_pixels(circles))
-        return np.flatnonzero(bounds * self._squared_pixel_size <= circles[:, 3])
+def _create_grid(unit_vectors: Floats, indexes: Integers, max_radius_degrees: float) -> AlertGrid:
+    """`indexes` selects at least one of `unit_vectors`, and only finite ones."""
+    unit_vectors, scale = unit_vectors[indexes], 0.499 / math.radians(max_radius_degrees)
+    axes = scale * np.linalg.svd(unit_vectors[:1])[2][1:]  # Perpendicular to the first alert.
+    points = axes @ unit_vectors.T
+    side = 1 << math.isqrt(_GRID_CELLS_PER_ALERT * len(indexes)).bit_length() - 1
+    side = min(max(side, _MIN_GRID_SIDE), _MAX_GRID_SIDE)
+    rows, columns = np.floor(points).astype(np.int64) & side - 1
+    cells = rows * side + columns
+    offsets = np.bincount(cells + 1, minlength=side**2 + 1).cumsum(dtype=np.uint32)
+    bounds = np.column_stack((points.min(axis=1) - 1, points.max(axis=1) + 1))
+    permutation = np.argsort(cells)
+    values = tuple(axes.ravel().tolist()), tuple(bounds.ravel().tolist()), scale, side
+    return AlertGrid(*values, offsets, unit_vectors[permutation], indexes[permutation])
 
 
 class SkyIndex:
@@ -93,7 +77,7 @@ class SkyIndex:
         """Positions are in degrees. One with NaN, which is null, matches nothing."""
         self.alert_count = len(ra)
         self._ra, self._dec = ra, dec
-        self._neighborhoods: dict[int, Neighborhoods] = {}
+        self._grids: dict[int, AlertGrid] = {}
 
     @cached_property
     def unit_vectors(self) -> Floats:
@@ -102,30 +86,21 @@ class SkyIndex:
             return compute_unit_vectors(self._ra, self._dec).T.copy()
 
     @cached_property
+    def located_indexes(self) -> Integers:
+        """Those of the alerts that have a position."""
+        return np.flatnonzero(np.isfinite(self._ra) & (np.abs(self._dec) <= 90))
+
+    @cached_property
     def sorted_cells(self) -> tuple[Integers, Integers]:
         """The ascending cells at MAX_ORDER of the alerts that have a position, and those alerts' indexes."""
-        indexes = np.flatnonzero(np.isfinite(self._ra) & (np.abs(self._dec) <= 90))
+        indexes = self.located_indexes
         cells = compute_cells(self._ra[indexes], self._dec[indexes])
         permutation = np.argsort(cells)
         return cells[permutation], indexes[permutation]
 
-    @cached_property
-    def distance_map(self) -> DistanceMap:
-        """At least one alert must have a position."""
-        return DistanceMap(self.unit_vectors[self.sorted_cells[1]])
-
-    def get_neighborhoods(self, order: int) -> Neighborhoods:
-        """At least one alert must have a position."""
-        from cdshealpix.nested import neighbours
-
-        if order not in self._neighborhoods:
-            cells, indexes = self.sorted_cells
-            neighbors = neighbours(cells >> 2 * (MAX_ORDER - order), order, num_threads=1).T.ravel()
-            permutation = np.argsort(neighbors, kind="stable")
-            # A neighbor that does not exist is -1. The difference from -1 omits it from `offsets`.
-            neighbors = neighbors[permutation]
-            offsets = np.flatnonzero(np.diff(neighbors, prepend=-1, append=-2)).astype(np.int32)
-            self._neighborhoods[order] = Neighborhoods(
-                neighbors[offsets[:-1]], offsets, indexes[permutation % len(indexes)].astype(np.int32)
-            )
-        return self._neighborhoods[order]
+    def get_grid(self, order: int) -> AlertGrid:
+        """Return the grid for the circles of `order`. At least one alert must have a position."""
+        if order not in self._grids:
+            max_radius = MAX_RADII[ORDERS.tolist().index(order)]
+            self._grids[order] = _create_grid(self.unit_vectors, self.located_indexes, max_radius)
+        return self._grids[order]
