@@ -50,9 +50,9 @@ def scatter_positions(rng, center, radius, count):
 @pytest.mark.parametrize("center", CENTERS)
 @pytest.mark.parametrize("scale", [0.001, 0.05, 9.9])
 @pytest.mark.parametrize("field_ratio", [1, 20], ids=["overlapping", "sparse"])
-@pytest.mark.parametrize("pairs_per_step", [50, 16_384])
-def test_matches_equal_astropy(center, scale, field_ratio, pairs_per_step, monkeypatch):
-    monkeypatch.setattr(matching, "_PAIRS_PER_STEP", pairs_per_step)
+@pytest.mark.parametrize("tests_per_step", [1, 100_000])
+def test_matches_equal_astropy(center, scale, field_ratio, tests_per_step, monkeypatch):
+    monkeypatch.setattr(matching, "_TESTS_PER_STEP", tests_per_step)
     rng = np.random.default_rng(1)
     alerts, positions = (scatter_positions(rng, center, min(scale * field_ratio, 90), 600) for _ in range(2))
     radii = scale * 10 ** rng.uniform(-1.5, 0, len(positions))

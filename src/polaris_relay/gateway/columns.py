@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.extras import ExtraColumns
-from polaris_relay.gateway.padded_values import PaddedValues, pad_values
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.model.alert_fields import ALERT_FIELDS, FieldType
 from polaris_relay.model.alert_values import AlertValues, TextValues, collect_values
@@ -106,9 +105,9 @@ class AlertColumns:
         return alert_ids
 
     @cached_property
-    def encoded_alert_ids(self) -> PaddedValues:
-        """As Avro strings."""
-        return pad_values(list(map(encode_string, self.alert_ids)))
+    def encoded_alert_ids(self) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+        """As Avro strings, in the form of `join_values`."""
+        return join_values(list(map(encode_string, self.alert_ids)))
 
     @cached_property
     def shared_values(self) -> dict[object, Any]:
@@ -142,6 +141,12 @@ def _concatenate_values(parts: list[Any]) -> Any:
         return np.concatenate(parts)
     texts = [text for part in parts for text in part.texts]
     return parts[0]._replace(texts=texts, counts=[count for part in parts for count in part.counts])
+
+
+def join_values(values: list[bytes]) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+    """Return the concatenation of `values`, and the start and stop of each."""
+    offsets = np.cumsum([0, *map(len, values)], dtype=np.int64)
+    return np.frombuffer(b"".join(values), np.uint8), np.column_stack((offsets[:-1], offsets[1:]))
 
 
 def compute_unit_vectors(ra: NDArray[np.float64], dec: NDArray[np.float64]) -> NDArray[np.float64]:

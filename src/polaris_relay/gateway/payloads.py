@@ -55,6 +55,7 @@ class BatchList:
         self.digest = blake3(msgspec.msgpack.encode((identities, late_flags, warnings))).digest()
         self.divisions: list[list[Part]] = []
         """Ways to take the payloads from lists that more streams need, the best first."""
+        self.is_preview = False
 
     @cached_property
     def _columns(self) -> JoinedColumns:
@@ -165,9 +166,10 @@ class PayloadEncoder:
                 payload = yield from stream_format.encode_batch(batch, selected, is_late)
                 batch.common_payloads[variant] = payload
             payloads.append(payload)
-        self.shared_cache.store_value(
-            _create_key(batches, stream_format, selector), msgspec.msgpack.encode(payloads)
-        )
+        is_large = len(payloads) == 1 and batches.batches[0].is_large
+        if batches.is_preview or not (is_large and self.shared_cache.has_single_stream(selector.digest)):
+            key = _create_key(batches, stream_format, selector)
+            self.shared_cache.store_value(key, msgspec.msgpack.encode(payloads))
         return payloads
 
 

@@ -18,6 +18,7 @@ _END_OFFSET = struct.Struct("<Q")
 """It grows without bound, and wraps onto the entries."""
 _SLOTS_START = _SLOT.size
 _ENTRIES_START = _SLOTS_START + _SLOT_COUNT * _SLOT.size
+_COUNTER_COUNT = 2**19
 
 
 class SharedCache:
@@ -26,6 +27,16 @@ class SharedCache:
     def __init__(self, capacity_bytes: int = _CAPACITY_BYTES) -> None:
         self.capacity_bytes = capacity_bytes
         self._memory = mmap.mmap(-1, _ENTRIES_START + capacity_bytes)
+        self._stream_counts = memoryview(mmap.mmap(-1, 4 * _COUNTER_COUNT)).cast("i")
+
+    def count_stream(self, selector_digest: bytes, change: int) -> None:
+        """Races, collisions and killed workers falsify a count, which costs only time."""
+        index = _locate_counter(selector_digest)
+        self._stream_counts[index] = max(0, self._stream_counts[index] + change)
+
+    def has_single_stream(self, selector_digest: bytes) -> bool:
+        """Return whether nobody else would read the payloads of this selector."""
+        return self._stream_counts[_locate_counter(selector_digest)] == 1
 
     @property
     def written_bytes(self) -> int:
@@ -55,6 +66,10 @@ class SharedCache:
         self._memory[start : start + len(value)] = value
         checksum = xxh3_64_intdigest(value, xxh3_64_intdigest(key))
         _SLOT.pack_into(self._memory, _locate_slot(key), offset, len(value), checksum)
+
+
+def _locate_counter(digest: bytes) -> int:
+    return int.from_bytes(digest[-4:]) % _COUNTER_COUNT
 
 
 def _locate_slot(key: bytes) -> int:

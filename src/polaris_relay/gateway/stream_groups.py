@@ -151,6 +151,7 @@ class StreamGroups:
 
     def _encode_preview(self, preview: EncodedBatch, max_written_bytes: int) -> Iterator[bool]:
         encoder, batches = self._worker.payloads, BatchList([preview], [False])
+        batches.is_preview = True
         cohorts = [
             item
             for item in self._cohorts.values()

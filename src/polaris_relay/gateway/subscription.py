@@ -154,6 +154,7 @@ class Subscription:
         self._write_chunk(self._format.preamble + self._encode_heartbeat(time.monotonic()))
         self._worker.listeners.schedule_item(self, self._get_heartbeat_time())
         self._worker.ungrouped_listeners.add(self)
+        self._worker.payloads.shared_cache.count_stream(self._selector.digest, 1)
         try:
             while not self._transport.is_closing():
                 self._has_change.clear()
@@ -161,6 +162,7 @@ class Subscription:
                 if self._packet_format is not None or not await self._receive_in_group():
                     await self._send_next_batch()
         finally:
+            self._worker.payloads.shared_cache.count_stream(self._selector.digest, -1)
             self._worker.groups.remove_member(self)
             self._worker.ungrouped_listeners.discard(self)
             self._worker.listeners.remove_item(self)

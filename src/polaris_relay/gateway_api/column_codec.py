@@ -3,8 +3,8 @@
 Layout: the size of the header as an Avro long, the _Header in MessagePack, and a block for every
 BLOCK_ROW_COUNT alerts. An alert is a row of little-endian numbers: its index within its detector for
 `alertId`, an index into the dictionary for each other text field, and NaN for a null number. A predicted
-field has its residual (column_predictions, position_predictions). A block has byte 0 of each row, then
-byte 1, and so on.
+field has its residual (column_predictions, position_predictions). A block has the first varying byte of each
+row, then the second, and so on.
 """
 
 from functools import cached_property
@@ -48,6 +48,9 @@ class _Header(msgspec.Struct, array_like=True):
     predicted_names: list[str]
     flux_scale: Annotated[int, msgspec.Meta(ge=0, lt=2**31)]
     position_model: PositionModel | None
+    first_row: bytes
+    varying_offsets: bytes
+    """The bytes of a row that differ from `first_row` in any alert of the batch. A block omits the others."""
 
 
 def _define_row(dictionaries: _Dictionaries) -> np.dtype[np.void]:
@@ -73,9 +76,12 @@ class ColumnEncoder:
                 rows[field.name] = values[field.name]
         if (model := fit_positions(rows) if predicts_positions else None) is not None:
             subtract_positions(rows, model)
-        data = msgspec.msgpack.encode(_Header(dictionaries, *subtract_predictions(rows), model))
-        self.header = encode_long(len(data)) + data
-        self._rows = rows.view(np.uint8).reshape(len(rows), rows.itemsize)
+        predictions = subtract_predictions(rows)
+        row_bytes = rows.view(np.uint8).reshape(len(rows), rows.itemsize)
+        offsets = np.flatnonzero((row_bytes != row_bytes[0]).any(axis=0)).astype(np.uint8)
+        header = _Header(dictionaries, *predictions, model, row_bytes[0].tobytes(), offsets.tobytes())
+        self.header = encode_long(len(data := msgspec.msgpack.encode(header))) + data
+        self._rows = row_bytes.take(offsets, axis=1)
 
     def encode_block(self, indexes: NDArray[np.intp]) -> bytes:
         """Return the block of the alerts at `indexes`, of which there are at most BLOCK_ROW_COUNT."""
@@ -116,10 +122,11 @@ def decode_columns(data: bytes, image_id: str, alert_count: int) -> AlertValues:
         dictionaries = header.dictionaries
         rows = np.empty(alert_count, _define_row(dictionaries))
         row_bytes = rows.view(np.uint8).reshape(alert_count, rows.itemsize)
-        planes = np.frombuffer(data, np.uint8, offset=offset + size).reshape(row_bytes.shape)
+        row_bytes[:], offsets = np.frombuffer(header.first_row, np.uint8), list(header.varying_offsets)
+        planes = np.frombuffer(data, np.uint8, offset=offset + size).reshape(alert_count, len(offsets))
         for start in range(0, alert_count, BLOCK_ROW_COUNT):
             block = slice(start, start + BLOCK_ROW_COUNT)
-            row_bytes[block] = planes[block].reshape(rows.itemsize, -1).T
+            row_bytes[block, offsets] = planes[block].reshape(len(offsets), -1).T
         add_predictions(rows, header.predicted_names, header.flux_scale)
         if header.position_model is not None:
             add_positions(rows, header.position_model)

@@ -5,7 +5,6 @@ they share its session ticket keys, which the library has no function to set.
 """
 
 import asyncio
-import importlib
 import socket
 from functools import partial
 
@@ -21,6 +20,7 @@ from polaris_relay.gateway.request_errors import SubscriberRequestHandler
 from polaris_relay.gateway.routes import create_application
 from polaris_relay.gateway.shared_cache import SharedCache
 from polaris_relay.gateway.shared_ring import SharedRing
+from polaris_relay.gateway.sky_selections.selector import load_compiled_loops
 from polaris_relay.gateway.tls_context import create_subscriber_context
 from polaris_relay.gateway.tls_transport import accept_connections
 from polaris_relay.gateway.worker_state import WorkerState
@@ -120,8 +120,7 @@ def load_worker(config: ClusterConfig, node_name: str, log_level: str) -> RunWor
     context = create_subscriber_context(config, node_name)
     shared_cache, egress_mbps = SharedCache(), config.nodes[node_name].egress_mbps
     pacer = None if egress_mbps is None else EgressPacer(egress_mbps)
-    # In a worker, this import would stop all streams for 0.5 s at the first watch list.
-    importlib.import_module("cdshealpix")
+    load_compiled_loops()  # In a worker, this would stop all streams for a second at the first watch list.
 
     def run_worker(connection: socket.socket, *descriptors: int) -> None:
         try:

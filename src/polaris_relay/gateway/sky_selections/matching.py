@@ -3,20 +3,20 @@
 Invariant: the memory of a match is proportional to the number of alerts, however many circles overlap.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from polaris_relay.gateway.padded_values import PaddedValues, pad_values
+from polaris_relay.gateway.columns import join_values
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.segments import RegionSegment, WatchlistSegment
-from polaris_relay.gateway.sky_selections.sky_index import AlertGrid, Floats, Integers, SkyIndex
+from polaris_relay.gateway.sky_selections.sky_index import Floats, Integers, SkyIndex
 from polaris_relay.gateway_api.sky_selections import MAX_MATCHES_PER_ALERT
 
 Mask = NDArray[np.bool_]
-_PAIRS_PER_STEP = 16_384
+_TESTS_PER_STEP = 100_000
 _ROW_BITS = 32
 
 
@@ -39,10 +39,14 @@ class Matches(NamedTuple):
     def list_names(self, segments: Sequence[WatchlistSegment]) -> list[str]:
         return list(map(bytes.decode, self.list_encoded_names(segments)))
 
-    def gather_names(self, segments: Sequence[WatchlistSegment]) -> PaddedValues:
+    def locate_names(
+        self, segments: Sequence[WatchlistSegment]
+    ) -> tuple[NDArray[np.uint8], NDArray[np.int32]]:
+        """Return a buffer, and the start and stop of each pair's name in it."""
         if len(segments) == 1:
-            return segments[0].gather_names(self.position_ids)
-        return pad_values(self.list_encoded_names(segments))
+            return segments[0].locate_names(self.position_ids)
+        data, spans = join_values(self.list_encoded_names(segments))
+        return data, spans.astype(np.int32)
 
     def list_encoded_names(self, segments: Sequence[WatchlistSegment]) -> list[bytes]:
         if len(segments) == 1:
@@ -74,99 +78,25 @@ def match_region(segments: Sequence[RegionSegment], sky: SkyIndex) -> Steps[Mask
 
 def match_watchlist(segments: Sequence[WatchlistSegment], sky: SkyIndex, is_eligible: Mask) -> Steps[Matches]:
     """Return the MAX_MATCHES_PER_ALERT nearest positions whose circles contain each eligible alert."""
+    from polaris_relay.gateway.sky_selections.matching_loops import find_candidates, list_pairs, match_rows
+
     if not len(sky.located_indexes):
         return _NO_MATCHES
-    nearest = _NearestPositions(sky.alert_count)
+    # Each matched alert gets the next row of the two tables, whose last column takes what is displaced.
+    slots = np.zeros(sky.alert_count + 1, np.int32)  # The row of each alert, and then the last used row.
+    shape = sky.alert_count + 1, MAX_MATCHES_PER_ALERT + 1
+    nearest = slots, np.empty(shape, np.int64), np.empty(shape)
     for segment_index, segment in enumerate(segments):
-        points = sky.project_circles(segment.circles)
+        first_id = segment_index << _ROW_BITS
         for order, start, stop in segment.row_ranges:
-            yield
-            for rows, alert_indexes in _generate_candidates(points[:, start:stop], sky.get_grid(order)):
-                rows += start
-                circles = segment.circles.take(rows, axis=0)
-                offsets = sky.padded_vectors.take(alert_indexes, axis=0)
-                offsets -= circles
-                offsets *= offsets
-                squared_chords = offsets[:, 0] + offsets[:, 1] + offsets[:, 2]
-                found = (squared_chords <= circles[:, 3]).nonzero()[0]
-                found = found[is_eligible[alert_indexes[found]]]
-                position_ids = rows[found] + (segment_index << _ROW_BITS)
-                pairs = Matches(alert_indexes[found].astype(np.int64), position_ids, squared_chords[found])
-                yield from nearest.add_pairs(pairs)
+            grid = tuple(sky.get_grid(order))
+            rows = np.empty(stop - start, np.int32)
+            start, stop = 0, find_candidates(segment.circles, start, stop, grid, rows)
+            while start < stop:
                 yield
-    return nearest.get_matches()
-
-
-def _generate_candidates(points: Floats, grid: AlertGrid) -> Iterator[tuple[Integers, NDArray[np.int32]]]:
-    """Yield pairs of an index into `points` and an alert that its circle may contain."""
-    minimum, maximum = grid.bounds
-    is_inside = (points >= minimum[:, None]) & (points <= maximum[:, None])
-    if not len(rows := (is_inside[0] & is_inside[1]).nonzero()[0]):
-        return
-    starts, stops = grid.find_members(points.take(rows, axis=1))
-    occupied = (stops > starts).nonzero()[0]
-    rows, stops = rows.take(occupied), stops.take(occupied)
-    counts = stops - starts.take(occupied)
-    pair_stops = counts.cumsum(dtype=np.int64)
-    first = 0
-    while first < len(rows):  # A step has at least one row, and so up to a pair for each alert.
-        first_pair = int(pair_stops[first] - counts[first])
-        part = slice(
-            first, max(first + 1, int(pair_stops.searchsorted(first_pair + _PAIRS_PER_STEP, "right")))
-        )
-        members = (stops[part] - pair_stops[part]).repeat(counts[part])
-        members += np.arange(first_pair, first_pair + len(members))
-        yield rows[part].repeat(counts[part]), grid.alert_indexes.take(members)
-        first = part.stop
-
-
-def _keep_nearest(parts: Sequence[Matches]) -> tuple[Matches, Integers]:
-    """Return the nearest pairs of each alert in `parts`, and the rank of each. Ties keep their order."""
-    pairs = Matches(*map(np.concatenate, zip(*parts, strict=True)))
-    pairs = pairs.select_pairs(np.lexsort((pairs.squared_chords, pairs.alert_indexes)))
-    ranks = np.arange(len(pairs.alert_indexes)) - pairs.alert_indexes.searchsorted(pairs.alert_indexes)
-    is_kept = ranks < MAX_MATCHES_PER_ALERT
-    return pairs.select_pairs(is_kept), ranks[is_kept]
-
-
-class _NearestPositions:
-    """Collects pairs in a list, and folds them into a table with a row for each alert if there are many."""
-
-    def __init__(self, alert_count: int) -> None:
-        self._shape = alert_count, MAX_MATCHES_PER_ALERT
-        self._pending = [_NO_MATCHES]
-        self._pending_count = 0
-        self._table: tuple[Integers, Floats] | None = None
-        """Position IDs and squared chords, nearest first. An unused entry has an infinite chord."""
-
-    def add_pairs(self, pairs: Matches) -> Steps[None]:
-        if self._table is not None:
-            pairs = pairs.select_pairs(pairs.squared_chords < self._table[1][pairs.alert_indexes, -1])
-        if len(pairs.alert_indexes):
-            self._pending.append(pairs)
-            self._pending_count += len(pairs.alert_indexes)
-        if self._pending_count >= _PAIRS_PER_STEP // 4:
-            yield
-            self._fold_pending()
-
-    def get_matches(self) -> Matches:
-        if self._table is None:
-            return _keep_nearest(self._pending)[0] if self._pending_count else _NO_MATCHES
-        position_ids, squared_chords = self._fold_pending()
-        entries = np.nonzero(np.isfinite(squared_chords))
-        return Matches(entries[0], position_ids[entries], squared_chords[entries])
-
-    def _fold_pending(self) -> tuple[Integers, Floats]:
-        self._table = self._table or (np.zeros(self._shape, np.int64), np.full(self._shape, np.inf))
-        position_ids, squared_chords = self._table
-        pairs, ranks = _keep_nearest(self._pending)
-        self._pending, self._pending_count = [_NO_MATCHES], 0
-        alerts = pairs.alert_indexes[ranks == 0]
-        entries = np.cumsum(ranks == 0) - 1, ranks + MAX_MATCHES_PER_ALERT
-        merged_ids = np.tile(position_ids[alerts], 2)
-        merged_chords = np.hstack((squared_chords[alerts], np.full((len(alerts), self._shape[1]), np.inf)))
-        merged_ids[entries], merged_chords[entries] = pairs.position_ids, pairs.squared_chords
-        columns = np.argsort(merged_chords, kind="stable")[:, :MAX_MATCHES_PER_ALERT]
-        position_ids[alerts] = np.take_along_axis(merged_ids, columns, 1)
-        squared_chords[alerts] = np.take_along_axis(merged_chords, columns, 1)
-        return self._table
+                start = match_rows(
+                    segment.circles, rows, start, stop, first_id, grid, is_eligible, nearest, _TESTS_PER_STEP
+                )
+    capacity = int(slots[-1]) * MAX_MATCHES_PER_ALERT
+    pairs = Matches(np.empty(capacity, np.int64), np.empty(capacity, np.int64), np.empty(capacity))
+    return pairs.select_pairs(slice(list_pairs(nearest, *pairs)))

@@ -10,9 +10,9 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from polaris_relay.gateway.columns import compute_unit_vectors
-from polaris_relay.gateway.padded_values import PaddedValues
 from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.sky_index import MAX_RADII, ORDERS, Integers, compute_cells
 from polaris_relay.gateway_api.sky_selections import (
@@ -39,7 +39,10 @@ _ROW_FORMATS = {
 
 
 class WatchlistSegment:
-    """Positions, sorted by the order that suits their radius and then by their cell at that order."""
+    """Positions, sorted by the order that suits their radius and then by their cell at that order.
+
+    Consecutive positions thus use nearby cells of an AlertGrid.
+    """
 
     def __init__(self, data: memoryview) -> None:
         words = np.frombuffer(data, np.int64)
@@ -58,11 +61,8 @@ class WatchlistSegment:
         """The unit vector of each position, and the squared chord of its radius."""
         self._names = names.view(np.uint8)
 
-    def gather_names(self, rows: Integers) -> PaddedValues:
-        starts, stops = self._name_spans.take(rows).view(np.int32).reshape(-1, 2).T
-        sizes = stops - starts
-        offsets = starts[:, None] + np.arange(sizes.max())
-        return PaddedValues(self._names.take(offsets, mode="clip"), sizes)
+    def locate_names(self, rows: Integers) -> tuple[NDArray[np.uint8], NDArray[np.int32]]:
+        return self._names, self._name_spans.take(rows).view(np.int32).reshape(-1, 2)
 
     def list_encoded_names(self, rows: Integers) -> list[bytes]:
         spans = self._name_spans.take(rows).view(np.int32).tolist()

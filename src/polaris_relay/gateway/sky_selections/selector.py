@@ -12,23 +12,22 @@ from blake3 import blake3
 from numpy.typing import NDArray
 
 from polaris_relay.gateway.batch_selection import BatchSelection
-from polaris_relay.gateway.columns import AlertColumns, JoinedColumns
+from polaris_relay.gateway.columns import AlertColumns, JoinedColumns, join_values
 from polaris_relay.gateway.extra_operands import ExtraOperand
 from polaris_relay.gateway.extras import ExtraColumn
 from polaris_relay.gateway.filters import AlertFilter
 from polaris_relay.gateway.history_values import History
-from polaris_relay.gateway.padded_values import PaddedValues, join_fields, pad_values
-from polaris_relay.gateway.scheduler import Steps
+from polaris_relay.gateway.scheduler import Steps, run_steps
 from polaris_relay.gateway.sky_selections.matching import Matches, match_region, match_watchlist
+from polaris_relay.gateway.sky_selections.segments import encode_segment
 from polaris_relay.gateway.sky_selections.sky_index import SkyIndex
 from polaris_relay.gateway.sky_selections.store import OpenSelection
-from polaris_relay.gateway_api.sky_selections import MAX_NAME_BYTES, WatchlistMatch
+from polaris_relay.gateway_api.sky_selections import SelectionKind, WatchlistMatch
 from polaris_relay.model.avro import encode_long
 from polaris_relay.model.extra_fields import ALL_FIELDS
 from polaris_relay.model.sequence import SequenceNumber
 
 _MATCHES_PER_STEP = 1024
-_NAME_PREFIXES = pad_values(list(map(encode_long, range(MAX_NAME_BYTES + 1))))
 _SKY_INDEXES: WeakKeyDictionary[AlertColumns, SkyIndex] = WeakKeyDictionary()
 
 
@@ -57,12 +56,17 @@ class MatchReport(NamedTuple):
 
     def encode_avro(self) -> bytes:
         """Return one block of an Avro array of WatchlistMatch."""
-        ids = self.columns.encoded_alert_ids.select_rows(self.matches.alert_indexes)
-        names = self.matches.gather_names(self.watchlist.segments)
-        separations = self.matches.compute_separations_arcsec().astype("<f8").view(np.uint8).reshape(-1, 8)
-        doubles = PaddedValues(separations, np.full(len(separations), 8))
-        data = join_fields([ids, _NAME_PREFIXES.select_rows(names.sizes), names, doubles])
-        return encode_long(len(separations)) + data
+        return _encode_matches(self.matches, self.watchlist, *self.columns.encoded_alert_ids)
+
+
+def _encode_matches(
+    matches: Matches, watchlist: OpenSelection, ids: NDArray[np.uint8], id_spans: NDArray[np.int64]
+) -> bytes:
+    from polaris_relay.gateway.sky_selections.matching_loops import encode_matches
+
+    names, separations = matches.locate_names(watchlist.segments), matches.compute_separations_arcsec()
+    data = encode_matches(ids, id_spans.take(matches.alert_indexes, axis=0), *names, separations)
+    return encode_long(len(separations)) + data
 
 
 class SelectedAlerts(NamedTuple):
@@ -170,3 +174,12 @@ class AlertSelector:
         is_matched = np.zeros(columns.alert_count, bool)
         is_matched[matches.alert_indexes] = True
         return np.flatnonzero(is_matched), MatchReport(matches, self._watchlist, columns)
+
+
+def load_compiled_loops() -> None:
+    """Match a list of one position, which imports numba and cdshealpix, and loads or compiles the loops."""
+    kind = SelectionKind.WATCHLIST
+    segment, _ = run_steps(encode_segment(kind, [b'["name",0,0,1]'], 1))
+    watchlist, sky = OpenSelection(kind, "", [memoryview(segment)]), SkyIndex(np.zeros(1), np.zeros(1))
+    matches = run_steps(match_watchlist(watchlist.segments, sky, np.ones(1, bool)))
+    _encode_matches(matches, watchlist, *join_values([b"id"]))

@@ -8,6 +8,7 @@ Invariants:
 
 import math
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -21,7 +22,8 @@ Integers = NDArray[np.int64]
 ORDERS = np.array([16, 14, 12, 10, 8, 6, 4, 1])
 MAX_RADII = np.degrees(0.6 / 2.0**ORDERS)
 """In degrees. Opposite edges of the narrowest cell are about 0.69 / 2**order radians apart."""
-_GRID_CELLS_PER_ALERT = 32
+_GRID_CELLS_PER_ALERT = 16
+"""At most. With twice as many, the masks no longer fit in the processor's cache."""
 _MIN_GRID_SIDE, _MAX_GRID_SIDE = 4, 1024
 
 
@@ -36,37 +38,45 @@ def compute_cells(ra: Floats, dec: Floats) -> Integers:
     return np.asarray(cells, np.int64)
 
 
-class AlertGrid:
-    """Lists in each cell of a plane the alerts that a circle with its center there may contain.
+class AlertGrid(NamedTuple):
+    """The alerts by their cell in an orthographic projection, which makes no distance longer.
 
-    The grid wraps around, and thus suits one field as well as many that are far apart.
+    A cell is wider than the circles of its order, so each of those touches at most four. The grid wraps
+    around, and thus suits one field as well as many that are far apart.
     """
 
-    def __init__(self, points: Floats, indexes: Integers, max_radius_degrees: float) -> None:
-        """`points` are the alerts at `indexes` in a projection that makes no distance longer."""
-        self._reach = 1.001 * math.radians(max_radius_degrees)  # The factor covers rounding.
-        side = 1 << math.isqrt(_GRID_CELLS_PER_ALERT * len(indexes)).bit_length() - 1
-        self._side = min(max(side, _MIN_GRID_SIDE), _MAX_GRID_SIDE)
-        self.bounds = points.min(axis=1) - self._reach, points.max(axis=1) + self._reach
-        """Beyond these corners, a circle contains no alert."""
-        rows, columns = self._locate_cells(points)
-        steps = np.arange(-1, 2)[:, None]  # A cell is as wide as the largest radius.
-        rows, columns = rows + steps & self._side - 1, columns + steps & self._side - 1
-        cells = (rows[:, None] * self._side + columns).ravel()
-        self.alert_indexes = np.sort(cells << 32 | np.tile(indexes, 9)).astype(np.int32)
-        self._offsets = np.bincount(cells + 1, minlength=self._side**2 + 1).cumsum(dtype=np.int32)
+    axes: tuple[float, ...]
+    """Two vectors that project a unit vector to cell coordinates."""
+    bounds: tuple[float, ...]
+    """The minimum and maximum of each coordinate at which a circle can contain an alert."""
+    cells_per_radian: float
+    side: int
+    masks: NDArray[np.uint16]
+    """A cell has 4 by 4 parts, and a bit for each: whether a circle with its center there may contain an
+    alert. Row n is for radii below n + 1 eighths of a cell."""
+    offsets: NDArray[np.uint32]
+    """The alerts of a cell are those from its offset up to the next in the two arrays below."""
+    unit_vectors: Floats
+    alert_indexes: Integers
 
-    def _locate_cells(self, points: Floats) -> Integers:
-        cells: Integers = ((points - self.bounds[0][:, None]) * (1 / self._reach)).astype(np.int64)
-        cells &= self._side - 1
-        return cells
 
-    def find_members(self, points: Floats) -> tuple[NDArray[np.int32], NDArray[np.int32]]:
-        """Return for each of `points` the start and the stop of its candidates in `alert_indexes`."""
-        cells, columns = self._locate_cells(points)
-        cells *= self._side
-        cells += columns
-        return self._offsets.take(cells), self._offsets[1:].take(cells)
+def _create_grid(unit_vectors: Floats, indexes: Integers, max_radius_degrees: float) -> AlertGrid:
+    """`indexes` selects at least one of `unit_vectors`, and only finite ones."""
+    from polaris_relay.gateway.sky_selections.matching_loops import mark_parts
+
+    unit_vectors, scale = unit_vectors[indexes], 0.499 / math.radians(max_radius_degrees)
+    axes = scale * np.linalg.svd(unit_vectors[:1])[2][1:]  # Perpendicular to the first alert.
+    points = axes @ unit_vectors.T
+    side = 1 << math.isqrt(_GRID_CELLS_PER_ALERT * len(indexes)).bit_length() - 1
+    side = min(max(side, _MIN_GRID_SIDE), _MAX_GRID_SIDE)
+    rows, columns = np.floor(points).astype(np.int64) & side - 1
+    cells = rows * side + columns
+    offsets = np.bincount(cells + 1, minlength=side**2 + 1).cumsum(dtype=np.uint32)
+    bounds = np.column_stack((points.min(axis=1) - 1, points.max(axis=1) + 1))
+    mark_parts(np.ascontiguousarray(points.T), side, masks := np.zeros((4, side**2), np.uint16))
+    permutation = np.argsort(cells)
+    values = tuple(axes.ravel().tolist()), tuple(bounds.ravel().tolist()), scale, side
+    return AlertGrid(*values, masks, offsets, unit_vectors[permutation], indexes[permutation])
 
 
 class SkyIndex:
@@ -83,11 +93,6 @@ class SkyIndex:
             return compute_unit_vectors(self._ra, self._dec).T.copy()
 
     @cached_property
-    def padded_vectors(self) -> Floats:
-        """Shape (alert_count, 4), like that of circles. numpy is much faster with contiguous operands."""
-        return np.pad(self.unit_vectors, ((0, 0), (0, 1)))
-
-    @cached_property
     def located_indexes(self) -> Integers:
         """Those of the alerts that have a position."""
         return np.flatnonzero(np.isfinite(self._ra) & (np.abs(self._dec) <= 90))
@@ -100,19 +105,9 @@ class SkyIndex:
         permutation = np.argsort(cells)
         return cells[permutation], indexes[permutation]
 
-    @cached_property
-    def _axes(self) -> Floats:
-        """Two unit vectors perpendicular to the first alert, with a zero for the radius of a circle."""
-        return np.pad(np.linalg.svd(self.unit_vectors[self.located_indexes[:1]])[2][1:], ((0, 0), (0, 1)))
-
-    def project_circles(self, circles: Floats) -> Floats:
-        """Return the orthographic projection of the centers. At least one alert must have a position."""
-        return self._axes @ circles.T
-
     def get_grid(self, order: int) -> AlertGrid:
         """Return the grid for the circles of `order`. At least one alert must have a position."""
         if order not in self._grids:
             max_radius = MAX_RADII[ORDERS.tolist().index(order)]
-            points = self._axes[:, :3] @ self.unit_vectors[self.located_indexes].T
-            self._grids[order] = AlertGrid(points, self.located_indexes, max_radius)
+            self._grids[order] = _create_grid(self.unit_vectors, self.located_indexes, max_radius)
         return self._grids[order]
