@@ -24,6 +24,8 @@ MAX_RADII = np.degrees(0.6 / 2.0**ORDERS)
 """In degrees. Opposite edges of the narrowest cell are about 0.69 / 2**order radians apart."""
 _GRID_CELLS_PER_ALERT = 16
 """At most. With twice as many, the masks no longer fit in the processor's cache."""
+_SHARED_ORDER, _MAX_CROWDING = 12, 1.6
+"""Smaller circles use the grid of this order too unless it is crowded, so that it stays in the cache."""
 _MIN_GRID_SIDE, _MAX_GRID_SIDE = 4, 1024
 
 
@@ -79,6 +81,11 @@ def _create_grid(unit_vectors: Floats, indexes: Integers, max_radius_degrees: fl
     return AlertGrid(*values, masks, offsets, unit_vectors[permutation], indexes[permutation])
 
 
+def _measure_crowding(grid: AlertGrid) -> float:
+    """Return the mean number of alerts in the cell of an alert."""
+    return float(np.square(np.diff(grid.offsets), dtype=np.float64).sum()) / len(grid.alert_indexes)
+
+
 class SkyIndex:
     def __init__(self, ra: Floats, dec: Floats) -> None:
         """Positions are in degrees. One with NaN, which is null, matches nothing."""
@@ -108,6 +115,12 @@ class SkyIndex:
     def get_grid(self, order: int) -> AlertGrid:
         """Return the grid for the circles of `order`. At least one alert must have a position."""
         if order not in self._grids:
-            max_radius = MAX_RADII[ORDERS.tolist().index(order)]
-            self._grids[order] = _create_grid(self.unit_vectors, self.located_indexes, max_radius)
+            if (
+                order > _SHARED_ORDER
+                and _measure_crowding(shared := self.get_grid(_SHARED_ORDER)) < _MAX_CROWDING
+            ):
+                self._grids[order] = shared
+            else:
+                max_radius = MAX_RADII[ORDERS.tolist().index(order)]
+                self._grids[order] = _create_grid(self.unit_vectors, self.located_indexes, max_radius)
         return self._grids[order]
