@@ -6,7 +6,7 @@ import pytest
 
 from polaris_relay.config.cluster import Settings
 from polaris_relay.deployment.topology import STANDARD_SITES
-from polaris_relay.ledger import eviction
+from polaris_relay.ledger import eviction, rebalancing
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.protocol.custody_messages import (
     FileRequest,
@@ -240,3 +240,13 @@ def test_file_survives_when_its_relay_dies_at_one_site_after_another():
         survivors.remove(dead)
         cluster.scheduler.advance_clock(20.0)
         assert len(list_holders()) >= 3
+
+
+def test_reference_is_distributed_when_its_copies_arrive_and_not_at_the_next_retry(monkeypatch):
+    """The interval of the repeated queries grows with the number of files."""
+    cluster = create_cluster(relay_count=2)
+    monkeypatch.setattr(rebalancing, "scale_retry_interval", lambda min_interval_s, file_count: 25.0)
+    submission = cluster.submit_object(ObjectKind.REFERENCE)
+    sets = cluster.ledgers[SUMMIT].machine.context.sets
+    cluster.wait_until(lambda: len(sets.distributed) == 2, "the distribution", timeout_s=5.0)
+    assert min(count_copies(cluster, "base", submission) + count_copies(cluster, "main", submission)) == 2

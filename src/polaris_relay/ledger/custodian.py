@@ -123,6 +123,7 @@ class Custodian:
                         self._offloader.handle_file_stored(key)
                 self.pushed.handle_files_stored(files_by_key, now)
                 self.acquirer.handle_files_stored(files_by_key, now)
+                self._rebalancer.handle_files_stored(files_by_key, now)
             case BucketReply() as bucket_reply:
                 self._bucket_requests.handle_reply(source, bucket_reply)
             case BucketFault(key) if self._offloader:

@@ -14,7 +14,7 @@ Invariants:
 
 import itertools
 from collections.abc import Iterable, Iterator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from polaris_relay.ledger.context import LedgerContext
@@ -51,6 +51,8 @@ class _Job:
     """Known from the first query on."""
     targets: tuple[str, ...] = ()
     """The relays that have been sent copies without a query, and have yet to claim them."""
+    awaited_files: set[FileKey] = field(default_factory=set)
+    """The copies that were requested after the last query, and that no relay has reported since."""
 
 
 class Rebalancer:
@@ -107,11 +109,19 @@ class Rebalancer:
                 is_new, job.object_key = job.object_key is None, manifest.object_key
                 if self._copy_without_query(job, manifest, now, is_new=is_new):
                     continue
-                job.query_time = None
+                job.query_time, job.awaited_files = None, set()
                 callback = partial(self._handle_shares, job, None)
                 # A new object's second copy is due within a minute, so its queries wait for no slot.
                 slot_urgency = None if job.urgency is Urgency.BACKLOG else job.urgency
                 self._share_queries.start_query(manifest, callback, urgency=slot_urgency)
+
+    def handle_files_stored(self, files_by_key: Mapping[ObjectKey, list[FileKey]], now: float) -> None:
+        """A job's last copy ends its wait for the next query, which has the relays claim the copies."""
+        for job in self._jobs.values():
+            if job.awaited_files and job.object_key and (files := files_by_key.get(job.object_key)):
+                job.awaited_files.difference_update(files)
+                if not job.awaited_files and job.query_time is not None:
+                    job.query_time = now
 
     def _copy_without_query(self, job: _Job, manifest: Manifest, now: float, *, is_new: bool) -> bool:
         """Make the second copy of a small object from the claims: request it, and next have it claimed."""
@@ -183,6 +193,7 @@ class Rebalancer:
         # Only acquisition can supply a file that no relay has.
         if any(lacking.intersection(indexes) for indexes in shares.values()) and not is_for_space:
             self._request_copies(manifest, shares, assigned, job.urgency, now)
+            job.awaited_files = {manifest.entries[index].file for index in lacking}
         elif not surplus:
             if lacking:
                 self._record_stall(manifest.sequence, now)
