@@ -35,3 +35,24 @@ unknown query parameters and caps that header. Without the header nothing change
 `alerts_digest` remains the hash of the Avro records, because Kafka consumers and stored envelopes rely on it. That costs the gateway 11 µs for 200 alerts.
 On arrival the client checks the Zstandard checksum, which covers the same bytes. It checks the digest when it derives the records, which takes 0.4 µs an alert.
 numpy is imported at the first access to the alerts of a columnar batch.
+
+## Predicted fields
+
+On a host that sends 0.25 GB/s, the bytes of the unfiltered tenth set the time of a [large batch](large-batches.md). Five float fields follow from others, and `ra` and `dec` from `x` and `y`. A row now has
+the difference between the bits of a value and of its prediction. Predictions use only integers and exact conversions, which removes the earlier objection that a client's floating-point mode could
+change a value. A poor prediction costs bytes and nothing else, and the encoder drops it by field or by detector.
+
+| Bytes an alert, with a Zstandard block for each plane | Before | Derived fields | Also positions |
+| --- | --- | --- | --- |
+| The built-in pipeline on 12 detectors of the synthetic sky, which has no zero point | 32.5 | 29.5 | 20.6 |
+| The benchmark's random alerts, whose positions do not depend on their pixels | 50.1 | 35.6 | No gain |
+| The same with a tangent projection for each detector | | | 28.3 |
+
+| Degree of the polynomial | 1 | 2 | 3 | 4 (chosen) |
+| --- | --- | --- | --- | --- |
+| Mean bits of the residuals of `ra` and `dec`, one detector | 29, 32 | 19, 23 | 10, 11 | 1.4, 3.1 |
+
+The fit takes about 25 ms for 40,000 alerts and adds about 200 bytes for each detector, so only a selection of at least half of a large batch uses it. It avoids LAPACK, because a stalled stream
+encodes its payload again and must get the same bytes. We did not measure real frames, whose distortions and per-source zero points will leave longer residuals.
+
+A block also omits the bytes that are equal in all rows of the batch. That halved the gather and transposition of an average filter, from 24 to 12 µs in a side-by-side run.

@@ -127,9 +127,9 @@ exists, so they kept a heartbeat a second. That also explains about 3 core-secon
 **Wrong guesses.** I took 60,000 deliveries a core-second for poor sharing between saturated workers. Encoding by interval removed that possibility and gained 6%. I then blamed
 the busy machine, and 12,000 subscribers on half of it gave 69,000. The profile is flat: a quarter to a half is the write, and no other line has over 6%.
 
-**Watch lists, not solved.** Matching all radii in one pass gained under 10% side by side, and was dropped. A compiled loop might reach 0.5 ms a list, but loading numba
+**Watch lists** (later [reopened](watch-list-grid.md)). Matching all radii in one pass gained under 10% side by side, and was dropped. A compiled loop might reach 0.5 ms a list, but loading numba
 took 1.0 s and 120 MB with a warm cache, which every gateway would pay at each start. A plane grid in place of HEALPix would be simpler and faster for one field, but by
 arithmetic a hundred times slower for a round whose batches are far apart.
 
-**Not built: predicted columns.** `snr` and two errors follow from other fields, and their residuals would save about a sixth of the bytes. A client whose floating-point mode
+**Predicted columns** (later [built with integers](columnar-encoding.md#predicted-fields)). `snr` and two errors follow from other fields, and their residuals would save about a sixth of the bytes. A client whose floating-point mode
 differs would decode wrong values without noticing.

@@ -37,6 +37,7 @@ Covering each circle with a MOC multiplies the list's size and still needs the e
 one HEALPix cell, at the finest of eight orders whose cells are wider than its radius. The *batch* is indexed under each alert's cell
 and its eight neighbors, once for all lists. A match is then a binary search, followed by a comparison of chords. A test walks the rim of
 the largest circle of each order around cell corners, including those at the poles, and checks that the index proposes every point.
+Watch lists have since moved to [a grid](watch-list-grid.md), and only the searches still use those neighbors.
 
 Overlapping circles can match quadratically: a million circles of 5 degrees match all 10,000 alerts. Candidates are therefore generated
 16,384 at a time and folded into the five nearest for each alert. With 20 such streams and continuous uploads by one token, the other
