@@ -1,12 +1,14 @@
 """Of two files with one detector or with equal pixels, the older one gets the alerts, also in a backlog."""
 
 import os
+import time
 
 import numpy as np
 import pytest
 from blake3 import blake3
 
 from polaris_relay.client.watch import intake
+from polaris_relay.client.watch.backlog import BacklogIndex
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
 from tests.watcher.test_changed_identity import (
     OLD_READOUT_TIME,
@@ -17,11 +19,11 @@ from tests.watcher.test_changed_identity import (
 from tests.watcher.test_watcher import format_image_id, list_published_ids, wait_for_notices
 
 
-def write_backlog(observatory, contents):
+def write_backlog(observatory, contents, start_time=OLD_READOUT_TIME):
     """Write `contents` with ascending modification times."""
     paths = [write_file(observatory.directory / f"{index}.fits", item) for index, item in enumerate(contents)]
     for index, path in enumerate(paths):
-        os.utime(path, (OLD_READOUT_TIME + index,) * 2)
+        os.utime(path, (start_time + index,) * 2)
     return paths
 
 
@@ -88,3 +90,33 @@ async def test_newest_exposure_precedes_a_backlog_with_a_dead_detector(observato
     await observatory.start_watcher()
     await observatory.advance_until(lambda: len(inspected_names) == len(contents))
     assert inspected_names[:6] == ["0", "8", "9", "6", "7", "4"]
+
+
+async def test_fresh_files_and_their_originals_precede_the_indexing_of_a_long_backlog(
+    observatory, monkeypatch
+):
+    """The last file repeats the pixels of a recent one."""
+    indexed_counts, indexed_files = {}, []
+    inspect_file, add_file = intake.inspect_file, BacklogIndex.add_file
+
+    def record_inspection(file, *arguments):
+        indexed_counts[file.path.stem] = len(indexed_files)
+        return inspect_file(file, *arguments)
+
+    monkeypatch.setattr(intake, "inspect_file", record_inspection)
+    monkeypatch.setattr(
+        BacklogIndex, "add_file", lambda index, file: indexed_files.append(add_file(index, file))
+    )
+    monkeypatch.setattr(intake, "_MAX_FILES_PER_SCAN", 8)
+    monkeypatch.setattr(intake, "_INDEXING_BATCH_SIZE", 2)
+    monkeypatch.setattr(intake, "_RECENT_FILE_COUNT", 4)
+    contents = [
+        encode_fits(draw_pixels(seed), list_time_cards(index)) for index, seed in enumerate([*range(21), 17])
+    ]
+    await add_reference(observatory)
+    paths = write_backlog(observatory, contents[:20], time.time() - 3600)
+    paths += [write_file(observatory.directory / f"{index}.fits", contents[index]) for index in (20, 21)]
+    await observatory.start_watcher()
+    await wait_for_notices(observatory, *paths)
+    assert {name for name, count in indexed_counts.items() if count < len(contents)} == {"17", "20", "21"}
+    assert observatory.list_withheld_files() == {blake3(contents[-1]).digest(): "repeated_pixels"}

@@ -39,3 +39,14 @@ are now also all read before the next upload.
 **Left.** If the original's upload stops for five sixths of the deadline after the preview has arrived, the image is sealed with the preview, as it would be without the original.
 
 **Tests.** `tests/watcher/test_backlog.py`.
+
+## K716: the index delayed a fresh exposure (K33 again)
+
+The minute that we had accepted as a cost was 106 s on real processes, and made a fresh exposure late behind K33's backlog of 151,200 files.
+
+**Fix.** A file that was modified within five minutes waits only until the 8,192 files before it are indexed, which are 43 mosaic exposures. Its originals among all indexed files still precede it.
+The other files wait for the whole index, as before. The fresh batch took 109 s before (five cores), and takes 15 s (three cores). Each ran once, on a busy machine.
+
+**Rejected.** A cheaper first pass over every file: the wait would still grow with the backlog. No index for fresh files: the usual stale frame repeats the previous exposure.
+
+**Cost.** Until the index is complete, a fresh stale frame or preview of a file that is over 8,192 files older gets the alerts. Its original is then withheld by name, so nothing is repeated.

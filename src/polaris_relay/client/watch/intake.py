@@ -32,6 +32,9 @@ _MAX_FILES_PER_SCAN = 512
 _MAX_INDEXING_S = 5.0
 """After this time a scan leaves the remaining samples and headers to the next, so that notices continue."""
 _INDEXING_BATCH_SIZE = 256
+_FRESH_AGE_S = 300.0
+_RECENT_FILE_COUNT = 8192
+"""A file that was modified within _FRESH_AGE_S waits only until this many older files are indexed."""
 _RECHECK_SHARE = 8
 """Files that resemble saved ones get this fraction of the limits, and only when no other file is ready."""
 _HASH_THREAD_COUNT = 4
@@ -76,6 +79,10 @@ def _limit_files(files: list[WatchedFile], share: int) -> list[WatchedFile]:
             selected.append(file)
             total_bytes += file.size
     return selected
+
+
+def _list_new_files(files: list[WatchedFile]) -> list[WatchedFile]:
+    return [file for file in files if file.sample and not file.resembles_saved_file]
 
 
 def _process_batches(
@@ -187,21 +194,41 @@ class FileIntake:
     def _select_files(self, files: list[WatchedFile], now: float) -> list[WatchedFile]:
         """Return the first of `files` without a writer, within the limits of one scan.
 
-        Return none until each file is sampled and, in a backlog, indexed: any may be another's original.
+        Any file may be another's original. So return only fresh files and their originals until each file
+        is sampled and, in a backlog, indexed.
         """
-        end_monotonic = time.monotonic() + _MAX_INDEXING_S
+        end_monotonic, fresh_time = time.monotonic() + _MAX_INDEXING_S, time.time() - _FRESH_AGE_S
+        files = sorted(files, key=get_arrival_order, reverse=True)
+        fresh = {file for file in files if not file.predates(fresh_time)}
+        if fresh and len(recent := files[: len(fresh) + _RECENT_FILE_COUNT]) < len(files):
+            if (backlog := self._index_backlog(recent, now, end_monotonic)) is None:
+                return []
+            # The other files advance by one batch, so that a stream of fresh ones cannot starve them.
+            if any(file in backlog for file in fresh) and not self._index_backlog(files, now, -math.inf):
+                ordered = backlog.order_files(_list_new_files(files))
+                count = max((index + 1 for index, file in enumerate(ordered) if file in fresh), default=0)
+                return self._remove_open_files(_limit_files(ordered[:count], 1), now)
         if not _process_batches(self._sample_files, [f for f in files if not f.sample], now, end_monotonic):
             return []
-        sampled = sorted((file for file in files if file.sample), key=get_arrival_order)
-        new_files = [file for file in sampled if not file.resembles_saved_file]
-        if len(selected := _limit_files(new_files, 1)) == len(new_files):
+        new_files = _list_new_files(files)
+        if len(_limit_files(new_files, 1)) == len(new_files):
             self.close_backlog()
-            return self._remove_open_files(selected or _limit_files(sampled[::-1], _RECHECK_SHARE), now)
-        backlog = self._backlog = self._backlog or BacklogIndex(self._find_key)
-        unindexed = [file for file in new_files if file not in backlog]
-        if not _process_batches(partial(self._index_files, backlog), unindexed, now, end_monotonic):
+            rechecked = _limit_files([file for file in files if file.sample], _RECHECK_SHARE)
+            return self._remove_open_files(sorted(new_files, key=get_arrival_order) or rechecked, now)
+        if (backlog := self._index_backlog(new_files, now, end_monotonic)) is None:
             return []
         return self._remove_open_files(_limit_files(backlog.order_files(new_files), 1), now)
+
+    def _index_backlog(
+        self, files: list[WatchedFile], now: float, end_monotonic: float
+    ) -> BacklogIndex | None:
+        """Return the index if it has all the new ones of `files` that can be read."""
+        if not _process_batches(self._sample_files, [f for f in files if not f.sample], now, end_monotonic):
+            return None
+        backlog = self._backlog = self._backlog or BacklogIndex(self._find_key)
+        unindexed = [file for file in _list_new_files(files) if file not in backlog]
+        is_complete = _process_batches(partial(self._index_files, backlog), unindexed, now, end_monotonic)
+        return backlog if is_complete else None
 
     def _sample_files(self, files: list[WatchedFile], now: float) -> None:
         for file in self._remove_open_files(files, now):
