@@ -91,3 +91,17 @@ def test_padding_follows_an_unacknowledged_express_chunk_on_a_short_channel():
     take_chunks(node, channel)
     channel.pad_tails(node.now + 0.1)
     assert node.frames[channel] == [Frame(Padding())]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K606: a long link has no express streams")
+def test_express_chunk_has_no_large_chunk_ahead_of_it_on_a_long_link():
+    node = VirtualNode("base-relay-0", data_stream_count=48)
+    channel = node.get_channel("main-relay-0", PRIMARY)
+    channel.estimator.capacity = channel.estimator.peak_rate = 100e6
+    node.receive_feedback(channel)
+    node.handler.add_chunks("main-relay-0", LARGE_CHUNKS)
+    take_chunks(node, channel)
+    node.handler.express_chunks.append(EXPRESS_CHUNKS[0])
+    take_chunks(node, channel)
+    (express,) = (transfer for transfer in channel.transfers.values() if transfer.is_express)
+    assert channel.data_streams[express.stream] == express.size
