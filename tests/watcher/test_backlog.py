@@ -1,5 +1,6 @@
 """Of two files with one detector or with equal pixels, the older one gets the alerts, also in a backlog."""
 
+import gzip
 import os
 import time
 
@@ -9,7 +10,10 @@ from blake3 import blake3
 
 from polaris_relay.client.watch import intake
 from polaris_relay.client.watch.backlog import BacklogIndex
+from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.testbed.simulation.cluster import SUMMIT
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
+from tests.watcher.simulated_summit import DEADLINE_S
 from tests.watcher.test_changed_identity import (
     OLD_READOUT_TIME,
     add_reference,
@@ -120,3 +124,20 @@ async def test_fresh_files_and_their_originals_precede_the_indexing_of_a_long_ba
     await wait_for_notices(observatory, *paths)
     assert {name for name, count in indexed_counts.items() if count < len(contents)} == {"17", "20", "21"}
     assert observatory.list_withheld_files() == {blake3(contents[-1]).digest(): "repeated_pixels"}
+
+
+async def test_version_whose_original_never_arrives_is_sealed_before_the_deadline(observatory):
+    """The version arrives 8 s after the readout. All times are virtual."""
+    content = encode_fits(draw_pixels(1), {"OBSID": "1"})
+    await add_reference(observatory)
+    observatory.blocked_names = {
+        path.name for path in write_backlog(observatory, [content, gzip.compress(content)])
+    }
+    await observatory.start_watcher()
+    await observatory.advance_until(lambda: len(observatory.readout_times) == 2)
+    await observatory.advance_clock(8)
+    cluster, key = observatory.cluster, ObjectKey(ObjectKind.IMAGE, "1")
+    observatory.blocked_names = {"0.fits"}
+    await observatory.start_watcher()
+    await observatory.advance_clock(DEADLINE_S - 9)
+    assert cluster.ledgers[SUMMIT].machine.manifests.list_manifests(key)

@@ -50,3 +50,8 @@ The other files wait for the whole index, as before. The fresh batch took 109 s 
 **Rejected.** A cheaper first pass over every file: the wait would still grow with the backlog. No index for fresh files: the usual stale frame repeats the previous exposure.
 
 **Cost.** Until the index is complete, a fresh stale frame or preview of a file that is over 8,192 files older gets the alerts. Its original is then withheld by name, so nothing is repeated.
+
+## K715: a version waited past the deadline for a vanished original
+
+The wait for a detector's first declared file counted from the last arrival. After a summit's loss, six gzip versions were there 20 s after the readout, and their batch came at 71 s.
+The wait now also ends at five sixths of the deadline after the readout, if no relay is taking a file of the image. The batch then came at 50 s. Once the deadline has passed, the longer wait costs nothing and stays.

@@ -155,7 +155,11 @@ class Sealer:
         deadline_s = self._context.config.get_deadline_s(submission.exposure.instrument)
         max_idle_s = min(deadline_s * (1 - DEADLINE_RESERVE_SHARE), settings.seal_timeout_s)
         if has_new_files and idle_s < max_idle_s and submission.awaits_original(contents):
-            return False
+            # Like a missing file, the original may not cost a deadline that can still be met.
+            age_s = self._context.timeline.estimate_age(open_object.key, submission.exposure, now)
+            is_deadline_near = deadline_s * (1 - DEADLINE_RESERVE_SHARE) <= age_s < deadline_s
+            if not (is_deadline_near and self._has_camera_stopped(open_object, submission, now)):
+                return False
         if has_new_files and submission.has_every_file(contents):
             return True
         is_stalled = idle_s >= min(STALL_TIMEOUT_S, settings.seal_timeout_s)
