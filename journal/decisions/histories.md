@@ -50,6 +50,7 @@ A batch that came 2 s after the stream opened still waited 0.7 to 1.3 s, against
 
 The first light curve parsed each file's metadata, 11 ms for 512 batches. The query process now opens up to 48 files when it starts. It also read every batch's header to find the withdrawals, 0.2 s
 for 3,000 under a profiler. It now scans the image IDs instead whenever over 1% of the batches are new, where the threshold was 20,000 batches.
+With 90 million alerts, the first light curve 5 s after that start took 0.62, 0.67 and 0.72 s before both changes, and 0.42, 0.39 and 0.45 s after; at once, 0.82 and 0.46 s. Later ones took 0.29 to 0.35 s on that shared machine.
 
 ## Streams
 

@@ -84,6 +84,10 @@ The first version tested both images, and flagged real defocused transients. Unf
 A faint star has no visible wings, so only the dither remains. At q = 0.25, true sky stays within the padding's range in all 50 pixels of a radius of 4 with a chance of about 1e-5, if the center and the range are known.
 They are not, and the present threshold already flags 1.1% of that sky. This is a choice between two error rates, and no proof that a better test is impossible. Each remnant has an expected failure in `test_open_finds.py`.
 
+**Cost.** Seeds 100,000 to 100,999 of `subtraction_rates.py` still meet every target, and at most 0.3 points more alerts are flagged. The least CPU time of a job of 384 x 384 pixels with about 50 changes, in three alternating
+runs on a shared machine, went from 10.8 to 11.0 ms; with a gain step from 11.6 to 11.9; with two faded stars from 12.0 to 11.8; and with five, whose scan is now compiled, from 23.2 to 13.2.
+The step rule is quadratic: 5,000 precise peaks that all differ by about 10% take 0.3 to 0.5 s.
+
 ## K468
 
 Unchanged. `k465-blends-and-asymmetric-profiles.md` shows that one number cannot be deeper and keep its 95%; a fix needs a new stored field.
