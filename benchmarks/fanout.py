@@ -66,6 +66,8 @@ The case small-mosaic has one batch of 10,000 alerts among them.
 """
 BURST_BATCHES_PER_S = 100
 """For the first third of the case small-burst, during which every second load process is stopped."""
+FAST_AGE_S = 45
+"""In that case every 23rd batch has this age at its commit, and so passes its deadline first."""
 MAX_REORDERING = 12
 """A small batch is committed up to this many positions after its sequence number."""
 
@@ -121,13 +123,18 @@ class FanoutRun:
         index = len(self.batches)
         image_id = f"MC_O_20270108_{index:06}"
         batch = create_random_batch(image_id, alert_count, self.options.seed + index, detector_count)
-        self.batches.append(create_committed_batch(batch, SequenceNumber(1, index), time.time() - age_s))
+        counter, epoch = divmod(index, self.options.epochs)
+        sequence = SequenceNumber(1 + epoch, counter)
+        instrument = "fast" if index % 23 == 0 and self.case == "small-burst" else None
+        self.batches.append(create_committed_batch(batch, sequence, time.time() - age_s, instrument))
         return self.batches[-1]
 
     def commit_batch(self, batch: CommittedBatch) -> None:
         self.commit_times[batch.manifest.object_id] = time.monotonic()
         is_late = self.case == "small-late" and len(self.commit_times) % 2
-        self.harness.commit_batch(batch, 3600 * is_late)
+        self.harness.commit_batch(
+            batch, 3600 * is_late + FAST_AGE_S * bool(batch.manifest.exposure.instrument)
+        )
 
     def create_load(self, filters: list[LoadFilter], process_count: int, start: str) -> SubscriberLoad:
         """In a failover, every subscriber starts at the first gateway, and learns of the second from it."""
@@ -192,7 +199,8 @@ class FanoutRun:
         if self.case == "small-mosaic":
             sizes[len(sizes) // 3] = round(10_000 * self.options.alert_factor)
         batches = [self.create_batch(size, 1 if size <= 1000 else 189) for size in sizes]
-        batches.sort(key=lambda batch: batch.manifest.sequence.counter + rng.uniform(0, MAX_REORDERING))
+        order = sorted(range(len(batches)), key=lambda index: index + rng.uniform(0, MAX_REORDERING))
+        batches = [batches[index] for index in order]
         await asyncio.sleep(self.options.interval_s)
         for process in load.processes[1::2] if burst_s else ():
             process.send_signal(signal.SIGSTOP)
@@ -318,6 +326,7 @@ def main() -> None:
     parser.add_argument("--preview-s", type=float, default=0, help="time from a preview to its commit")
     parser.add_argument("--nats", action="store_true", help="then send the same payloads with nats-server")
     parser.add_argument("--egress-mbps", type=float, help="the setting of each gateway")
+    parser.add_argument("--epochs", type=int, default=1, help="sites of eight relays have about 40")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     if unknown_cases := set(options.cases).difference(CASES):
