@@ -149,6 +149,24 @@ async def test_paced_batches_go_one_after_another_at_the_rate_despite_a_stalled_
 
 
 @use_virtual_time
+async def test_unpaced_bytes_above_the_rate_leave_half_of_it_to_fragments():
+    pacer, turn_count = EgressPacer(8), 0
+
+    async def take_turns():
+        nonlocal turn_count
+        while True:
+            await pacer.wait_for_turn((0.0, 0), 10_000)
+            turn_count += 1
+
+    task = asyncio.create_task(take_turns())
+    for _ in range(1000):
+        pacer.charge_unpaced_bytes(50_000)
+        await asyncio.sleep(0.01)
+    task.cancel()
+    assert turn_count == pytest.approx(500, abs=20)
+
+
+@use_virtual_time
 async def test_subscriber_waits_for_an_announced_batch_only_while_it_is_paced():
     policy = HedgePolicy(has_packets=False)
     policy.add_announced_ids(["large", "other"])

@@ -406,6 +406,37 @@ def add_selection_cost(monkeypatch, get_step_count):
     monkeypatch.setattr(BatchList, "select_alerts", select_slowly)
 
 
+@use_virtual_time
+async def test_lagging_streams_of_many_epochs_get_the_oldest_batches_first_and_merge(config, monkeypatch):
+    """K689. The cache holds nothing, so only streams that have merged share an encoding."""
+    gateway, cursors, selected_counts = Gateway(config), [], []
+    gateway.workers[0].payloads.shared_cache = SharedCache(16)
+    for index in range(800):
+        if index % 50 == 0:
+            cursors.append(encode_cursor(Cursor(gateway.state.held), SequenceSet()))
+        sequence = SequenceNumber(1 + index % 40, index // 40)
+        committed = create_committed_batch(
+            create_random_batch(str(index), 2, index, 1), sequence, time.time()
+        )
+        served = gateway.served[sequence] = ServedBatch.from_batch(committed, time.monotonic())
+        held = gateway.state.held.with_number(sequence)
+        await gateway.set_state([served], held=held, known=held, fresh=held)
+        await asyncio.sleep(0.01)
+    select_alerts = BatchList.select_alerts
+    monkeypatch.setattr(
+        BatchList,
+        "select_alerts",
+        lambda items, selector: selected_counts.append(len(items.batches)) or select_alerts(items, selector),
+    )
+    readers = await asyncio.gather(*(gateway.open_stream("snr > 9", cursor=cursor) for cursor in cursors))
+    await asyncio.sleep(5)
+    for start, reader in zip(range(0, 800, 50), readers, strict=True):
+        indexes = list(map(int, reader.image_ids))
+        assert sorted(indexes) == list(range(start, 800))
+        assert max(abs(index - expected) for expected, index in enumerate(indexes, start)) < 64
+    assert sum(selected_counts) < 2 * 800  # The streams get 6,800 batches.
+
+
 @pytest.mark.parametrize("step_count", [6, 30])
 @use_virtual_time
 async def test_stream_that_starts_one_deadline_behind_finishes_its_rounds(config, step_count, monkeypatch):

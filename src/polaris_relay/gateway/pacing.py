@@ -30,8 +30,9 @@ class EgressPacer:
 
     def __init__(self, rate_mbps: float) -> None:
         self._bytes_per_s = rate_mbps * 1e6 / 8
-        self._memory = mmap.mmap(-1, _IDLE_TIME.size)
-        """Holds the monotonic time at which the link will have carried every charged byte."""
+        self._memory = mmap.mmap(-1, 2 * _IDLE_TIME.size)
+        """Holds the monotonic time at which the link will have carried every charged byte, and that at
+        which the bucket of `charge_unpaced_bytes` is full."""
         self._waiters: list[tuple[Priority, int, asyncio.Future[None]]] = []
         self._serial_numbers = itertools.count()
         self._timer: asyncio.TimerHandle | None = None
@@ -40,8 +41,13 @@ class EgressPacer:
         return time.monotonic() + _HANDICAP_S_PER_BYTE * payload_bytes, next(self._serial_numbers)
 
     def charge_unpaced_bytes(self, size_bytes: int) -> None:
-        if (free_s := _MAX_DEBT_S - self._get_debt_s()) > 0:
-            self._add_debt(min(size_bytes / self._bytes_per_s, free_s))
+        """A charge counts double against the time of a second bucket, and what exceeds that is dropped."""
+        now = time.monotonic()
+        refill_time = max(_IDLE_TIME.unpack_from(self._memory, _IDLE_TIME.size)[0], now)
+        charge_s = min(size_bytes / self._bytes_per_s, _MAX_DEBT_S - (refill_time - now) / 2)
+        if charge_s > 0:
+            _IDLE_TIME.pack_into(self._memory, _IDLE_TIME.size, refill_time + 2 * charge_s)
+            self._add_debt(charge_s)
 
     async def wait_for_turn(self, priority: Priority, size_bytes: int) -> None:
         """Return when `size_bytes` may be written."""
