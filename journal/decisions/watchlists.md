@@ -88,3 +88,8 @@ run at a load of 80:
 | 1,000,000 positions, FITS | 7.7 | 1.7 | 3.9, 0.03 | 2.8, 0.05 |
 | Flat sky map, NSIDE 64 | 1.3 | 0.04 | 0.01, under 0.01 | 0.03, 0.02 |
 | Flat sky map, NSIDE 1024 | 5.0 | 4.2 | 0.04, 0.01 | 0.17, 0.08 |
+
+## An upload between two requests (K730)
+
+A WebSocket handshake's 424 has no readable body, so the client repeats it as a plain request. If another subscriber had uploaded the list in between, the gateway answered 400, which ended the
+subscription: for 74 of 300 subscribers in an independent tester's runs. The gateway now answers 503, which also helps clients of 0.6.0, and the client retries the 400 of a gateway of 0.6.0.

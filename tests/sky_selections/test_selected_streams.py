@@ -22,8 +22,11 @@ from astropy.table import Table
 from mocpy import MOC
 
 from polaris_relay.client import AsyncSubscriber, InvalidInputError, read_watchlist
+from polaris_relay.client.subscription.gateways import GatewayPool
 from polaris_relay.config.cluster import Settings
+from polaris_relay.gateway_api.stream import STANDBY_PATHS
 from polaris_relay.model.alert_values import list_alerts
+from polaris_relay.model.errors import PolarisError, RetryableError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.security.tokens import issue_token
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
@@ -223,3 +226,26 @@ async def test_failover_and_a_wiped_cache_upload_again(harness):
         assert list_pairs((await subscriber.fetch_batch("first")).to_dict()["matches"]) == list_expected(
             table
         )
+
+
+async def test_subscriber_survives_an_upload_between_its_two_requests(harness, monkeypatch):
+    """K730. After a 424 the client repeats the request without the WebSocket headers, to read the body."""
+    table, open_response, statuses = create_table(77, 200), GatewayPool._open_response, []
+
+    async def open_after_upload(pool, url, path, *arguments):
+        if path not in STANDBY_PATHS.values():
+            return await open_response(pool, url, path, *arguments)
+        async with AsyncSubscriber(url, *harness.access[1:], watchlist=table) as other:
+            await other.fetch_batch("first")
+        with pytest.raises(PolarisError) as error:
+            await open_response(pool, url, path, *arguments)
+        statuses.append(error.type)
+        raise InvalidInputError("No WebSocket UPGRADE hdr")  # The answer of a gateway of release 0.6.0.
+
+    monkeypatch.setattr(GatewayPool, "_open_response", open_after_upload)
+    async with (
+        AsyncSubscriber(*harness.access, watchlist=table, start="earliest") as subscriber,
+        contextlib.aclosing(aiter(subscriber)) as batches,
+    ):
+        assert (await anext(batches)).matches is not None
+    assert set(statuses) == {RetryableError}

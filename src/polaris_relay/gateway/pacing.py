@@ -10,7 +10,6 @@ import asyncio
 import heapq
 import itertools
 import mmap
-import struct
 import time
 
 from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S
@@ -18,7 +17,6 @@ from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S
 _BURST_S = 0.01
 """The bytes of this much time may be written at once. It covers the granularity of timers."""
 _MAX_DEBT_S = GROUP_INTERVAL_S / 2
-_IDLE_TIME = struct.Struct("d")
 _HANDICAP_S_PER_BYTE = 1e-6
 
 Priority = tuple[float, int]
@@ -30,7 +28,7 @@ class EgressPacer:
 
     def __init__(self, rate_mbps: float) -> None:
         self._bytes_per_s = rate_mbps * 1e6 / 8
-        self._memory = mmap.mmap(-1, 2 * _IDLE_TIME.size)
+        self._times = memoryview(mmap.mmap(-1, 16)).cast("d")
         """Holds the monotonic time at which the link will have carried every charged byte, and that at
         which the bucket of `charge_unpaced_bytes` is full."""
         self._waiters: list[tuple[Priority, int, asyncio.Future[None]]] = []
@@ -43,10 +41,10 @@ class EgressPacer:
     def charge_unpaced_bytes(self, size_bytes: int) -> None:
         """A charge counts double against the time of a second bucket, and what exceeds that is dropped."""
         now = time.monotonic()
-        refill_time = max(_IDLE_TIME.unpack_from(self._memory, _IDLE_TIME.size)[0], now)
+        refill_time = max(self._times[1], now)
         charge_s = min(size_bytes / self._bytes_per_s, _MAX_DEBT_S - (refill_time - now) / 2)
         if charge_s > 0:
-            _IDLE_TIME.pack_into(self._memory, _IDLE_TIME.size, refill_time + 2 * charge_s)
+            self._times[1] = refill_time + 2 * charge_s
             self._add_debt(charge_s)
 
     async def wait_for_turn(self, priority: Priority, size_bytes: int) -> None:
@@ -74,8 +72,7 @@ class EgressPacer:
         self._start_timer()
 
     def _get_debt_s(self) -> float:
-        idle_time: float = _IDLE_TIME.unpack_from(self._memory)[0]
-        return max(0.0, idle_time - time.monotonic())
+        return max(0.0, self._times[0] - time.monotonic())
 
     def _add_debt(self, duration_s: float) -> None:
-        _IDLE_TIME.pack_into(self._memory, 0, time.monotonic() + self._get_debt_s() + duration_s)
+        self._times[0] = time.monotonic() + self._get_debt_s() + duration_s

@@ -215,6 +215,9 @@ async def _handle_standby(request: web.Request) -> web.StreamResponse:
         packet_format = avro_format
     start_cursor = await _find_start_cursor(request, admission)
     selector = await _create_selector(admission)
+    if query.keys() & set(SelectionKind) and "Sec-WebSocket-Key" not in request.headers:
+        # After a 424, clients repeat the request like this to read the body. They take a 400 as final.
+        raise RetryableError("this gateway has the selection: repeat the request as a WebSocket handshake")
     if not (is_active := query.get(ACTIVE_PARAMETER) == "true"):
         worker.announcer.check_limit(claims)
     socket = web.WebSocketResponse(compress=False, max_msg_size=MAX_CURSOR_LENGTH + _MAX_BODY_BYTES)

@@ -299,7 +299,10 @@ class GatewayPool:
         except aiohttp.WSServerHandshakeError as error:
             error_type = get_error_type(error.status)
             if error_type is MissingSelectionError:  # Only the body has the selection's digest.
-                (await self._open_response(url, *request, _NO_TIMEOUT)).close()
+                with contextlib.suppress(
+                    InvalidInputError
+                ):  # From release 0.6.0, if it has the selection now.
+                    (await self._open_response(url, *request, _NO_TIMEOUT)).close()
                 raise
             is_unsupported = error_type in (InvalidInputError, NotFoundError)
             if is_unsupported or is_active:  # An HTTP response names the cause, and keeps its connection.

@@ -1,0 +1,24 @@
+# K689: backlogs of many epochs shared no work
+
+**Symptom.** On 60 machines, a burst of 100 batches a second for 20 s kept every gateway at 7.4 of 8 cores for another 80 s. Some subscribers got its batches 60 to 105 s late.
+
+**Cause.** [K605](k605-lagging-streams-collapse-a-gateway.md) cut backlogs into spans of 64 sequence numbers, and its benchmark had one epoch. Sites of eight relays draw from about 40 at once, so a span
+covered 25 s of the burst. Each stream needed another part of it, no two rounds were equal, and the high epochs came last. We reproduced that on one machine; the 60 machines gave no profile of it.
+
+**Fix.** A span is an aligned block of the intervals in which batches arrived, so it has payloads that current streams have encoded. Of the lagging cohorts, the oldest goes first, and merges with the
+others as it reaches them. A backlog of one round precedes them all. The shared cache has 512 MiB instead of 128, which held about 2 s of a burst.
+
+`fanout.py small-burst --epochs 40`, with socket buffers of 16 kB so that the stopped subscribers block. One run each on a busy machine; we did not measure the changes separately.
+
+| Case | Longest delay, before and after | Gateway core-seconds |
+| --- | --- | --- |
+| 900 subscribers, one worker, stopped for 10 s; with the old cache size | 58 s, 29 s | 59, 32 |
+| 1,000 subscribers, two workers, stopped for 12 s, paced | 54 s, 26 s | 96, 46 |
+
+The longest delays that remain are presumably of batches that have passed a short deadline, and go through the replay. The others took about 15 s in the first case.
+
+**A second fault.** Unpaced writes renewed the pacer's debt without a limit, so at 290 MB/s against an `egress_mbps` of 1,900 no fragment could go. They now take at most half of the time.
+
+**Not explained.** Before the burst, unfiltered streams at five of 14 hosts got one large batch 21 to 121 s after the first subscriber. Every host had a tail of 7 to 10 s for it, which suggests one bad gateway or link.
+
+Tests: `test_lagging_streams_of_many_epochs_get_the_oldest_batches_first_and_merge` and `test_unpaced_bytes_above_the_rate_leave_half_of_it_to_fragments`.
