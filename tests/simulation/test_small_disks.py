@@ -18,6 +18,7 @@ from polaris_relay.model.shares import NO_CLAIMS, StorageFault
 from polaris_relay.protocol.custody_messages import (
     FileRequest,
     InventoryUpdate,
+    RelayReport,
     ReleaseFiles,
     ShareQuery,
     VerificationReply,
@@ -608,3 +609,16 @@ def test_full_summit_verifies_an_image_during_its_commit_and_keeps_it_until_the_
     cluster.network.filters.clear()
     cluster.wait_until(lambda: not count_files(cluster, "summit", files), "the eviction", 20.0)
     assert count_rounds() == expected_round_count
+
+
+def test_evictions_of_one_step_share_their_reports():
+    """K705: each image made every relay send its whole claims several times, and the ledger compare them."""
+    image_count = 60
+    cluster = create_cluster(relay_count=2)
+    files = save_images(cluster, image_count, file_sizes={"D0.fits": 1000})
+    cluster.scheduler.advance_clock(10.0)
+    messages = record_messages(cluster)
+    limit_capacity(cluster, "summit", 0)
+    cluster.wait_until(lambda: not count_files(cluster, "summit", files), "the evictions")
+    reports = [item for item in messages if item[1] == SUMMIT and isinstance(item[2], RelayReport)]
+    assert len(reports) < image_count

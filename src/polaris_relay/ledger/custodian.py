@@ -183,6 +183,7 @@ class Custodian:
         self._share_queries.advance_queries(
             now, has_overdue_alerts=self._has_overdue_alerts, throttled=self._throttled_urgencies
         )
+        self._evictor.release_images(now)
         self._bucket_requests.advance_jobs(now)
 
     def _update_throttling(self) -> None:

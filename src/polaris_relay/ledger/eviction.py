@@ -132,6 +132,7 @@ class Evictor:
         self._verified_images: list[tuple[SequenceSet, float]] = []
         """The manifests of each verified image that is not yet withdrawn, and the deadline of its round."""
         self._pending_releases: deque[_Release] = deque()
+        self._answered_releases: list[tuple[_Release, ShareQueryResult]] = []
         self._unqueried = EMPTY_SEQUENCES
         """Those of `holdings.unclaimed` that the current pass has yet to query."""
         self._absent = EMPTY_SEQUENCES
@@ -153,7 +154,7 @@ class Evictor:
             if not self._is_due(self._pending_releases[0], now):
                 break
             release = self._pending_releases.popleft()
-            self._share_queries.start_query(release.manifest, partial(self._release_image, release))
+            self._share_queries.start_query(release.manifest, partial(self._record_answer, release))
         is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
         is_short = is_evicting and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE) > 0
         self._withdraw_verified_images(now, is_short=is_short)
@@ -199,11 +200,11 @@ class Evictor:
             manifest = self._manifests.get_manifest(next(iter(sequences)))
             if manifest and is_short and now <= deadline:
                 self._withdrawn |= sequences
-                self._update_withdrawn()
                 version = self._inventories.version + 1
                 self._pending_releases.append(
                     _Release(manifest, sequences, version, now + WITHDRAWAL_DELAY_S, deadline)
                 )
+        self._update_withdrawn()
 
     def _is_due(self, release: _Release, now: float) -> bool:
         is_acknowledged = self._inventories.is_acknowledged(release.inventory_version, now)
@@ -349,25 +350,40 @@ class Evictor:
         self._round = None
         self._next_round_time = now + ROUND_INTERVAL_S
 
-    def _release_image(self, release: _Release, result: ShareQueryResult, now: float) -> None:
-        manifest, verified = result.manifest, release.sequences
-        self._withdrawn -= verified
+    def _record_answer(self, release: _Release, result: ShareQueryResult, now: float) -> None:
+        self._answered_releases.append((release, result))
+
+    def release_images(self, now: float) -> None:
+        """Release the images whose queries this step has finished. They share one update of the holdings."""
+        if not self._answered_releases:
+            return
+        answered, self._answered_releases = self._answered_releases, []
+        self._withdrawn -= join_sequences(release.sequences for release, _ in answered)
         self._update_withdrawn()
         self._next_round_time = max(self._next_round_time, now + ROUND_INTERVAL_S)
-        released = self._list_released_manifests(manifest.object_key, verified & self._find_evictable())
-        if now > release.deadline or _collect_sequences(released) != verified:
-            return
+        evictable, stored, offloaded = self._find_evictable(), self._holdings.stored, self._holdings.offloaded
+        evicted: dict[str, SequenceSet] = {}
+        for release, result in answered:
+            verified = release.sequences
+            released = self._list_released_manifests(result.manifest.object_key, verified & evictable)
+            if now > release.deadline or _collect_sequences(released) != verified:
+                continue
+            self._send_release(result, released, is_eviction=bool(verified & stored or verified - offloaded))
+            sequences = _collect_sequences([result.manifest, *(item for item in released if item.entries)])
+            evicted |= {relay: evicted.get(relay, EMPTY_SEQUENCES) | sequences for relay in result.shares}
+        for relay, sequences in evicted.items():
+            self._holdings.record_evictions(relay, sequences, now)
+
+    def _send_release(self, result: ShareQueryResult, released: list[Manifest], *, is_eviction: bool) -> None:
+        manifest = result.manifest
         logger.warning(
             "evicting %s for lack of space", manifest.object_key, extra={"image_id": manifest.object_id}
         )
         # A relay obeys one release for each query, so that release has the files of the other manifests too.
         others = [other for other in released if other.entries and other.sequence != manifest.sequence]
         other_files = [entry.file for other in others for entry in other.entries]
-        is_eviction = bool(verified & self._holdings.stored) or bool(verified - self._holdings.offloaded)
         for relay, indexes in result.shares.items():
             if others and is_eviction:
                 self._context.outbox.send(relay, EvictionNotice(_collect_sequences(others)))
             files = list(dict.fromkeys([*(manifest.entries[index].file for index in indexes), *other_files]))
             self._context.outbox.send(relay, ReleaseFiles(files, result.query_id, is_eviction))
-            for item in (manifest, *others):
-                self._holdings.record_eviction(relay, item.sequence, now)

@@ -364,9 +364,9 @@ class SiteHoldings:
             self._withdrawn = sequences
             self._invalidate_sets()
 
-    def record_eviction(self, relay: str, sequence: SequenceNumber, now: float) -> None:
-        """Count the share as evicted until `relay` has reported whether it obeyed the release."""
-        self._releases[relay] = self._releases.get(relay, EMPTY_SEQUENCES).with_number(sequence)
+    def record_evictions(self, relay: str, sequences: SequenceSet, now: float) -> None:
+        """Count the shares as evicted until `relay` has reported whether it obeyed the releases."""
+        self._releases[relay] = self._releases.get(relay, EMPTY_SEQUENCES) | sequences
         self._nonces[relay] = self._context.rng.getrandbits(63)
         self._request_times.pop(relay, None)
         self._request_report(relay, now)

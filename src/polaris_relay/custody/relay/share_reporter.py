@@ -25,7 +25,7 @@ from polaris_relay.model.identifiers import FileKey, ObjectKey
 from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
-from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault
+from polaris_relay.model.shares import NO_CLAIMS, Share, ShareClaims, ShareRule, StorageFault, join_sequences
 from polaris_relay.protocol.custody_messages import (
     MAX_MANIFESTS_PER_REQUEST,
     EvictionNotice,
@@ -108,6 +108,8 @@ class ShareReporter:
         self._nonces: dict[str, int] = {}
         self._broadcast_claims = NO_CLAIMS
         self._claiming_ledgers: dict[str, None] = {}
+        self._requesting_ledgers: dict[str, None] = {}
+        self._has_unreported_releases = False
         self._unsent_shares: dict[str, dict[int, Share]] = {}
         """By ledger and query ID."""
         self._is_source = config.sites[self._site].role is SiteRole.SOURCE
@@ -138,8 +140,7 @@ class ShareReporter:
             self._broadcast_report(now)
 
     def handle_report_request(self, ledger: str, request: ReportRequest) -> None:
-        self._nonces[ledger] = request.nonce
-        self._outbox.send(ledger, self._create_report())
+        self._nonces[ledger], self._requesting_ledgers[ledger] = request.nonce, None
 
     def handle_query(self, ledger: str, query: ShareQuery, now: float) -> None:
         key = query.manifest.object_key
@@ -156,13 +157,18 @@ class ShareReporter:
             self._instructions.append(ConfirmShare(query.manifest, query.verify, candidates, callback))
 
     def send_claims(self, now: float) -> None:
-        """Answer the finished queries and claims. At the summit, clients wait at all three ledgers."""
+        """Answer the finished queries, claims, releases and requests, with one report for many of them.
+
+        At the summit, clients wait at all three ledgers.
+        """
         while self._unsent_shares:
             ledger, shares = self._unsent_shares.popitem()
             reply = ShareReply.from_share(*shares.popitem(), self._create_report())
             self._outbox.send(ledger, replace(reply, other_shares=shares))
-        ledgers, self._claiming_ledgers = self._claiming_ledgers, {}
-        if ledgers and self._is_source:
+        ledgers = self._claiming_ledgers | self._requesting_ledgers
+        is_broadcast = self._has_unreported_releases or (self._claiming_ledgers and self._is_source)
+        self._claiming_ledgers, self._requesting_ledgers, self._has_unreported_releases = {}, {}, False
+        if is_broadcast:
             self._broadcast_report(now)
         else:
             for ledger in ledgers:
@@ -177,7 +183,7 @@ class ShareReporter:
         released = SequenceSet.from_numbers([query.sequence])
         evicted = released if release.is_eviction else EMPTY_SEQUENCES
         self.delete_files(key, [file for file in release.files if file.object_key == key], released, evicted)
-        self._broadcast_report(now)
+        self._has_unreported_releases = True
 
     def delete_files(
         self,
@@ -261,9 +267,9 @@ class ShareReporter:
             self._outbox.send(ledger, ManifestDelivery(manifest))
 
     def _create_report(self) -> RelayReport:
-        claims = self._store.claims
-        for released, evicted in self._running_deletions.values():
-            claims = claims.without_shares(released).with_evictions(evicted)
+        deletions = self._running_deletions.values()
+        claims = self._store.claims.without_shares(join_sequences(item.released for item in deletions))
+        claims = claims.with_evictions(join_sequences(item.evicted for item in deletions))
         self._version += 1
         return RelayReport(
             incarnation=self._incarnation,
