@@ -1,17 +1,21 @@
 """Why a gateway that has never been current refuses streams beyond MAX_LISTED_EPOCHS (K78)."""
 
 import random
+import ssl
 
+import aiohttp
 import pytest
 
 from polaris_relay.gateway.interned_cursors import CursorTable
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.gateway_api.cursor import MAX_LISTED_EPOCHS, Cursor, decode_cursor, encode_cursor
+from polaris_relay.gateway_api.stream import CURSOR_HEADER, STREAM_PATH
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.ranges import RangeSet
 from polaris_relay.model.sequence import SequenceSet, create_epoch
 from polaris_relay.security.access import Principal
+from polaris_relay.testbed.gateway_harness import GatewayHarness
 
 
 def issue_cursor(known, *, knows_old_epochs):
@@ -56,3 +60,20 @@ def test_gateway_with_a_new_disk_issues_a_cursor_for_any_number_of_epochs():
     history = SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
     known = history.select_epochs(epochs[99:])
     assert decode_cursor(issue_cursor(known, knows_old_epochs=False), history).received == known
+
+
+@pytest.mark.slow
+async def test_gateway_accepts_the_longest_listed_cursor(tmp_path):
+    rng = random.Random(0)
+    epochs = [create_epoch(1.8e9 + 86_400 * day, rng) for day in range(MAX_LISTED_EPOCHS)]
+    history = SequenceSet(dict.fromkeys(epochs, RangeSet.from_range(0, 2_000_000)))
+    text = issue_cursor(history, knows_old_epochs=False)
+    assert len(text) > 31_000
+    async with GatewayHarness(tmp_path, 1, 1) as harness:
+        (url, *_), token, ca_path = harness.access
+        connector = aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=ca_path))
+        headers = {"Authorization": f"Bearer {token}"}
+        async with aiohttp.ClientSession(url, connector=connector, headers=headers) as session:
+            for options in ({"headers": {CURSOR_HEADER: text}}, {"params": {"cursor": text}}):
+                async with session.get(STREAM_PATH, **options) as response:
+                    assert response.status == 200
