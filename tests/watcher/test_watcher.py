@@ -14,6 +14,7 @@ from polaris_relay.client.declaration import create_declaration
 from polaris_relay.client.watch import intake
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, compute_fingerprint
+from polaris_relay.config.cluster import InstrumentConfig
 from polaris_relay.fits.files import hash_image_data
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
@@ -304,3 +305,54 @@ async def test_undated_file_of_a_journal_without_keys_is_withheld_by_its_card(ob
     )
     assert list_published_ids(observatory) == ["2"]
     assert list(observatory.list_withheld_files().values()) == ["predates_keys"]
+
+
+NORTH_AND_SOUTH = {"north": InstrumentConfig(), "south": InstrumentConfig()}
+PRIVATE_SOUTH = {"south": InstrumentConfig(program="deep")}
+
+
+async def write_in_order(observatory, instruments, names, **options):
+    """Return each file's image ID. All have the key 101, and each path starts with the instrument."""
+    observatory.cluster.config.instruments.update(instruments)
+    await observatory.start_watcher(**options or {"exposure_cards": ("SEQNUM",)})
+    paths = []
+    for index, name in enumerate(names):
+        cards = {"SEQNUM": 101, "INSTRUME": name[:5]}
+        content = encode_fits(draw_pixels(index), cards) if name.endswith(".fits") else name.encode()
+        paths.append(write_file(observatory.directory / name, content))
+        await observatory.advance_clock(4)
+    await wait_for_notices(observatory, *paths)
+    image_ids = {path: image_id for image_id, path, _ in observatory.notices}
+    return [image_ids[path] for path in paths]
+
+
+@pytest.mark.parametrize("south_stem", ["south/101", "south_101"])
+@pytest.mark.parametrize("suffixes", [("json", "fits"), ("fits", "json")])
+@pytest.mark.parametrize("options", [{}, {"image_id_pattern": re.compile("101")}])
+@pytest.mark.parametrize("instruments", [NORTH_AND_SOUTH, PRIVATE_SOUTH])
+async def test_sidecar_joins_the_instrument_of_its_stem(
+    observatory, instruments, options, suffixes, south_stem
+):
+    north_stem = south_stem.replace("south", "north")
+    names = [f"{north_stem}.fits", *(f"{south_stem}.{suffix}" for suffix in suffixes), f"{north_stem}.json"]
+    north, south, other_south, other_north = await write_in_order(observatory, instruments, names, **options)
+    assert north == other_north != south == other_south
+
+
+@pytest.mark.parametrize(
+    "instruments",
+    [
+        NORTH_AND_SOUTH,
+        PRIVATE_SOUTH,
+        pytest.param({}, marks=pytest.mark.xfail(strict=True, reason="K740: the instruments have no tables")),
+    ],
+)
+async def test_sidecar_of_an_unknown_instrument_is_an_attachment(observatory, instruments):
+    image_ids = await write_in_order(observatory, instruments, ["north/101.fits", "south/101.json"])
+    assert image_ids[1].startswith("attachments-")
+
+
+async def test_watcher_of_one_instrument_needs_no_stem(observatory):
+    names, options = ["south/101/a.fits", "south/101/meta.json"], {"exposure_cards": ("SEQNUM",)}
+    image_ids = await write_in_order(observatory, PRIVATE_SOUTH, names, instrument="south", **options)
+    assert image_ids == ["south-101"] * 2

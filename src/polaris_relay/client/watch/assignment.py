@@ -16,6 +16,7 @@ from polaris_relay.client.watch.inspection import Inspection, WatchOptions, enco
 from polaris_relay.client.watch.journal import WatchJournal
 from polaris_relay.client.watch.scanner import WatchedFile
 from polaris_relay.client.watch.unkeyed_journal import UnkeyedHistory
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.fits.exposure_key import compute_checksum, match_path
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.file_origin import WithheldReason
@@ -93,8 +94,18 @@ def _has_larger_number(path: PurePath, key: str) -> bool:
 
 
 class FileAssigner:
-    def __init__(self, options: WatchOptions, journal: WatchJournal, history: UnkeyedHistory | None) -> None:
+    def __init__(
+        self,
+        options: WatchOptions,
+        config: ClusterConfig,
+        journal: WatchJournal,
+        history: UnkeyedHistory | None,
+    ) -> None:
         self._options, self._journal, self._history = options, journal, history
+        self._requires_stem = options.instrument is None and (
+            len(config.instruments) > 1 or any(table.program for table in config.instruments.values())
+        )
+        """Whether a key cannot identify the image of a sidecar, because instruments may have equal keys."""
         self._detector_cards: LRUCache[tuple[str, str], HeaderNames] = LRUCache(_MAX_REMEMBERED_NAMES)
         """By image ID and file name."""
 
@@ -112,6 +123,10 @@ class FileAssigner:
                 if item.key
             ]
         )
+        if self._requires_stem:
+            self._journal.record_stems(
+                (file, item.key.image_id, exposures[file]) for file, item in ordered if item.key
+            )
         assignments = {}
         file_count: int | None
         reason: WithheldReason | None
@@ -163,6 +178,12 @@ class FileAssigner:
             images = self._journal.find_images(_list_word_runs(file.relative_path))
         if instrument := inspection.exposure.instrument:
             images = [image for image in images if image[1].instrument in (instrument, None)]
+        elif self._requires_stem:
+            images = [
+                (image_id, exposure)
+                for image_id, _ in images
+                if (exposure := self._journal.find_stem_exposure(file, image_id))
+            ]
         keys = [exposure.key or "" for _, exposure in images]
         # The path "run_12" has the keys "12" and "run_12", and denotes the second.
         images = [

@@ -124,7 +124,7 @@ class FileIntake:
             config,
             journal,
         )
-        self._assigner = FileAssigner(options, journal, history)
+        self._assigner = FileAssigner(options, config, journal, history)
         self._spool_directories = (
             [history.spool_directory] if history and history.spool_directory.is_dir() else []
         )

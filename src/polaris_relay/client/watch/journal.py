@@ -17,7 +17,7 @@ import msgspec
 
 from polaris_relay.client.camera.journal import IngestJournal
 from polaris_relay.client.watch.scanner import FINGERPRINT_PREFIX_BYTES, WatchedFile
-from polaris_relay.fits.exposure_key import ExposureKey
+from polaris_relay.fits.exposure_key import ExposureKey, get_stem
 from polaris_relay.model.errors import ConflictError
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.pixel_sample import PixelSample, encode_sample
@@ -34,6 +34,7 @@ _SCHEMA = (
     "saved_files (fingerprint BLOB PRIMARY KEY) WITHOUT ROWID",
     "saved_samples (sample BLOB PRIMARY KEY) WITHOUT ROWID",
     "keyed_images (key TEXT, image_id TEXT, exposure BLOB, PRIMARY KEY (key, image_id)) WITHOUT ROWID",
+    "image_stems (stem BLOB, image_id TEXT, exposure BLOB, PRIMARY KEY (stem, image_id)) WITHOUT ROWID",
     "pixel_images (data_digest BLOB PRIMARY KEY, image_id TEXT) WITHOUT ROWID",
     "unkeyed_aliases (alias BLOB PRIMARY KEY, image_id TEXT) WITHOUT ROWID",
     "link_targets (link BLOB, target BLOB, UNIQUE (link, target))",
@@ -48,6 +49,10 @@ def record_sample(database: sqlite3.Connection, sample: PixelSample, image_id: s
     first_id = find_first_image(database.execute(NEWEST_SAMPLES_QUERY, bounds), sample, image_id)
     database.execute(SAMPLE_INSERT_STATEMENT, (*bounds, encode_sample(sample), first_id, None))
     return first_id
+
+
+def _encode_stem(file: WatchedFile) -> bytes:
+    return os.fsencode(file.relative_path.parent / get_stem(file.relative_path.name))
 
 
 class WatchJournal(IngestJournal):
@@ -145,6 +150,21 @@ class WatchJournal(IngestJournal):
         """Return the ID and the exposure of each recorded image that has one of `keys`."""
         rows = self._select_matches("keyed_images", "image_id, exposure", "key", keys)
         return [(image_id, msgspec.msgpack.decode(exposure, type=Exposure)) for image_id, exposure in rows]
+
+    def record_stems(self, files: Iterable[tuple[WatchedFile, str, Exposure]]) -> None:
+        """Record the image ID and the exposure of each file under its path without the suffix."""
+        rows = [
+            (_encode_stem(file), image_id, msgspec.msgpack.encode(item)) for file, image_id, item in files
+        ]
+        with self._open_transaction() as database:
+            database.executemany("INSERT OR IGNORE INTO image_stems VALUES (?, ?, ?)", rows)
+
+    def find_stem_exposure(self, file: WatchedFile, image_id: str) -> Exposure | None:
+        """Return the exposure of the file of `image_id` that has the directory and the stem of `file`."""
+        rows = self.select_rows(
+            "image_stems", "exposure", "stem = ? AND image_id = ?", _encode_stem(file), image_id
+        )
+        return msgspec.msgpack.decode(rows[0][0], type=Exposure) if rows else None
 
     def has_alias(self, aliases: Collection[bytes]) -> bool:
         return bool(self._select_matches("unkeyed_aliases", "1", "alias", aliases))
