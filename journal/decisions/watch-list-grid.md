@@ -22,7 +22,8 @@ candidates, and its pass took over twice as long.
 The grid wraps around, which answers the earlier objection to a plane: fields that are far apart overlay each other instead of sharing a cell. A field 90 degrees from the first alert is foreshortened, and
 by arithmetic costs a few milliseconds a list. The same loop keeps the five nearest positions, which replaced the folding of pairs in numpy. Another loop writes the Avro matches, and took the encoding from about 500 to 300 µs.
 
-With one worker and 500 lists, side by side and before the last row, a batch cost 0.71 to 0.89 core-seconds instead of 1.20 to 1.43.
+With one worker and 500 lists, side by side and before the last row, a batch cost 0.71 to 0.89 core-seconds instead of 1.20 to 1.43. With that row it cost 0.48 to 0.69 instead of 1.00 to 1.39.
+That is about 5 core-seconds for 5,000 lists, and still misses the target. We did not measure it on the idle machine.
 
 **The price** is that the fork server loads numba, for about 1 s at each start of a gateway, and 2 s more if the loops are not cached. A load at the first watch list would delay the other streams of that worker.
 

@@ -74,7 +74,10 @@ def test_matches_equal_astropy(center, scale, field_ratio, tests_per_step, monke
 
 @pytest.mark.parametrize(("order", "max_radius"), list(zip(ORDERS.tolist(), MAX_RADII, strict=True)))
 def test_largest_radius_of_each_order_reaches_across_cell_corners(order, max_radius):
-    """Cells are narrowest near the poles and the seams of the polar caps, which half of the alerts are at."""
+    """Checks the values of MAX_RADII, on which the searches rely. A third more would fail.
+
+    Cells are narrowest near the poles and the seams of the polar caps, which half of the alerts are at.
+    """
     rng, radius = np.random.default_rng(order), min(max_radius, MAX_RADIUS_DEGREES)
     ra = np.concatenate((rng.uniform(0, 360, 100), 90.0 * rng.integers(0, 4, 100)))
     dec = np.concatenate((rng.uniform(-90, 90, 150), 90 - radius * rng.uniform(0, 5, 50)))

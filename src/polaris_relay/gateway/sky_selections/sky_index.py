@@ -2,7 +2,7 @@
 
 Invariants:
 - A circle whose radius is at most `MAX_RADII[i]` lies within the HEALPix cell of its center at `ORDERS[i]`
-  and that cell's neighbors.
+  and that cell's neighbors. search.coverage, search.records and search.histories rely on it.
 - An AlertGrid only proposes candidates, so it cannot change a result.
 """
 
