@@ -1,3 +1,3 @@
 """Polaris Relay: the data path of a sky survey."""
 
-__version__ = "0.6.0"
+__version__ = "0.7.0"

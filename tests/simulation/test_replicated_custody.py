@@ -16,6 +16,7 @@ from polaris_relay.protocol.custody_messages import (
     ShareQuery,
     VerificationReply,
 )
+from polaris_relay.protocol.publication_messages import BatchTransfer
 from polaris_relay.publication.replicas import ReplicaMonitor
 from polaris_relay.testbed.simulation.camera import OBJECT_BYTES
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, SUMMIT, Scope, SimulationOptions
@@ -250,3 +251,19 @@ def test_reference_is_distributed_when_its_copies_arrive_and_not_at_the_next_ret
     sets = cluster.ledgers[SUMMIT].machine.context.sets
     cluster.wait_until(lambda: len(sets.distributed) == 2, "the distribution", timeout_s=5.0)
     assert min(count_copies(cluster, "base", submission) + count_copies(cluster, "main", submission)) == 2
+
+
+def test_emptied_replica_is_not_ready_before_it_has_the_batches():
+    """K706: operators asked it first, and it reported published images as overdue."""
+    cluster = create_cluster()
+    cluster.camera.submit_until_finished(cluster.camera.create_submission())
+    cluster.wait_for_commit()
+    cluster.scheduler.advance_clock(10.0)
+    transfers = cluster.network.add_filter(BatchTransfer)
+    cluster.lose_disk(SUMMIT)
+    ledger = cluster.ledgers[SUMMIT].machine
+    cluster.scheduler.advance_clock(10.0)
+    assert ledger.manifests.images and not ledger.is_ready(cluster.scheduler.now)
+    cluster.network.release_filter(transfers)
+    cluster.wait_until(lambda: ledger.is_ready(cluster.scheduler.now), "readiness")
+    assert not ledger.images.without_local_batch

@@ -239,7 +239,8 @@ class LedgerCore:
         self.recent_batches = RecentBatchSelector(batches)
         self._unannounced_keys: deque[ObjectKey] = deque(maxlen=MAX_WINDOW_IMAGES)
         """The latest batches. The active replica may fail before it tells the relays of them."""
-        self._has_caught_up = False
+        self._awaited_batches: SequenceSet | None = None
+        """Those that this replica lacked when it first had every manifest, and still lacks."""
         self._is_busy, self._news_time, self._period_time = True, now, now
         self._reconciled_inputs: object = None
         self._news_inputs: object = None
@@ -340,11 +341,15 @@ class LedgerCore:
     def is_ready(self, now: float) -> bool:
         """Operators ask a ready replica first, so one with siblings is not ready until it has caught up."""
         has_heard_peers = bool(self.holdings.reports) and (self.ingest is None or self.ingest.is_ready(now))
-        if has_heard_peers and not self._has_caught_up:
-            self._has_caught_up = (
-                not self.context.replicas.siblings or not self.offers.find_unknown_manifests()
-            )
-        return has_heard_peers and self._has_caught_up
+        if not (has_heard_peers and self.context.replicas.siblings):
+            return has_heard_peers
+        if self._awaited_batches is None:
+            if self.offers.find_unknown_manifests():
+                return False
+            self._awaited_batches = self.images.without_local_batch
+        if self._awaited_batches:
+            self._awaited_batches &= self.images.without_local_batch - self.images.without_known_batch
+        return not self._awaited_batches
 
     def retire_reference(self, reference_id: str) -> RetirementReply:
         """Retire the reference, and name the images without a batch that may still be published with it."""
