@@ -143,3 +143,26 @@ I also repeated the mistake above: each host computed the start time, and two va
 | 4, two at each site | 2.1, 2.4, 1.7, 1.5, 1.6 |
 
 Four gateways delivered 1.3 times as fast as two. The hypervisor took half the time of one of the added gateways, and the two sites get a batch 0.15 s apart, so this is a lower bound.
+
+### The whole run again (2b06d3df, 60 machines, 1,200 s, about 240 core-hours with the investigation)
+
+The layout was that of the first full run, with `egress_mbps = 1900`. Two machines that lost over two cores to their hypervisor were replaced first, and others still lost up to five at times.
+The ocean was cut at 156, 181, 211, 228 and 615 s, and ran at 1 Gb/s from 311 to 491 s. Hosts were destroyed at 741 (`base`), 811 (`main`), 951 (`archive`) and 1,026 s (a gateway). The summit's host also ran a camera, so its nodes were paused at 881 s, and killed and wiped 20 s later.
+All 50,000 checksums were right.
+
+| Readouts | `survey`, first subscriber: p50, p99 | Last subscriber: p50, p99 | Mosaic, worst last subscriber |
+| --- | --- | --- | --- |
+| 0 to 100 s, healthy | 0.8, 3.0 | 1.6, 4.3 | 13.9 |
+| 100 to 500 s, cuts and 1 Gb/s | 0.9 to 1.2, 2.8 to 4.2 | 1.8 to 2.3, 6.6 to 11.5 | 19.9 |
+| 600 to 700 s, burst | 0.6, 1.8 | 74.5, 121.3 | 126.3 |
+| 700 to 800 s, the host of `base` dies | 0.7, 3.9 | 1.5, 5.4 | 16.6 |
+| 800 to 900 s, those of `main` and `summit` die | 0.9, 48.5 | 2.7, 73.2 | 31.9 |
+| 1,000 to 1,200 s, the summit evicts | 6.2 to 8.0, 23 to 26 | 13 to 18, 32 to 34 | 35.5 |
+
+**Under 99% of the batches reached the last subscriber within their deadline, which is worse than the first run.** The ledgers now passed the burst, so the gateways got all 100 batches a second. It showed three faults.
+
+- The gateways stayed saturated for 80 s after the burst, at a third of their usual egress, while the mean subscriber was only 2 s behind: [K689](../bugs/delivery/k689-backlogs-of-many-epochs-share-no-work.md).
+- Eviction stalled the summit's relays: [K705](../bugs/storage/k705-evictions-stall-the-relays.md). Evicting a hard-linked mosaic frees nothing, so the summit evicted far more than it would have with real copies.
+- Commits stopped for 47 s after the summit's active ledger and a relay were paused during a mosaic. The ledger that took over was at a whole core, and seconds behind. The same fault without a mosaic, on the same cluster with the fix of K705, delayed "saved" by at most 4.8 s. The cause is not known.
+
+`verify` read 226 GB at each of `base`, `main` and `archive` without a problem, in 182 s. It listed the dead relay's files at the summit, which K705 then kept from being repaired.
