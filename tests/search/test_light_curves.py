@@ -96,3 +96,17 @@ def test_no_limit_is_invented_without_a_zero_point_or_for_a_truncated_detector(t
         r"\$r: limit, no zero point",
         r"\$r: not searched",
     ]
+
+
+def test_supplementary_image_with_another_readout_is_another_exposure(tmp_path):
+    """K741: a released file has reused the key. `find_points` gives each batch its own readout."""
+    batches = [
+        Batch(image_id="image", results=(create_result(),)),
+        Batch(image_id="image+supp1", parent_image_id="image", results=(create_result(),)),
+    ]
+    points, _ = find_points(tmp_path, batches, 10, 20)
+    assert [point.image_id for point in points] == ["image", "image"]
+    assert points[0].readout_time < points[1].readout_time
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        sources = SourceReader(tmp_path, AlertIndex(tmp_path)).list_sources(store.durable)
+        assert len({key for source in sources for key in source.images.exposure_keys}) == 2

@@ -1,7 +1,7 @@
 """Lists what each exposure says about one position, from the alerts and the footprints of the index.
 
 Invariants:
-- An image and its supplementary images give one point. A detection outranks a limit, which outranks the rest.
+- The images of one exposure key give one point. A detection outranks a limit, which outranks the rest.
 - An image that the request may not see has no effect. A withdrawn one supplies neither alerts nor limits.
 """
 
@@ -35,13 +35,13 @@ from polaris_relay.model.batch import DetectorStatus
 from polaris_relay.model.batch_outcome import get_status_label
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.sequence import SequenceSet
-from polaris_relay.model.supplements import get_supplement_prefix, is_supplement_id
+from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.model.times import decode_time, format_time
 from polaris_relay.search.alert_query import parse_number, parse_time_range
 from polaris_relay.search.coverage import cover_circle
 from polaris_relay.search.gaps import WHOLE_SKY_DEGREES
 from polaris_relay.search.records import FootprintRecord, list_footprint_cells
-from polaris_relay.search.sources import ImageTable, Source, SourceReader
+from polaris_relay.search.sources import ImageTable, Source, SourceReader, compute_exposure_key
 from polaris_relay.search.tables import IMAGE_ID, INDEX, RADIUS, RECORD
 from polaris_relay.storage.readers import BatchReader
 
@@ -89,12 +89,12 @@ class LightCurveSearch:
         self._sources = sources
         self._query = query
         self._position = convert_to_vectors([query.ra, query.dec])
-        self._points: dict[tuple[str, bool], tuple[tuple[Any, ...], LightCurvePoint]] = {}
+        self._points: dict[tuple[int, bool], tuple[tuple[Any, ...], LightCurvePoint]] = {}
         """By exposure and by whether it is a detection: the best point so far, after its rank."""
 
     def find_points(self, stored: SequenceSet) -> Steps[tuple[list[LightCurvePoint], list[str]]]:
         """Return the light curve and its warnings."""
-        query, unlocated = self._query, set[str]()
+        query, unlocated = self._query, set[int]()
         starts, stops = cover_circle(query.ra, query.dec, query.radius_arcsec / 3600)
         footprint_cells = np.sort(list_footprint_cells(query.ra, query.dec))
         alert_names = [IMAGE_ID, "ra", "dec", INDEX, *_ALERT_COLUMNS.values()]
@@ -106,7 +106,8 @@ class LightCurveSearch:
             is_withdrawn = images.flag_withdrawn(self._sources.withdrawn)
             is_valid = is_selected & ~is_withdrawn
             is_unlocated = is_valid & (images.circles[:, 2] == WHOLE_SKY_DEGREES)
-            unlocated.update(images.ids.filter(is_unlocated).to_pylist())
+            unlocated_ids = images.ids.filter(is_unlocated).to_pylist()
+            unlocated.update(map(compute_exposure_key, unlocated_ids, images.readout_times[is_unlocated]))
             for rows in source.read_rows(starts, stops - 1, alert_names):
                 self._add_candidates(images, self._list_detections(source, rows, is_valid))
                 yield
@@ -116,7 +117,7 @@ class LightCurveSearch:
                 self._add_candidates(images, self._list_footprints(source, rows, is_selected, is_withdrawn))
                 yield
         points = self._merge_points()
-        count = len(set(map(get_supplement_prefix, unlocated)) - {prefix for prefix, _ in self._points})
+        count = len(unlocated - {key for key, _ in self._points})
         warning = f"exposures without known corners are listed only with a detection: omitted_count={count}"
         return points, [warning] * (count > 0)
 
@@ -186,7 +187,8 @@ class LightCurveSearch:
     def _add_candidates(self, images: ImageTable, candidates: Iterator[_Candidate]) -> None:
         for rank, index, fields in candidates:
             image_id, readout_time = images.ids[index].as_py(), format_time(images.readout_times[index])
-            key = get_supplement_prefix(image_id), fields["status"] is PointStatus.DETECTED
+            exposure_key = compute_exposure_key(image_id, images.readout_times[index])
+            key = exposure_key, fields["status"] is PointStatus.DETECTED
             total_rank = rank, image_id, fields["detector"]  # The layout of the index decides no tie.
             if key not in self._points or total_rank > self._points[key][0]:
                 instrument = images.get_instrument(index)
@@ -196,13 +198,11 @@ class LightCurveSearch:
             self._merge_points()
 
     def _merge_points(self) -> list[LightCurvePoint]:
-        points = {
-            prefix: point for (prefix, is_detected), (_, point) in self._points.items() if not is_detected
-        }
-        for (prefix, is_detected), (_, point) in self._points.items():
+        points = {key: point for (key, is_detected), (_, point) in self._points.items() if not is_detected}
+        for (key, is_detected), (_, point) in self._points.items():
             if is_detected:
-                limits = {name: getattr(points.get(prefix), name, None) for name in _LIMIT_NAMES}
-                points[prefix] = msgspec.structs.replace(point, **limits)
+                limits = {name: getattr(points.get(key), name, None) for name in _LIMIT_NAMES}
+                points[key] = msgspec.structs.replace(point, **limits)
         if len(points) > MAX_LIGHT_CURVE_POINTS:
             raise InvalidInputError(
                 f"more than {MAX_LIGHT_CURVE_POINTS:,} exposures cover the position: narrow the time range"

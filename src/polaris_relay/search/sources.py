@@ -38,9 +38,12 @@ GroupReader = Callable[[int, list[str]], pa.Table]
 """Takes the index of a row group, and the names of the columns."""
 
 
-def compute_exposure_key(image_id: str) -> int:
-    """Return a number that an image shares only with its supplementary images."""
-    return xxh3_64_intdigest(get_supplement_prefix(image_id).encode()) >> 1
+def compute_exposure_key(image_id: str, readout_time: float) -> int:
+    """Return a number that an image shares only with its supplementary images of the same readout.
+
+    One with another `readout_time` has the released files of an exposure that has reused the key.
+    """
+    return xxh3_64_intdigest(f"{get_supplement_prefix(image_id)} {readout_time:.6f}".encode()) >> 1
 
 
 class ImageTable:
@@ -59,7 +62,9 @@ class ImageTable:
 
     @cached_property
     def exposure_keys(self) -> Integers:
-        return np.array(list(map(compute_exposure_key, self.ids.to_pylist())), np.int64)
+        return np.array(
+            list(map(compute_exposure_key, self.ids.to_pylist(), self.readout_times.tolist())), np.int64
+        )
 
     def get_instrument(self, index: int) -> str | None:
         return self._labels[int(self._label_codes[index])].instrument
