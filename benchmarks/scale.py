@@ -141,7 +141,8 @@ async def measure_catalog(directory: Path, arguments: argparse.Namespace) -> Non
             raise AssertionError(f"main has lost manifests: image_count={status.image_count}")
         print(f"main: image_count={status.image_count} backlog_count={status.backlog_count}")
         print("status_command_s:", *[f"{await time_command(cluster, 'status'):.2f}" for _ in range(3)])
-        print("restart_s:", *[f"{name}={await time_restart(cluster, name):.1f}" for name in RESTARTED_NODES])
+        for name in RESTARTED_NODES:
+            print(f"restart_s: {name}={await time_restart(cluster, name):.1f}")
 
 
 async def measure_catch_up(directory: Path, arguments: argparse.Namespace) -> None:
@@ -189,7 +190,8 @@ async def measure_small_backlog(directory: Path, arguments: argparse.Namespace) 
         for link in OCEAN_LINKS:
             await cluster.change_link(link, LinkChange(state="up"))
         print("status_command_s:", *[f"{await time_command(cluster, 'status'):.2f}" for _ in range(3)])
-        print("restart_s:", *[f"{name}={await time_restart(cluster, name):.1f}" for name in RESTARTED_NODES])
+        for name in RESTARTED_NODES:
+            print(f"restart_s: {name}={await time_restart(cluster, name):.1f}")
     oldest_ids = set(map(str, itertools.islice(dataset.backlog, image_count // 2)))
     for site in ("main", "archive"):
         check_copies(cluster, site, oldest_ids, dataset.backlog_paths)
