@@ -3,8 +3,8 @@ from unittest.mock import Mock
 import pytest
 
 from polaris_relay.config.cluster import SiteRole
+from polaris_relay.node import step_pacing
 from polaris_relay.node.step_pacing import MAX_STEP_INTERVAL_S, MIN_STEP_INTERVAL_S, StepPacer
-from polaris_relay.runtime import scheduler_statistics
 
 
 @pytest.mark.parametrize(
@@ -23,9 +23,7 @@ def test_slow_images_lengthen_the_steps_only_on_a_saturated_host(
     core.context.role, core.images.mean_open_s, core.share_queries.has_queued_queries = role, 10.0, False
     pacer = StepPacer()
     for now in range(1, 12):
-        monkeypatch.setattr(scheduler_statistics, "time", Mock(thread_time=lambda now=now: 0.2 * now))
-        monkeypatch.setattr(
-            scheduler_statistics, "read_thread_wait_s", lambda now=now: 0.2 * now * wait_ratio
-        )
+        monkeypatch.setattr(step_pacing, "time", Mock(thread_time=lambda now=now: 0.2 * now))
+        monkeypatch.setattr(step_pacing, "read_thread_wait_s", lambda now=now: 0.2 * now * wait_ratio)
         intervals = pacer.choose_intervals(core, now)
     assert intervals.step_s == pytest.approx(expected_s, rel=0.01)

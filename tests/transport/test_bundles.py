@@ -11,12 +11,7 @@ from msgspec.structs import replace
 from polaris_relay.model.errors import ProtocolError
 from polaris_relay.protocol.network import Priority
 from polaris_relay.runtime.framing import MAX_HEADER_BYTES
-from polaris_relay.transport.bundles import (
-    MAX_SPARE_INTERVAL_S,
-    SPARE_INTERVAL_S,
-    BundleBuilder,
-    decode_bundles,
-)
+from polaris_relay.transport.bundles import SPARE_INTERVAL_S, BundleBuilder, decode_bundles
 from polaris_relay.transport.fragments import compute_digest
 from polaris_relay.transport.frames import BundleList, Fragment
 from tests.transport.harness import PRIMARY, create_message
@@ -83,17 +78,6 @@ def test_first_copies_never_wait_and_spare_copies_share_a_frame_in_each_interval
     assert relay.router.write_bundles(SPARE_INTERVAL_S) == math.inf
     for [frame] in take_link_frames(relay):
         assert deliver_frames(VirtualNode("main-ledger"), [frame]) == MESSAGES[1:4]
-
-
-@pytest.mark.parametrize(("saturation", "expected_s"), [(0.0, SPARE_INTERVAL_S), (1.0, MAX_SPARE_INTERVAL_S)])
-def test_saturated_host_delays_only_spare_copies(saturation, expected_s):
-    relay, frame_counts = VirtualNode("base-relay-0"), []
-    relay.router.set_saturation(saturation)
-    for message in MESSAGES[:2]:
-        relay.router.send_message("main-ledger", message, Priority.CONTROL, relay.now)
-        frame_counts.append(list(map(len, take_link_frames(relay))))
-    assert frame_counts == [[2, 1], [1, 0]]
-    assert relay.router.write_bundles(relay.now) == relay.now + expected_s
 
 
 def test_spare_copies_take_a_quarter_of_a_slow_link():

@@ -30,3 +30,9 @@ figures. The audit on eight cores has not been repeated since.
 With 30 nodes on eight cores, seed 921 passed every check at 147c2a96, and seed 904 at 3bfa352d. Each ran once, while other work kept the rest of the machine busy. The longest waits
 with a path up were 58 and 39 s, so the first has little margin. The test on request is no longer expected to fail. At 03be329, with other clusters on the same 32 cores, these seeds had
 failed P4 for 60 and 29 images, and seeds 10751 and 10752, with 500 images, had not drained.
+
+## What remains
+
+At five times the capacity, throughput stayed above it on 5 and 32 cores, and fell to 0.57 of it on two ([figures](../../decisions/image-budget.md)). The summit takes every image at once, and its ledger's time for that is lost to the votes.
+In the simulator, with a CPU cost at the summit too, the first 15 s of such a burst have 0.35 of the capacity and the next 0.15.
+`tests/simulation/test_overload.py::test_throughput_stays_at_capacity_in_a_burst_that_also_saturates_the_summit` is a strict expected failure.

@@ -31,3 +31,4 @@ their union. A cursor that is always exact must therefore differ for every two s
 characters of base64 hold at most 6,144. A denser encoding would move the limit by a factor of 3.4 at most. Only state outside the cursor could remove it, and a
 cursor would then die with the issuer's disk. `tests/gateway/test_cursor_limit.py` checks that 1,800 epochs resume, that 1,801 are refused, that their sketch would
 be undecodable, and that the refusal ends once the gateway is current.
+`test_gateway_with_a_new_disk_issues_a_cursor_for_any_number_of_epochs` is the strict expected failure.

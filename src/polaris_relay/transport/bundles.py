@@ -5,8 +5,7 @@ frame, whatever their sources and destinations, and decodes none of their messag
 
 A bundle's first copy leaves with the next `write_frames`, on the best channel. Its spare copies race it
 through another relay, on another stream and on the other links. They leave at the same time if the peer has
-had no spare copies for SPARE_INTERVAL_S, and otherwise at the end of that interval, in one frame. The
-interval grows while the host is short of processors, because every frame then delays the other messages.
+had no spare copies for SPARE_INTERVAL_S, and otherwise at the end of that interval, in one frame.
 
 Invariant: the first copies of the messages from one source to one destination are written in order.
 """
@@ -29,7 +28,6 @@ from polaris_relay.transport.frames import Bundle, BundleList, Frame
 
 SPARE_INTERVAL_S = 0.025
 """A sixth of the round trip after which TCP repairs a lost packet on an ocean link."""
-MAX_SPARE_INTERVAL_S = 0.1
 _FRAME_BYTES = 32_000
 """A frame ends with the bundle that reaches this size. Compressed, it is about TCP's initial window."""
 _BUNDLE_OVERHEAD_BYTES = 100
@@ -114,11 +112,6 @@ class BundleWriter:
         self._list_channels, self._send_as_fragments = list_channels, send_as_fragments
         self._spare_queues: defaultdict[str, _SpareQueue] = defaultdict(_SpareQueue)
         self._waiting_queues: dict[str, _SpareQueue] = {}
-        self._spare_interval_s = SPARE_INTERVAL_S
-
-    def set_saturation(self, saturation: float) -> None:
-        """`saturation` is from 0 on a host with idle processors to 1."""
-        self._spare_interval_s = max(saturation * MAX_SPARE_INTERVAL_S, SPARE_INTERVAL_S)
 
     def write_frames(self, bundles_by_peer: dict[str, list[Bundle]], now: float) -> float:
         """Write what is due, and return the time at which more is due."""
@@ -130,7 +123,7 @@ class BundleWriter:
                 due_time = min(due_time, queue.due_time)
                 continue
             del self._waiting_queues[peer]
-            bundles, queue.bundles, queue.due_time = queue.bundles, [], now + self._spare_interval_s
+            bundles, queue.bundles, queue.due_time = queue.bundles, [], now + SPARE_INTERVAL_S
             self._write_spare_copies(peer, bundles, now)
         return due_time
 

@@ -22,7 +22,6 @@ from polaris_relay.protocol.network import Envelope, Message, NetworkView, Prior
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.runtime.framing import Buffer
 from polaris_relay.runtime.memory_budget import MemoryBudget
-from polaris_relay.runtime.scheduler_statistics import SaturationMonitor
 from polaris_relay.runtime.tasks import FATAL_CONTEXT_KEY, TaskSet
 from polaris_relay.security.credentials import get_peer_generation
 from polaris_relay.security.generations import GenerationTable
@@ -119,7 +118,6 @@ class Mesh:
         self._stalled_channels: set[Channel] = set()
         self._is_view_pending = False
         self._is_bulk_paused = False
-        self._saturation_monitor = SaturationMonitor()
 
     async def start(self) -> None:
         """Listen and start dialing. Returns before any peer is connected."""
@@ -373,7 +371,6 @@ class Mesh:
 
     def _resume_spare_copies(self) -> None:
         self._has_spare_timer = False
-        self._router.set_saturation(self._saturation_monitor.measure_saturation(time.monotonic()))
         self._request_work()
 
     def _request_acknowledgement(self, channel: Channel) -> None:

@@ -68,7 +68,6 @@ class MessageRouter:
         self._max_hop_count = 3 * len(config.sites)
         self._builder = BundleBuilder(node_name, config.nodes[node_name].generation, rng)
         self._writer = BundleWriter(self._list_channels, self._send_as_fragments)
-        self.set_saturation = self._writer.set_saturation
         self._forwarded_bundles: list[Bundle] = []
         self._last_encoding: tuple[Message | None, bytes] = (None, b"")
         """A message for several destinations is encoded once."""
