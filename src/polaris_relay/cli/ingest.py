@@ -227,7 +227,7 @@ def ingest_image(
             if notices:
                 notices.write_notice(image_id, files)
             count = format_count(len(files), "file")
-            typer.echo(f"image {image_id} is saved at two sites: {count} may be deleted", err=True)
+            typer.echo(f"image {image_id}: {count} saved at two sites may be deleted", err=True)
 
         async def run_watcher() -> None:
             async with AsyncIngestClient(load_config(config_path), journal_directory) as client:
