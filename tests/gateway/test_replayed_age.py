@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery
 from polaris_relay.protocol.network import Envelope, Outbox
-from polaris_relay.protocol.publication_messages import BatchRequest
+from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchRequest
 from polaris_relay.publication.ledger_replication import LedgerReplicator
 from polaris_relay.storage import batch_store
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
+from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, MAIN
+from tests.publication.recording import BASE_GATEWAY, MAIN_GATEWAY, RecordingCluster
 from tests.publication.samples import create_batch
 
 NAME = "base-gateway-0"
@@ -71,3 +73,30 @@ def test_restarted_ledger_sends_the_age_of_a_batch_that_it_knows_to_be_on_time(
     (outgoing,) = outbox.take_messages()
     assert outgoing.message.age_s == pytest.approx(expected_age_s)
     assert outgoing.message.delivery == Delivery(5, is_on_time=True)
+
+
+def restart_without_ages(cluster, processes):
+    """Restart `processes`. A simulated store keeps no ages, like a real one after a reboot."""
+    for process in processes:
+        process.crash_process()
+    for process in processes:
+        process.start_process()
+
+
+@pytest.mark.parametrize("restarts_ledger", [False, True])
+def test_gateway_relearns_the_age_of_a_stored_batch_before_it_is_current(restarts_ledger):
+    """K760."""
+    cluster = RecordingCluster()
+    gateway, readout_monotonic = cluster.gateways[MAIN_GATEWAY], cluster.scheduler.now
+    gateway.clock_error_s = cluster.ledgers[MAIN].clock_error_s = 3600.0
+    cluster.publish_image()
+    cluster.advance_past_failover()
+    (sequence,) = gateway.batches.sequences
+    if restarts_ledger:  # The gateway can then learn the age only from its own ledger.
+        for source in (BASE, ARCHIVE, BASE_GATEWAY):
+            cluster.network.add_filter(BatchAdvertisement, source=source, destination=MAIN_GATEWAY)
+    restart_without_ages(cluster, [gateway, *[cluster.ledgers[MAIN]] * restarts_ledger])
+    assert sequence in gateway.batches.sequences
+    assert gateway.machine.get_readout_monotonic(sequence) is None
+    cluster.wait_until(lambda: gateway.machine.is_current, "the catch-up")
+    assert gateway.machine.get_readout_monotonic(sequence) == pytest.approx(readout_monotonic, abs=0.05)

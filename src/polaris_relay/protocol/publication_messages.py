@@ -352,10 +352,14 @@ class BatchAdvertisement(Message, frozen=True):
     """The sender is or hears a summit ledger. From a gateway: it hears a ledger for which that holds."""
     epoch_terms: dict[int, Exposure] = msgspec.field(default_factory=dict)
     """For the epochs of `sequences` and `unfetched` that have a program, the result of `extract_terms`."""
+    fresh_ages: list[tuple[SequenceNumber, float]] = msgspec.field(default_factory=list)
+    """The ages in seconds of the sender's fresh batches, for a receiver that may have lost them."""
+    age_s: float | None = None
+    """With `fresh_ages`: the time from their computation until the message was sent."""
 
     @property
     def is_heartbeat(self) -> bool:
-        return not self.sequences and not self.lost
+        return not (self.sequences or self.lost or self.fresh_ages)
 
 
 class BatchRequest(Message, frozen=True):

@@ -50,6 +50,9 @@ class ReadoutTracker(Generic[_Key]):
             self._times.popitem(last=False)
         return self._times.setdefault(key, readout_monotonic)
 
+    def list_keys(self) -> list[_Key]:
+        return list(self._times)
+
     def get_readout(self, key: _Key) -> float | None:
         return self._times.get(key)
 

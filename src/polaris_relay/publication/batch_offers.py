@@ -31,6 +31,8 @@ class ReplicationPeer(msgspec.Struct):
     """Until its deadline a pushed batch counts as in transit, and a request for it is ignored."""
     notices: dict[SequenceNumber, CommitNotice] = {}
     """For the batches in transit as previews, which the peer cannot publish without the notice."""
+    needs_ages: bool = False
+    """Whether this node has recovered the age of a batch since its last advertisement to the peer."""
     latest_epoch: int = -1
     """The epoch that grew last. Supplementary images can have a higher one than the summit's images."""
     unfetched: SequenceSet = EMPTY_SEQUENCES

@@ -58,6 +58,8 @@ logger = logging.getLogger(__name__)
 REPLICATION_MESSAGES = BatchAdvertisement, BatchRequest, BatchTransfer
 _ADVERTISEMENT_INTERVAL_S, _ADVERTISEMENT_BURST_COUNT = 0.5, 8
 _MAX_ADVERTISED_SETS = 64
+_MAX_STORED_AGES = 1024
+"""Of the batches from before its start, a node advertises the ages of at most this many."""
 
 
 class NewBatch(NamedTuple):
@@ -358,6 +360,7 @@ class BatchReplicator(ABC):
         self._deliveries.handle_advertisement(source, advertisement)
         if self._is_batch_source(source):
             self.epoch_terms.add_advertised_terms(advertisement.epoch_terms)
+            self._recover_readouts(advertisement.fresh_ages, sent_time - (advertisement.age_s or 0.0))
         if advertisement.sequences is not None:
             self._offers.update_sequences(peer, advertisement.sequences, advertisement.fingerprint)
             if self._fetcher.has_missing or self._offers.get_missing(source):
@@ -367,6 +370,24 @@ class BatchReplicator(ABC):
         if peer.fingerprint == advertisement.fingerprint:
             self.evidence.reset_peer(peer, sent_time)
             self._record_evidence(source, peer)
+
+    def _recover_readouts(self, ages: list[tuple[SequenceNumber, float]], reference_time: float) -> None:
+        """Record the `ages` that a reboot or the loss of the batch index has erased, and pass them on."""
+        for sequence, age_s in ages:
+            if sequence in self._batches.sequences and self.get_readout_monotonic(sequence) is None:
+                self._readouts.record_readout(sequence, reference_time - age_s)
+                for peer in self._offers.peers.values():
+                    peer.needs_ages = True
+
+    def _list_fresh_ages(self, sequences: SequenceSet, now: float) -> list[tuple[SequenceNumber, float]]:
+        stored = (header.sequence for header in self._batches.list_headers(None, None, _MAX_STORED_AGES))
+        return [
+            (sequence, now - readout)
+            for sequence in dict.fromkeys([*self._readouts.list_keys(), *stored])
+            if (readout := self.get_readout_monotonic(sequence)) is not None
+            and now - readout < self._config.max_deadline_s
+            and sequence in sequences
+        ]
 
     def _send_advertisement(self, peer_name: str, unfetched: SequenceSet, now: float) -> None:
         if self._advertised is not self._batches.sequences:
@@ -381,6 +402,10 @@ class BatchReplicator(ABC):
         acknowledged = peer.advertisement.acknowledged if peer else UNKNOWN_FINGERPRINT
         base = self._advertised_sets.get(acknowledged, EMPTY_SEQUENCES)
         additions = None if acknowledged == fingerprint else sequences - base
+        fresh_ages = []
+        # A peer that has restarted needs the whole set to become current, so it has the ages by then.
+        if peer and (peer.needs_ages or (additions and not base)) and self.monitor.is_live(peer_name, now):
+            fresh_ages, peer.needs_ages = self._list_fresh_ages(sequences, now), False
         keeps_records = (
             peer and peer.advertisement.echoed_deliveries is not None and self.monitor.is_live(peer_name, now)
         )
@@ -404,6 +429,8 @@ class BatchReplicator(ABC):
             deliveries=self._deliveries.list_unconfirmed_records(peer_name) if keeps_records else [],
             echoed_deliveries=self._deliveries.take_echoes(peer_name),
             has_summit_contact=self._reports_summit_contact(now),
+            fresh_ages=fresh_ages,
+            age_s=0.0 if fresh_ages else None,
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:
