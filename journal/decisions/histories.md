@@ -52,6 +52,12 @@ The first light curve parsed each file's metadata, 11 ms for 512 batches. The qu
 for 3,000 under a profiler. It now scans the image IDs instead whenever over 1% of the batches are new, where the threshold was 20,000 batches.
 With 90 million alerts, the first light curve 5 s after that start took 0.62, 0.67 and 0.72 s before both changes, and 0.42, 0.39 and 0.45 s after; at once, 0.82 and 0.46 s. Later ones took 0.29 to 0.35 s on that shared machine.
 
+### Timeouts of the brute-force tests
+
+Two of them timed out once on a loaded machine. We suspected the preparation and a cold numba cache, but compiling adds only 0.65 s of CPU time. The query process has nice 19, which is 1.5% of a busy core.
+On one core beside a busy loop, the first test did not end within 220 s, with a cold or a warm cache. With the loop idle a tenth of the time, it passed. The tests check results, so their fixture now gives
+that process the normal priority, and all 15 pass beside the busy loop in 72 s. `tests/gateway/test_isolation.py` still checks the low priority. In production, a saturated gateway stalls its streams with a history.
+
 ## Streams
 
 A payload must be reproducible, because a stalled stream releases it and resumes at an offset, and a history changes. The history is therefore bound to a copy

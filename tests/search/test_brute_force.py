@@ -1,6 +1,7 @@
 """Histories and light curves at a real gateway equal a brute-force search."""
 
 import asyncio
+import contextlib
 import os
 import signal
 from collections import Counter, defaultdict
@@ -42,6 +43,30 @@ def create_subscriber(gateway, has_program=False, **options):
     return AsyncSubscriber(gateway.url, token, gateway.ca_path, **options)
 
 
+def find_query_pid(gateway):
+    (pid,) = (
+        pid
+        for pid, parent_pid in list_processes().items()
+        if parent_pid == gateway.process.pid
+        and b"gateway_queries" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    )
+    return pid
+
+
+async def restore_query_priority(gateway):
+    """At nice 19, the query process gets 1.5% of a busy core, and these tests need seconds of its CPU time.
+
+    Without CAP_SYS_NICE the priority stays, and the tests need idle CPU time.
+    """
+    await gateway.wait_for_status(200, "/v1/alerts", limit=1)  # The process has lowered its priority.
+    directory = Path(f"/proc/{find_query_pid(gateway)}")
+    with contextlib.suppress(PermissionError, FileNotFoundError):
+        for thread in (directory / "task").iterdir():
+            with contextlib.suppress(ProcessLookupError):
+                os.setpriority(os.PRIO_PROCESS, int(thread.name), 0)
+        (directory / "autogroup").write_text("0")
+
+
 async def commit_visits(gateway, visits):
     for visit in visits:
         gateway.harness.commit_batch(visit.committed, None)
@@ -56,6 +81,7 @@ async def commit_visits(gateway, visits):
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def visits(gateway):
     """They commit in a random order, as after an outage. The last five are outside the index."""
+    await restore_query_priority(gateway)
     visits = create_visits()
     shuffled = [visits[index] for index in np.random.default_rng(2).permutation(len(visits))]
     for part in shuffled[:20], shuffled[20:-5]:
@@ -208,12 +234,7 @@ async def test_gateway_that_is_cut_off_refuses_a_light_curve(gateway, visits):
 
 async def test_stopped_query_process_delays_only_the_streams_with_a_history(gateway, visits):
     """All streams have the same token, and those that replay would occupy its bulk slot."""
-    (pid,) = (
-        pid
-        for pid, parent_pid in list_processes().items()
-        if parent_pid == gateway.process.pid
-        and b"gateway_queries" in Path(f"/proc/{pid}/cmdline").read_bytes()
-    )
+    pid = find_query_pid(gateway)
     async with gateway.open_stream(filter="history.count = 0") as waiting, gateway.open_stream() as plain:
         os.kill(pid, signal.SIGSTOP)
         try:
