@@ -13,6 +13,7 @@ from scipy import ndimage
 from polaris_relay.gateway_api.stream import list_footprints
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import Batch
+from tests.expected_failures import parametrize_trigger
 from tests.pipeline.frames import process_files, write_pair
 from tests.pipeline.moffat_frames import GAIN, SIDE, SKY_ELECTRONS, add_noise, draw_stars, render_sources
 
@@ -29,13 +30,6 @@ HEADER = {
     "CDELT2": ARCSECONDS_PER_PIXEL / 3600,
     "MAGZP": ZERO_POINT,
 }
-
-
-def parametrize_trigger(name, control, trigger, reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.mark.parametrize(
-        name, [pytest.param(control, id="control"), pytest.param(trigger, id="trigger", marks=mark)]
-    )
 
 
 def compute_magnitude(electrons):
@@ -142,6 +136,34 @@ def test_errors_cover_a_gain_step_that_only_distant_stars_show(tmp_path, star_co
         process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN}), change
     )
     assert abs(alert.magnitude - compute_magnitude(change[2])) < 2 * alert.magnitude_err
+
+
+@pytest.mark.parametrize("seed", [1, 68, 199], ids=["distant_pair", "blended_change", "blended_star"])
+@parametrize_trigger("step", 0.0, 0.1, "K480: the stars that show the step are far apart or in a blend")
+def test_errors_cover_a_gain_step_that_two_bright_stars_show(tmp_path, step, seed):
+    """These are frames in which a search of 200 seeds found a magnitude that is wrong by over 4 sigma."""
+    rng, changes = np.random.default_rng([2, seed]), [(30, 40, 1e5), (70, 150, 1e5)]
+    stars = draw_stars(rng, 60, 1000)
+    science = create_gains(step) * (observe_sources(rng, stars + changes) - SKY_ELECTRONS / GAIN)
+    batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
+    for change in changes:
+        alert = find_alert(batch, change)
+        assert alert.flags or abs(alert.magnitude - compute_magnitude(change[2])) < 4 * alert.magnitude_err
+
+
+@pytest.mark.parametrize("field", ["psf_flux", "magnitude"])
+@parametrize_trigger("flux", 1e4, 1e6, "K670: the error omits half of the bias of the wing factor")
+def test_errors_of_a_bright_source_cover_its_residuals(tmp_path, flux, field):
+    pulls, changes = [], [(30, 40, flux), (70, 150, flux), (200.3, 220.6, flux), (300.5, 100.2, flux)]
+    expected = flux / GAIN if field == "psf_flux" else compute_magnitude(flux)
+    for seed in range(10):
+        rng = np.random.default_rng([2, seed])
+        stars = draw_stars(rng, 60, 1000)
+        science = observe_sources(rng, stars + changes)
+        batch = process_pair(tmp_path, science, observe_sources(rng, stars, 4), {"GAIN": GAIN})
+        alerts = [alert for change in changes if (alert := find_alert(batch, change)) and not alert.flags]
+        pulls += [(getattr(alert, field) - expected) / getattr(alert, f"{field}_err") for alert in alerts]
+    assert np.sqrt(np.mean(np.square(pulls))) <= 1.25
 
 
 def test_small_change_is_unflagged_only_between_constant_stars(tmp_path):

@@ -12,6 +12,7 @@ from polaris_relay.client.watch import intake
 from polaris_relay.client.watch.backlog import BacklogIndex
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.testbed.simulation.cluster import SUMMIT
+from tests.expected_failures import parametrize_trigger
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
 from tests.watcher.simulated_summit import DEADLINE_S
 from tests.watcher.test_changed_identity import (
@@ -141,3 +142,24 @@ async def test_version_whose_original_never_arrives_is_sealed_before_the_deadlin
     await observatory.start_watcher()
     await observatory.advance_clock(DEADLINE_S - 9)
     assert cluster.ledgers[SUMMIT].machine.manifests.list_manifests(key)
+
+
+@pytest.mark.parametrize("trigger", ["stale_frame", "preview"])
+@parametrize_trigger("original_index", 17, 1, "K716: the original is not indexed yet")
+async def test_fresh_file_does_not_displace_its_original_in_a_long_backlog(
+    observatory, monkeypatch, trigger, original_index
+):
+    """Only the files from index 16 are recent."""
+    monkeypatch.setattr(intake, "_MAX_FILES_PER_SCAN", 8)
+    monkeypatch.setattr(intake, "_INDEXING_BATCH_SIZE", 2)
+    monkeypatch.setattr(intake, "_RECENT_FILE_COUNT", 4)
+    contents = [encode_fits(draw_pixels(index), list_time_cards(index)) for index in range(20)]
+    step, time_index = (2, original_index) if trigger == "preview" else (1, 20)
+    fresh_content = encode_fits(draw_pixels(original_index)[::step, ::step], list_time_cards(time_index))
+    await add_reference(observatory)
+    paths = write_backlog(observatory, contents, time.time() - 3600)
+    paths.append(write_file(observatory.directory / "fresh.fits", fresh_content))
+    await observatory.start_watcher()
+    await wait_for_notices(observatory, *paths)
+    expected_digests = [blake3(contents[original_index]).digest()]
+    assert observatory.list_batches().get(format_image_id(original_index)) == expected_digests

@@ -20,6 +20,7 @@ from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
 from polaris_relay.publication.open_image import ImageState, OpenImage
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from polaris_relay.testbed.simulation.process import WALL_CLOCK_ORIGIN
+from tests.expected_failures import parametrize_trigger
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
 from tests.watcher.test_watcher import format_image_id, list_published_ids, wait_for_notices
 
@@ -436,6 +437,13 @@ async def test_pixels_of_another_instrument_are_withheld_after_a_lost_journal(ob
     await submit_as_two_instruments(observatory, [encode_fits(draw_pixels(1), {"OBSID": "1"}), version])
     assert list_published_ids(observatory) == ["A-1"]
     assert observatory.list_withheld_files() == {blake3(version).digest(): "repeated_pixels"}
+
+
+@parametrize_trigger("step", 4.0, 100.0, "K26: a sample of under four steps is no evidence")
+async def test_quantized_file_of_another_instrument_is_withheld_after_a_lost_journal(observatory, step):
+    version = encode_tiles(draw_pixels(1), {"OBSID": "1"}, quantize_level=-step, quantize_method=1)
+    await submit_as_two_instruments(observatory, [encode_fits(draw_pixels(1), {"OBSID": "1"}), version])
+    assert list_published_ids(observatory) == ["A-1"]
 
 
 async def test_coarsely_quantized_file_does_not_withhold_the_exposures_of_another_instrument(observatory):

@@ -69,7 +69,11 @@ The table counts magnitudes that are wrong by over 4 sigma. Without the step the
 | Wrong after | 49 | 38 | 29 | 24 | 12 | 3 |
 
 In the first columns only one star shows the step, and the frame is that of a variable star. The noise of the sky does not decide: 400 electrons behind a gain of 1.1 have the variance of a gain of 1
-with a read noise of 10.7 electrons instead of 5, and a flat field changes the noise without changing any flux. The 15 misses in the last two columns were not examined.
+with a read noise of 10.7 electrons instead of 5, and a flat field changes the noise without changing any flux.
+
+The 15 misses in the last two columns were not examined one by one. Another search, of 200 seeds, found 6 such alerts in 4 frames. In one frame, neither star is among the other's eight nearest sources. In one, the other
+new source is 5 pixels from a bright star, has a residual of 0 there, and so counts as a constant source inside the box. In one, the second star is 7 pixels from a new source and is not measured. The fourth is unexplained.
+The first three are expected failures in `test_errors_cover_a_gain_step_that_two_bright_stars_show`.
 
 **K490.** A bright star's wings surround the patch, whatever the dither. An alert is now also flagged if, in the image with less flux, a ring around it exceeds both its inside and its outside in 7 of 8 octants.
 The first version tested both images, and flagged real defocused transients. Unflagged false alerts, before and after:

@@ -125,3 +125,4 @@ Images from other clients pay nothing. The undated lookup grows with the number 
   every catalog is as for a new exposure, and withholding both would withhold every undated file of an upgraded cluster for good. Only the stored file differs, and no reachable site need have it.
   Decoding the whole archive of 0.6 would narrow the case to files that are unreachable. We did not build that. `test_quantized_undated_file_of_release_0_6_after_a_lost_journal` is the expected failure.
 - A changed key together with a quantization that leaves no evidence: under four steps across a change of instrument, or so coarse that over 4,096 samples overlap it.
+  `test_quantized_file_of_another_instrument_is_withheld_after_a_lost_journal` is the expected failure of the first.

@@ -50,6 +50,7 @@ The other files wait for the whole index, as before. The fresh batch took 109 s 
 **Rejected.** A cheaper first pass over every file: the wait would still grow with the backlog. No index for fresh files: the usual stale frame repeats the previous exposure.
 
 **Cost.** Until the index is complete, a fresh stale frame or preview of a file that is over 8,192 files older gets the alerts. Its original is then withheld by name, so nothing is repeated.
+`test_fresh_file_does_not_displace_its_original_in_a_long_backlog` is the expected failure.
 
 ## K715: a version waited past the deadline for a vanished original
 
