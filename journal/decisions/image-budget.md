@@ -61,3 +61,8 @@ Single runs at 21e16d79. The first two and the backlog ran at the same time, on 
 
 With a backlog of 3.2 million images on 24 cores and a RAM disk, the archive caught up at 103 images a second, a ledger took at most 88 MiB, `status` 0.8 s, and a 60 MB image 1.27 s with the ocean cut.
 The timeout came during the restarts, before the check of the copies, and the empty system was not measured. With 20,000 images on five shared cores, ledgers restarted in 1.8 to 2.5 s, a gateway in 4.2 s, and relays in 4.2 and 12.4 s.
+
+## Reports of summit relays without a file
+
+On 60 machines, relay reports took about 55% of the summit ledger's time, because all eight relays sent their whole report for each image. A receipt needs only the claims of the relays that have files,
+so the others now report with their next tick, at most 0.1 s later. In the simulator, with four relays and ticks of 0.5 s, 40 images cause 65 reports instead of 172. The gain on real machines is not measured.

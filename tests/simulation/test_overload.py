@@ -9,7 +9,7 @@ from polaris_relay.config.cluster import Settings
 from polaris_relay.ledger.status import get_site_status
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.publication.voter import Voter
-from polaris_relay.testbed.simulation.cluster import BASE, Scope, SimulationOptions
+from polaris_relay.testbed.simulation.cluster import BASE, SUMMIT, Scope, SimulationOptions
 from polaris_relay.testbed.simulation.process import CpuCosts
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
 
@@ -150,3 +150,17 @@ def test_gateways_know_the_age_of_a_batch_whose_proposer_had_not_opened_the_imag
     open_image = Voter.open_image
     monkeypatch.setattr(Voter, "open_image", lambda voter, manifest, _: open_image(voter, manifest, None))
     assert_gateways_know_age(ScriptedCluster(SimulationOptions(Scope.SYSTEM)))
+
+
+def test_summit_relay_without_a_file_of_the_images_reports_only_on_its_ticks():
+    """Every report has all of a relay's claims, and each summit ledger decodes and compares it."""
+    cluster = ScriptedCluster(SimulationOptions(Scope.SYSTEM, 4, 0, tick_interval_s=0.5, max_sync_s=0.005))
+    cluster.scheduler.advance_clock(10)
+    reports = cluster.ledgers[SUMMIT].machine.holdings.reports
+    start_count, image_count = sum(report.version for report in reports.values()), 40
+    for _ in range(image_count):
+        cluster.camera.submit_once(cluster.camera.create_submission(file_sizes={"D0.fits": 1000}))
+        cluster.scheduler.advance_clock(0.1)
+    assert len(reports) == 4
+    assert sum(report.version for report in reports.values()) - start_count < 2.5 * image_count
+    cluster.wait_until(lambda: len(cluster.checker.published) == image_count, "the last batch")

@@ -242,7 +242,9 @@ class ShareReporter:
         return key in self._latest_queries and self._latest_queries[key].query_id == query_id
 
     def _finish_claim(self, ledger: str, share: Share, now: float) -> None:
-        self._claiming_ledgers[ledger] = None
+        """No receipt needs the claim of a share without files, so the summit reports it with a tick."""
+        if share.held or not self._is_source:
+            self._claiming_ledgers[ledger] = None
 
     def _finish_deletion(self, key: ObjectKey, now: float) -> None:
         del self._running_deletions[key]
