@@ -166,3 +166,7 @@ All 50,000 checksums were right.
 - Commits stopped for 47 s after the summit's active ledger and a relay were paused during a mosaic. The ledger that took over was at a whole core, and seconds behind. The same fault without a mosaic, on the same cluster with the fix of K705, delayed "saved" by at most 4.8 s. The cause is not known.
 
 `verify` read 226 GB at each of `base`, `main` and `archive` without a problem, in 182 s. It listed the dead relay's files at the summit, which K705 then kept from being repaired.
+
+### The question for one more run, written first
+
+Do the fixes of K689 and K705 hold on 60 machines, so that 99% of the batches keep their deadline and `verify` ends without a problem at all four sites? The camera of the summit's first host moves to the cameras' machine, so that the host can be destroyed.
