@@ -46,6 +46,6 @@ nothing. The same happens at the real cadence when images are demoted at their d
 
 ## Streams that are replaced without a fault
 
-The run on 60 machines logged about 70 replacements. In 16 runs of a mosaic beside small images on five shared cores, we saw them on the 10 Mb/s links at the start of a backlog (up to 14 streams at once, MTU 9000), and once on `summit-base`.
+The run on 60 machines logged about 70 replacements. In about 20 runs of a mosaic beside small images on five shared cores, we saw them on the 10 Mb/s links at the start of a backlog (up to 14 streams at once, MTU 9000), and once on `summit-base`.
 `ss` showed an overflowing queue in both places: a slow stream had retransmitted 31% of its bytes on the first and 15% on the second. We therefore think that the replaced streams were in TCP's back-off, and that a loaded host alone does not cause it; no
 stream was examined at the moment of its replacement. The rule is unchanged, because a replacement costs a handshake and one repeated chunk. [K606](../bugs/storage/k606-small-images-wait-in-the-channel.md) removed the surplus streams of a short link with one or two relays a site.
