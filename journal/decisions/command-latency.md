@@ -42,3 +42,11 @@ The target is 0.2 s more than the Python client. `benchmarks/ingest.py --client 
 
 All of the difference precedes the declaration. The command's is the interpreter and its imports, of which no module takes over 10 ms. The watcher waits up to 0.1 s for its next scan, and then reads and hashes
 every file for its identity before it declares any. Its profile is flat, and nothing was changed.
+
+## On the idle machine
+
+c8e09593 and 80385dc0 alternated three times, with `commands.py --image-count 100` on 12 cores and the other benchmarks on 20. Five of the six runs lost 95 to 199 core-seconds to the host, and reached our timeout before their last commands.
+The 2,000 files took 13.0 and 11.3 s before, and 7.4, 5.5 and 4.0 s after. No run of c8e09593 got as far as the selection or `reference add`.
+
+The one undisturbed run, of 80385dc0, gave 0.22 to 0.34 s for `status`, 0.37 s for `images`, 0.37 and 0.89 s for 10 and 40,608 alerts, 1.2 s to fetch 100 images, and 2.1, 3.6 and 3.9 s to add the three references.
+In it the Python client took 0.20 to 0.24 s, the command 0.44 to 0.47 s and the watcher 0.45 to 0.57 s. **Both miss the target,** by 0.05 and 0.1 s.

@@ -316,3 +316,17 @@ It was slow in only one of three runs before, so this series alone does not prov
 | 9a88eee, run 2 | 5.1 | 1.81m 1.76m 1.77m 1.77m 1.79b 2.02b 1.82b 1.94b 2.00m 1.56b 1.39b 1.94m 2.48m 1.57b 2.13m 1.93b 1.95b |
 | b6d7635, run 3 | 3.4 | 1.76m 1.67m 1.71m 1.80m 2.14b 2.45b 1.71b 1.93b 1.67m 2.24b 1.22b 1.44b 2.32m 1.44b 2.00m 2.00b 2.03b |
 | 9a88eee, run 3 | 1.6 | 1.78m 1.69m 1.90m 1.68m 2.02b 1.85m 1.67b 1.79b 1.78m 1.44b 1.14b 2.00m 1.99m 1.53b 1.99m 1.96b 1.88b |
+
+## The distance to the limit at release 0.7.0
+
+No change since 92fe2a14 has aimed at `link-faults`. The stages are those of [its run](where-the-time-goes.md), and the limits are estimates.
+
+| Stage | Measured, s | Limit | Why |
+| --- | --- | --- | --- |
+| Last file at `base` | 0.72 | 0.58 | 60 MB take 0.5 s on the link, and follow the declaration and the first uploads. |
+| From there to the last result at `main` | 0.41 | 0.23 to 0.38 | TCP repairs the last chunks in one or two round trips. |
+| From there to the commit at `main` | 0.20 | 0.15 | One ocean round trip, and synced votes |
+| Fan-out | 0.21 | 0.1 | TLS for 5,000 subscribers |
+| A batch through `archive` | 0.85 to 1.06 | 0.5 | 420 kB at 10 Mb/s lose about three packets, and a slow link has no rate for spare copies. |
+
+A p99 of 1.5 s needs a smaller batch, or one that leaves `base` before the failover. Neither was built.

@@ -52,3 +52,18 @@ image reached `base` after 1.5 and 2.0 s, against 2.6 and 2.8 s. Unchanged code 
 A pipeline run is never preempted. The shared stream has a strict xfail test.
 
 **Tests.** `tests/transport/test_express_chunks.py`, `test_large_files_leave_the_device_to_a_small_one` and `test_calls_that_wait_for_the_device_leave_threads_to_small_files` in `tests/storage/test_large_chunks.py`, and `test_small_images_of_other_instruments_pass_a_large_one_with_a_third_of_the_bytes` in `tests/custody/test_transfer_queue.py`.
+
+## On the idle machine
+
+`beside_mosaic.py --file-count 50 --rate-mbps 2500` (1.6 GB, MTU 9000, ext4) on 20 cores, with `commands.py` on the other 12 and on the same disk. The commits alternated, and other changes landed between them. Seconds from readout, median and maximum:
+
+| Commit | Core-seconds lost to the host | Saved | Last file at `base` | At `main` | Committed |
+| --- | --- | --- | --- | --- | --- |
+| c8e09593 | 199 | No result within our timeout of 50 s | | | |
+| 80385dc0 | 169 | 1.06, 1.73 | 0.55, 0.97 | 1.58, 2.48 | 2.20, 2.91 |
+| c8e09593 | 165 | 3.03, 7.43 | 1.78, 6.36 | 3.05, 7.23 | 4.03, 8.49 |
+| 80385dc0 | 153 | 2.20, 3.28 | 1.17, 2.16 | 2.05, 3.82 | 3.25, 4.67 |
+| c8e09593 | 95 | 2.06, 5.28 | 1.36, 5.00 | 2.55, 5.98 | 2.87, 6.52 |
+| 80385dc0 | 0.3 | 0.53, 0.93 | 0.29, 0.53 | 0.87, 1.64 | 1.42, 1.83 |
+
+Only the last run had its cores. Without a mosaic the four stages take 0.05, 0.04, 0.13 and 0.22 s, so that run is still 7 to 10 times from the limit. The ocean adds most: 0.6 s, where its delay is 0.075.
