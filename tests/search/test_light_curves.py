@@ -12,6 +12,7 @@ from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import Batch, Column, DetectorResult, DetectorStatus, Footprint
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.search.exposure_coverage import _read_footprints
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.light_curves import LightCurveSearch, parse_light_curve_query
 from polaris_relay.search.sources import SourceReader
@@ -110,3 +111,14 @@ def test_supplementary_image_with_another_readout_is_another_exposure(tmp_path):
     with contextlib.closing(FileBatchStore(tmp_path)) as store:
         sources = SourceReader(tmp_path, AlertIndex(tmp_path)).list_sources(store.durable)
         assert len({key for source in sources for key in source.images.exposure_keys}) == 2
+
+
+@pytest.mark.parametrize(("readout_time", "expected_id"), [(5, "image"), (9, "image+supp1")])
+def test_coverage_lists_a_released_exposure_under_its_own_id(tmp_path, readout_time, expected_id):
+    """K741: a client omits an exposure whose ID is not among the images of its time range."""
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        for index, (image_id, time_s) in enumerate([("image", 5), ("image+supp1", readout_time)]):
+            batch = Batch(image_id=image_id, results=(create_result(),))
+            store.put_batch(create_committed_batch(batch, SequenceNumber(1, index), time_s))
+        store.commit()
+    assert _read_footprints(SourceReader(tmp_path, AlertIndex(tmp_path)), "image+supp1")[0] == expected_id

@@ -6,6 +6,8 @@
 
 **Rule.** An exposure is an ID and a readout time, as it already was in coverage. A supplementary image copies its parent's readout time, unless its files have reused the key.
 
+**Coverage** named the released exposure by its parent's ID. By the code, the client then gave it the parent's time and band, or omitted it if the parent was outside the time range. It now has its own ID.
+
 **Rejected.** A flag in the index would change its format. An ID without a parent would change the ledgers' supplement chains.
 
 **Cost.** Both rows have the parent's `image_id`. The rule cannot separate two exposures of one key whose readout times are equal to the microsecond.

@@ -528,7 +528,9 @@ class AsyncSubscriber(AsyncClient):
                 image.parent_image_id,
                 not (image.withdrawn_by or image.is_plain_withdrawal),
             )
-            if is_standing and parent_id in images and images[parent_id]["withdrawn_by"]:
+            if parent_id not in images or images[parent_id]["readout_time"] != image.readout_time:
+                continue  # Released files that have reused the parent's key are another exposure.
+            if is_standing and images[parent_id]["withdrawn_by"]:
                 images[parent_id] = images[image.image_id] | {
                     "image_id": parent_id,
                     "parent_image_id": None,

@@ -69,10 +69,13 @@ def find_coverage(
 
 def _read_footprints(sources: SourceReader, image_id: str) -> tuple[str, list[DetectorFootprint]]:
     with contextlib.closing(BatchReader(sources.directory)) as batches:
-        sequence, exposure_id = batches.find_sequence(image_id), find_exposure_id(batches, image_id)
-    if sequence is None:
+        header, exposure_id = batches.find_header(image_id), find_exposure_id(batches, image_id)
+        parent = header if exposure_id == image_id else batches.find_header(exposure_id)
+    if header is None:
         raise RetryableError(f"this gateway has lost the header of image {image_id}")
-    footprints = list_footprints(read_batch(sources.directory, sequence).decode_batch().results)
+    if parent and parent.readout_time != header.readout_time:
+        exposure_id = image_id  # Its files have reused the parent's key.
+    footprints = list_footprints(read_batch(sources.directory, header.sequence).decode_batch().results)
     changes = {"status": DetectorStatus.FAILED} if image_id in sources.withdrawn else {}
     return exposure_id, [msgspec.structs.replace(item, **changes) for item in footprints if item.corners]
 
