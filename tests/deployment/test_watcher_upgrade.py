@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import sqlite3
 
 import pytest
@@ -59,7 +60,9 @@ async def test_renamed_files_of_release_0_6_are_not_published_again(tmp_path, ol
         await deployment.restart_nodes(*deployment.config.nodes)
 
         watcher = await start_watcher(deployment, "imported", "journal", "--image-id-pattern=.+")
-        await wait_until(lambda: "original is saved" in watcher.log_path.read_text(), TIMEOUT_S)
+        await wait_until(
+            lambda: re.search(r"original: \d+ files? saved", watcher.log_path.read_text()), TIMEOUT_S
+        )
         write_exposure(deployment, "fresh", 1)
         assert await wait_for_reported_ids(watcher, "fresh") == ["fresh"]
         assert json.loads(await deployment.run_command("status", "fresh", "--json"))["withheld_files"] == []

@@ -110,7 +110,8 @@ async def test_documented_nginx_configuration_passes_a_small_batch_on(gateway, t
     location = location.replace("GATEWAY_NAME", gateway.name).replace(
         "/etc/nginx/polaris-ca.pem", str(gateway.ca_path)
     )
-    location += location.replace("/v1/", "/other/").replace(gateway.name, "another-name")
+    block = location[location.index("location ") :]
+    location += block.replace("/v1/", "/other/").replace(gateway.name, "another-name")
     (directory / "nginx.conf").write_text(NGINX_CONFIG % (socket_path, location))
     with subprocess.Popen(["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]) as nginx:
         try:
