@@ -30,7 +30,8 @@ async def start_watcher(deployment, name, journal_name, *options):
 
 
 async def wait_for_reported_ids(watcher, image_id=""):
-    await wait_until(lambda: f"{image_id} is saved" in watcher.log_path.read_text(), TIMEOUT_S)
+    message = re.compile(rf"{image_id}( is|: \d+ files?) saved")  # Of release 0.6.0, or of this one.
+    await wait_until(lambda: message.search(watcher.log_path.read_text()), TIMEOUT_S)
     await watcher.kill()
     return [
         json.loads(line)["image_id"]
