@@ -210,6 +210,33 @@ The second and third rows are therefore probably pessimistic.
 `fanout.py distinct` with 50,000 subscribers reached our timeout of 110 s, after 95 s of connecting and one batch of 33.8 core-seconds. The host withheld 1,443 core-seconds meanwhile, so the run is invalid.
 The reconnection storm with 30,000 subscribers, 5,000 watch lists, `verify` of 5,600 images and 10,000 small files against rsync were not measured.
 
+## Release 0.7.0
+
+`polaris scenario run link-faults --network netns --json` alternated between release 0.6.0 and 2b940182 on the idle machine, without a warm-up. Every check passed, and the host withheld 1 to 27 core-seconds of a run.
+The first six rows give the slowest image of each kind, in seconds. The last column is from another instance of the machine, on which 0.6.0 had a healthy p50 of 1.99, 1.91 and 1.90 s and a p99 of 2.49, 2.41 and 2.58 s.
+
+| Links (images) | 4434a9d | 2b940182 | 3bfa352d |
+| --- | --- | --- | --- |
+| Healthy (0 to 3) | 2.59, 2.20, 1.93 | 1.83, 1.82, 1.88 | 1.73, 1.72, 1.74 |
+| Primary cut mid-image (4, 5) | 2.27, 2.22, 2.06 | 2.00, 1.97, 1.81 | 2.03, 2.12, 1.97 |
+| Backup only (6, 7) | 1.94, 1.75, 1.61 | 1.95, **2.46**, 1.80 | 1.59, 1.62, 1.66 |
+| Ocean cut mid-image (9, 12) | 2.60, 2.41, 2.34 | **2.35**, 2.44, 1.60 | 1.75, 1.73, 1.77 |
+| A route through `archive` (15, 16) | 2.22, 2.05, 1.90 | 2.17, 2.06, **2.16** | 1.81, 1.84, 1.92 |
+| The other five images | 2.45, 2.08, 2.26 | 2.10, 2.09, 1.68 | 1.74, 1.65, 1.75 |
+| p50 of the healthy images | 2.03, 2.12, 1.85 | 1.60, 1.67, 1.71 | 1.54, 1.63, 1.58 |
+| p50 of all images | 2.20, 1.98, 1.89 | 1.83, 1.85, 1.71 | 1.59, 1.63, 1.65 |
+| p99 (the maximum) | 2.60, 2.41, 2.34 | 2.35, 2.46, 2.16 | 2.03, 2.12, 1.97 |
+| Core-seconds | 1,439, 1,322, 1,240 | 1,012, 1,101, 988 | 896, 957, 925 |
+| `goodput_mbps` | 497, 76, 62 | 264, 287, 344 | 161, 57, 68 |
+| `duplicate_bytes`, MB | 7.0, 8.6, 3.8 | 9.6, 8.1, 11.3 | 9.5 to 13.5 |
+| `resent_bytes`, MB | 0, 0, 0 | 0.57, 0.44, 0.82 | |
+
+**The release is slower than 3bfa352d was,** while the p99 of 0.6.0 is the same on both instances. The two commits did not run side by side, and we have not looked for the cause.
+On the backup and through `archive`, it is also slower than 0.6.0 in five of six pairs. There its first subscriber has the batch about as early as in 0.6.0, after 0.8 to 1.05 s, so the time is lost between the first and the last subscriber.
+
+The first requests of `search.py` were timed three times at 7b2fd402 on a busy machine. The first light curve took 0.39 to 0.45 s (90 million alerts, `--idle-s 5`).
+The first history took 0.10 to 0.14 s (30 million, `--idle-s 10`), or 0.7 to 1.3 s if its stream had opened only 2 s before.
+
 ## Earlier benchmark figures
 
 "This release" means 0.5.0, and the first table is from 9a88eee. The targets are those of that time.
