@@ -406,6 +406,7 @@ def add_selection_cost(monkeypatch, get_step_count):
     monkeypatch.setattr(BatchList, "select_alerts", select_slowly)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K689: spans follow the sequence numbers")
 @use_virtual_time
 async def test_lagging_streams_of_many_epochs_get_the_oldest_batches_first_and_merge(config, monkeypatch):
     """K689. The cache holds nothing, so only streams that have merged share an encoding."""

@@ -2,16 +2,13 @@
 
 Invariants:
 - Lagging cohorts yield to current ones, but get a fifth of the time, so that neither kind starves.
-- Current cohorts are first in, first out. Of the lagging ones, that with the oldest fresh batch goes first.
-  It thus reaches the cursors of the others and merges with them, and a span is encoded once for all.
+- Within a kind the order is first in, first out, except that lagging cohorts in one span follow each other.
 """
 
-import heapq
-import itertools
 from collections import deque
-from collections.abc import Callable
 
 from polaris_relay.gateway.cohorts import Cohort
+from polaris_relay.gateway.round_plans import get_span
 
 _CREDIT_RATE = 0.25
 """The time for lagging cohorts that each second for current ones earns."""
@@ -19,11 +16,10 @@ _MAX_CREDIT_S = 0.05
 
 
 class CohortQueue:
-    def __init__(self, find_oldest_interval: Callable[[Cohort], float]) -> None:
-        self._find_oldest_interval = find_oldest_interval
+    def __init__(self) -> None:
         self._current: deque[Cohort] = deque()
-        self._lagging: list[tuple[float, int, Cohort]] = []
-        self._serial_numbers = itertools.count()
+        self._lagging: dict[tuple[int, int] | None, deque[Cohort]] = {}
+        self._active_span: deque[Cohort] = deque()
         self._credit_s = self._take_time = 0.0
         self._was_lagging = False
 
@@ -32,9 +28,8 @@ class CohortQueue:
             return
         cohort.is_queued = True
         if cohort.is_lagging:
-            heapq.heappush(
-                self._lagging, (self._find_oldest_interval(cohort), next(self._serial_numbers), cohort)
-            )
+            sequence = cohort.cursor.backlog.next_sequence
+            self._lagging.setdefault(get_span(sequence) if sequence else None, deque()).append(cohort)
         else:
             self._current.append(cohort)
 
@@ -43,9 +38,11 @@ class CohortQueue:
         elapsed_s, self._take_time = now - self._take_time, now
         credit_s = self._credit_s + (-elapsed_s if self._was_lagging else _CREDIT_RATE * elapsed_s)
         self._credit_s = max(-_MAX_CREDIT_S, min(credit_s, _MAX_CREDIT_S))
-        self._was_lagging = bool(self._lagging) and (self._credit_s > 0 or not self._current)
-        if not (self._was_lagging or self._current):
+        if self._lagging and not self._active_span:
+            self._active_span = self._lagging.pop(next(iter(self._lagging)))
+        self._was_lagging = bool(self._active_span) and (self._credit_s > 0 or not self._current)
+        if not (queue := self._active_span if self._was_lagging else self._current):
             return None
-        cohort = heapq.heappop(self._lagging)[-1] if self._was_lagging else self._current.popleft()
+        cohort = queue.popleft()
         cohort.is_queued = False
         return cohort

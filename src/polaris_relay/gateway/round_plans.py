@@ -3,9 +3,8 @@
 Streams share work only where their rounds are equal, so rounds end at boundaries that no stream chooses:
 - A current stream's round ends with an *interval* of GROUP_INTERVAL_S, which is the same in every worker.
   Each interval is encoded by itself, so a stream or a worker that is behind finds the others' payloads.
-- A long backlog is cut into *spans* of at most MAX_GROUPED_BATCHES, after which streams have the same cursor.
-  A span is an aligned block of intervals (gateway.arrival_order), or for older batches of sequence numbers.
-  It is encoded as a whole if the payloads of its intervals are not cached.
+- A long backlog is cut into *spans* of MAX_GROUPED_BATCHES sequence numbers, after which streams have the
+  same cursor. A span is encoded as a whole if the payloads of its intervals are not cached.
 - A large batch has a round of its own.
 """
 
@@ -17,7 +16,6 @@ from typing import TYPE_CHECKING
 
 from cachetools import LRUCache
 
-from polaris_relay.gateway.arrival_order import ArrivalOrder
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat, encode_checkpoint
 from polaris_relay.gateway.payloads import BatchList, Part
@@ -30,6 +28,7 @@ if TYPE_CHECKING:
 
 _MAX_ROUND_ALERTS = 16_384
 _MAX_WORK_FACTOR = 10
+_REMEMBERED_INTERVALS = 256
 _UPDATE_MARGIN_S = 0.008
 """The time in which a batch reaches every worker. With GROUP_INTERVAL_S it stays below 0.25 s."""
 
@@ -119,7 +118,7 @@ async def load_plan(
         return plan
 
 
-def _get_span(sequence: SequenceNumber) -> tuple[int, int]:
+def get_span(sequence: SequenceNumber) -> tuple[int, int]:
     return sequence.epoch, sequence.counter // MAX_GROUPED_BATCHES
 
 
@@ -130,30 +129,25 @@ def _get_interval(batch: EncodedBatch) -> int:
 class RoundPlanner:
     def __init__(self, worker: "WorkerState") -> None:
         self._worker = worker
-        self._plans = LRUCache[Hashable, RoundPlan](64)
-        self._sources = LRUCache[bytes, BatchList](16 * MAX_GROUPED_BATCHES, lambda item: len(item.batches))
+        self._plans = LRUCache[Hashable, RoundPlan](8)
+        self._sources = LRUCache[bytes, BatchList](8 * MAX_GROUPED_BATCHES, lambda item: len(item.batches))
         """Rounds with the same source share its joined columns."""
-        self.arrivals = ArrivalOrder()
+        self._intervals = LRUCache[int, list[SequenceNumber]](_REMEMBERED_INTERVALS)
 
     def add_batch(self, batch: EncodedBatch) -> None:
         """Call for each fresh batch as it arrives."""
-        self.arrivals.add_batch(batch.served.sequence, _get_interval(batch))
+        if not batch.is_large:
+            self._intervals.setdefault(_get_interval(batch), []).append(batch.served.sequence)
 
     def plan_round(
         self, pending: SequenceSet, cursor: Cursor, selection: BatchSelection, interval: float = math.inf
     ) -> Planning:
         """Plan for the oldest of `pending`. Batches from the present `interval` wait for the next round."""
         sequences = tuple(itertools.islice(pending, MAX_GROUPED_BATCHES + 1))
-        arrived: list[SequenceNumber] = []
         if is_long := len(sequences) > MAX_GROUPED_BATCHES:
-            arrived = self.arrivals.find_oldest_span(pending, MAX_GROUPED_BATCHES)
-            needed = tuple(sequence for sequence in arrived if sequence in pending)
-            if needed and (interval < math.inf or 2 * len(needed) > len(arrived)):
-                sequences = needed
-            else:  # A sparse replay would get few batches in each round.
-                arrived, last_span = [], _get_span(sequences[-1])
-                sequences = tuple(item for item in sequences if _get_span(item) != last_span)
-            interval = math.inf
+            last_span, interval = get_span(sequences[-1]), math.inf
+            while get_span(sequences[-1]) == last_span:
+                sequences = sequences[:-1]
         key = sequences, is_long, selection, cursor.start_time_ms, interval
         if (plan := self._plans.get(key)) is not None and time.monotonic() <= plan.expiry_time:
             return plan
@@ -163,9 +157,7 @@ class RoundPlanner:
         if earlier and not (has_backlog or earlier[0].is_large):
             covered, selected = [batch for batch in covered if _get_interval(batch) < interval], earlier
         span = selected
-        if arrived and selected:
-            span = self._find_small_batches(arrived, selection)
-        elif is_long and selected and _get_span(sequences[0]) == _get_span(sequences[-1]):
+        if is_long and selected and get_span(sequences[0]) == get_span(sequences[-1]):
             span = yield from self._collect_span(covered, selected, selection)
         batch_list = BatchList(selected, list(map(self._worker.is_late, selected)))
         if selected and not selected[0].is_large:
@@ -191,7 +183,7 @@ class RoundPlanner:
             return selected
         batches, held = {batch.served.sequence: batch for batch in covered}, self._worker.state.held
         first = covered[0].served.sequence
-        start = _get_span(first)[1] * MAX_GROUPED_BATCHES
+        start = get_span(first)[1] * MAX_GROUPED_BATCHES
         directions: list[Iterable[int]] = [
             reversed(range(start, first.counter)),
             range(first.counter, start + MAX_GROUPED_BATCHES),
@@ -208,30 +200,25 @@ class RoundPlanner:
         self, selected: list[EncodedBatch], selection: BatchSelection
     ) -> list[list[EncodedBatch]]:
         """Return the cached batches of `selection` in each interval of `selected`."""
-        intervals = map(self.arrivals.list_batches, dict.fromkeys(map(_get_interval, selected)))
+        intervals = (
+            sorted(self._intervals.get(key, ())) for key in dict.fromkeys(map(_get_interval, selected))
+        )
         return [
-            self._find_small_batches(sequences, selection)
+            [
+                batch
+                for batch in map(self._worker.find_batch, sequences)
+                if batch is not None and selection.matches(batch.served.exposure)
+            ]
             for sequences in intervals
             if len(sequences) <= MAX_GROUPED_BATCHES
-        ]
-
-    def _find_small_batches(
-        self, sequences: list[SequenceNumber], selection: BatchSelection
-    ) -> list[EncodedBatch]:
-        return [
-            batch
-            for batch in map(self._worker.find_batch, sequences)
-            if batch is not None and not batch.is_large and selection.matches(batch.served.exposure)
         ]
 
     def _divide_list(self, batch_list: BatchList, sources: list[list[EncodedBatch]]) -> list[Part]:
         """Return no parts unless `sources` have every batch of `batch_list`."""
         indexes = {batch: index for index, batch in enumerate(batch_list.batches)}
         flags, parts = dict(zip(batch_list.batches, batch_list.late_flags, strict=True)), []
-        has_late_batch = any(batch_list.late_flags)
         for batches in sources:
-            # A fresh round finds the payloads that were encoded before any batch of the source was late.
-            late_flags = [flags.get(item, has_late_batch and self._worker.is_late(item)) for item in batches]
+            late_flags = [flags[item] if item in flags else self._worker.is_late(item) for item in batches]
             source = BatchList(batches, late_flags)
             pairs = [(indexes.pop(batch), index) for index, batch in enumerate(batches) if batch in indexes]
             if pairs:

@@ -9,9 +9,9 @@ import struct
 
 from xxhash import xxh3_64_intdigest
 
-_CAPACITY_BYTES = 512 * 1024**2
-"""Holds the payloads of a thousand filters for about 1,000 small batches, which lagging streams then find."""
-_SLOT_COUNT = 2**18
+_CAPACITY_BYTES = 128 * 1024**2
+"""Holds the payloads of a thousand filters for a batch of 80,000 alerts, or for 300 small batches."""
+_SLOT_COUNT = 2**16
 _SLOT = struct.Struct("<IIQ")
 """The offset, size and checksum of an entry."""
 _END_OFFSET = struct.Struct("<Q")

@@ -38,7 +38,7 @@ from polaris_relay.gateway.round_plans import Planning, RoundPlan, load_plan, ru
 from polaris_relay.gateway.rounds import Chunk, Round
 from polaris_relay.gateway.scheduler import Computation
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
-from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, MAX_GROUPED_BATCHES, OVERLOAD_DELAY_S
+from polaris_relay.gateway_api.stream import GROUP_INTERVAL_S, OVERLOAD_DELAY_S
 from polaris_relay.model.errors import PolarisError
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.runtime.tasks import TaskSet, exit_on_error
@@ -89,7 +89,7 @@ class StreamGroups:
     def __init__(self, worker: "WorkerState") -> None:
         self._worker = worker
         self._cohorts: dict[tuple[InternedCursor, BatchSelection], Cohort] = {}
-        self._queue = CohortQueue(self._find_oldest_interval)
+        self._queue = CohortQueue()
         self._deliveries: deque[_Delivery] = deque()
         self._transmissions: deque[_Transmission] = deque()
         self._preparation: Iterator[bool] = iter(())
@@ -193,14 +193,6 @@ class StreamGroups:
             cohort.is_queued &= cohort.is_lagging  # A cohort that has become current changes its queue.
             self._queue.add_cohort(cohort)
             self._schedule_iteration()
-
-    def _find_oldest_interval(self, cohort: Cohort) -> float:
-        """A cohort that one round makes current, as after a reconnection, waits for no long backlog."""
-        backlog = self._worker.cursors.get_backlog(cohort.cursor)
-        if not backlog.is_replay and backlog.batch_count <= MAX_GROUPED_BATCHES:
-            return -math.inf
-        interval = self._worker.planner.arrivals.find_oldest_interval(backlog.fresh)
-        return time.monotonic() // GROUP_INTERVAL_S if interval is None else interval
 
     def _schedule_iteration(self) -> None:
         if not self._worker.scheduler.is_delivering:
