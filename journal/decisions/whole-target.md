@@ -170,3 +170,34 @@ All 50,000 checksums were right.
 ### The question for one more run, written first
 
 Do the fixes of K689 and K705 hold on 60 machines, so that 99% of the batches keep their deadline and `verify` ends without a problem at all four sites? The camera of the summit's first host moves to the cameras' machine, so that the host can be destroyed.
+
+### Its result (bbe6e9ce, 1,200 s, about 260 core-hours)
+
+No machine showed stolen time at the start. During the run, ten lost one to three cores on average, and the summit's second host 3 to 4 of its 6 from about 780 s. The faults were as before, 5 s later for the ocean, and the summit's first host was destroyed at 881 s.
+All 50,000 checksums were right, and so were the late flags.
+
+| Readouts | `survey`, first subscriber: p50, p99 | Last subscriber: p50, p99 |
+| --- | --- | --- |
+| 0 to 100 s, healthy | 0.8, 2.5 | 1.6, 8.5 |
+| 100 to 500 s, cuts and 1 Gb/s | 1.0 to 1.4, 3.5 to 4.1 | 2.9 to 7.3, 16 to 30 |
+| 600 to 700 s, burst | 2.8, 8.5 | 287, 347 |
+| 700 to 800 s | 1.9, 11.8 | 31, 57 |
+| 900 to 1,000 s | 394, 487 | 505, 614 |
+
+**The answer is no for the deadlines, and yes for the data.**
+
+- The gateways did worse with the fix of K689, which was therefore reverted. Its entry has the comparison.
+- From the summit host's death, the cluster committed about three images a second. Both remaining summit ledgers are then needed for each vote, and the active one got 0.6 of a core from its starved host. A third of that went to ticks, mostly to plan second copies and open late images.
+  By reading, its lag of over a second cut the window to eight ballots. That is K64, and probably also the 47 s of the run before. It drained by itself within six minutes after the cameras stopped. Bounding the ticks' share of the time, votes ahead of ingest, and reports of changed epochs are untried.
+- The summit evicted 3,633 images without a stall, so the fix of K705 held.
+- The first `verify` took 173 s, and listed 52 images of the archive's dead relay. The second read 865 GB in 99 s, and found **no gap and no mismatch** at any site.
+
+| Stage | Distance to its limit | Why |
+| --- | --- | --- |
+| Mosaic to `base`, median 7 s | At these machines' 1.2 to 2.3 Gb/s a host | The slowest summit host sets it. |
+| Small image to its first subscriber, median 1 s | About 0.5 s | Half a second in the ledgers, and 2 to 4 s while a mosaic moves (K606). |
+| First to last subscriber, steady | 0.7 s at best, against a group interval of 0.24 s | The mean subscriber is 0.2 to 0.3 s behind the first. The tail is a few streams at starved gateways. |
+| Burst | The gateways need about twice their cores | K689 |
+| Summit ledger | 0.5 to 0.6 of its one core at 22 images a second | It has no slack for a slow host. |
+
+The first full run (fe6cf69a) kept every deadline only because its saturated ledgers spread the burst over 35 s.
