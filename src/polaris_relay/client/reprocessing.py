@@ -190,10 +190,13 @@ class _SupplementRequester(abc.ABC, Generic[T]):
         results = await client.query_sites(client.get_site_status, [summit, *sites])
         statuses = select_replies(results)
         errors = {site: result for site, result in results.items() if isinstance(result, PolarisError)}
-        images = select_replies(
-            errors
-            | await client.query_sites(lambda site: client.get_object_status(site, self._key), statuses)
-        )
+        lookups = await client.query_sites(lambda site: client.get_object_status(site, self._key), statuses)
+        try:
+            images = select_replies(errors | lookups)
+        except NotFoundError as error:
+            if self._site is None:
+                raise
+            raise RetryableError(f"site {self._site} had {self._key}, but now: {error}") from error
         if not (candidates := [site for site in sites if site in images]):
             raise RetryableError(f"no processing site that answers knows {self._key} yet")
         site = min(

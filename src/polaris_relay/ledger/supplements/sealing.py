@@ -251,8 +251,9 @@ class SupplementSealer:
         return reply
 
     def _find_parent_id(self, image_id: str) -> str:
+        """One ledger cannot deny an image: it may lag, or have lost its catalog or disk."""
         if not (manifests := self._manifests.list_manifests(ObjectKey(ObjectKind.IMAGE, image_id))):
-            raise NotFoundError(f"site {self._context.site} knows no image {image_id!r}")
+            raise RetryableError(f"this ledger has no manifest of image {image_id!r} yet")
         return get_supplemented_id(manifests[0]) or image_id
 
     def _reprocess_chain(self, chain: SupplementChain, request: ReprocessRequest) -> ReprocessReply:
@@ -593,6 +594,7 @@ class SupplementSealer:
             return None
         validate_identifier(reference_id, "reference ID")
         if (reference := self._references.find_named_reference(reference_id)) is None:
+            self._check_preconditions()
             raise NotFoundError(
                 f"reference {reference_id!r} is retired, or unknown at site {self._context.site}"
             )
