@@ -1,0 +1,16 @@
+"""A simulated frame of the release audit. See journal/bugs/subtraction/k763-right-field-refused.md."""
+
+from pathlib import Path
+
+from tests.expected_failures import parametrize_trigger
+from tests.pipeline.frames import process_files
+
+DATA_DIRECTORY = Path(__file__).parent / "data"
+
+
+@parametrize_trigger("frame_name", "reference", "science", "K763: the registration refuses the right field")
+def test_frame_of_the_reference_field_is_subtracted(frame_name):
+    reply = process_files(
+        DATA_DIRECTORY / f"k763-{frame_name}.fits.fz", DATA_DIRECTORY / "k763-reference.fits.fz"
+    )
+    assert reply.result is not None, reply.reason
