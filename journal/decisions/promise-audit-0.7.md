@@ -1,0 +1,80 @@
+# The promise audit of release 0.7
+
+## Problem
+
+This release changes how files are identified and how images commit, and adds instruments, programs, withdrawals, light curves and an arrivals feed. An independent tester, who wrote
+none of it, listed the promises, reviewed the changed tests, and ran the audit on the final code. A limit in `docs/` excuses nothing.
+
+## The promises, and what checks them
+
+"Audit" is `benchmarks/promise_audit.py`, with the names of its checks in `docs/guarantees.md`. "History" is the tester's separate driver, which records every request and reply under random faults,
+and whose checker imports nothing from the product. It has no overload. "Unchecked" means that no recorded run under faults judges the promise, whatever its own tests show.
+
+| Promise | Recorded check | Unchecked |
+| --- | --- | --- |
+| P1: saved means every declared file, durable at two sites | Audit P1 and History compare each reply with the disks. | Power loss on real nodes: a killed node keeps its page cache. |
+| Held and saved are about the caller's bytes | Audit P1 and Ingest, with two cameras on one ID; History | Cameras that use plain HTTP |
+| A saved image survives any one site | Audit disk losses, and P2 at the end | A loss timed at the saved reply. History has that fault, and neither run had one. |
+| A minute later it survives one host at every site | The two host-loss phases | The loss of three sites |
+| P2: all sites end byte-identical | Audit P2 and Recovery, also with a bucket; History | A backlog of 96 hours, real frame sizes, and a rebuild from the bucket alone |
+| P3: one batch, stable IDs, one version | Audit P3, with a pipeline whose output differs by site; `host-rollback`; History | Snapshots with memory, and a false attestation |
+| Each science file gets its alerts once, or a reason | Audit Alerts, `subsets` and `renamed-files`; History | Unreadable files |
+| No replaced or retired reference is used | Audit References; History also retires them. | References of several instruments |
+| P4: 99% within 60 s while a path is up, else flagged late | Audit P4; History | 50,000 subscribers, and the 20 s of fast cameras. A ledger with a full or failing disk does not count toward a majority, and the audit attests when `status` asks. |
+| Identity is stated, and what does not fit is withheld by name | None | **The watcher's default key,** because both drivers pass `--image-id-pattern`. Also `--exposure-card`, sidecars, versions, withheld files and `--archive-only`. |
+| Overload costs time and nothing else | `burst`, `burst-with-faults` and `backlog` check every answer and the recovery. | **That throughput stays at capacity.** No check measures it, and K64 violates it. |
+| One instrument's burst makes no other late; `deadline_s` and `weight` | None in the audit, which has one instrument. The scenarios `burst` and `target` were not part of it. | All |
+| The summit always takes pixels | Audit Ingest, and `backlog` | The time that an ingest takes |
+| Complete, or it says so | History: searches, listings, `status`, `fetch`, `verify` and `report` | Light curves, coverage and `history.complete` |
+| No one-shot message carries a promise | Only indirectly, through cuts and restarts | |
+| One client cannot delay another's alerts | Audit: one slow subscriber, and one with costly filters | Costly searches, watch lists, and operator or camera requests |
+| Right, or it says so | Audit: false reasons and late flags. History: the injected sources. | Header times, sky positions, `flags`, calibrated fluxes, reference distances and limits. The audit compares the pipeline only with itself. |
+| Only a withdrawal replaces alerts, once | Audit Withdrawals, with `--supersede` | Public images, and their removal from searches and light curves |
+| Programs decide who sees an image | Audit Programs: streams and five routes | Embargoes, readers' certificates, packets, changed terms and private references |
+| The arrivals feed skips nothing | Audit Arrivals, with killed consumers | That the site holds a file when it is listed; `locations`, selections and `--fetch` |
+| A cursor resumes without a gap or a duplicate | Audit P3; History, also across gateways and with a cursor file | `--skip-empty`, `--exec`, packets, Kafka, watch lists and regions |
+| External pipelines, link caps, edge sites, upgrades, host procedures and credentials | None | All |
+
+The phases submit no private images, so withdrawals and programs are checked under faults, but not under overload.
+
+## Limits that are violations
+
+The tester read the limits that `docs/guarantees.md` had at 6821c046, and their arguments.
+
+| Limit | Verdict |
+| --- | --- |
+| K26 | **A violation that can be fixed.** The stored file distinguishes the two histories. An index of the old files' pixels, with undated files withheld by name until it is complete, would remove it. |
+| K541 | **Partly.** The argument holds for an event that fits in the socket buffers. `late` precedes the alerts, so it is also false if the gateway's own write of a large event ends after the deadline, which the gateway could know. |
+| K645 | A real limit: a cloud over no star gives exactly the pixels of a fainter source. |
+| K480 | A real limit for one star. But [its entry](../bugs/subtraction/k480-k490-gain-steps-and-small-patches.md) has 15 unexamined misses in which a second star shows the step at over 6 sigma. |
+| K64, K490 | Open violations, as the README says: throughput falls under overload, and an artifact repeats without a flag. |
+
+## Review of the changed tests
+
+The review covered 5ec45a87, c8e09593 and every test file that changed from there to 6821c046. No file was deleted, and no limit, tolerance or checker was loosened. The audit gained three checks.
+
+- **One test no longer tests the matcher.** With the grid's scale changed from 0.499 to 0.6, all eight cases of `test_largest_radius_of_each_order_reaches_across_cell_corners` passed. The new test of the rims
+  failed in 48 of 64, so the matcher is still covered.
+- **Two expectations are reversed with the contract.** Equal pixels of a second instrument, and a quantized twin after a lost journal, were published and are now withheld by name.
+- **Four of the adapted fault scripts are weaker.** Two with sidecars now pass `--image-id-pattern`, and so omit the default key; the tester ran the early sidecar with that key, and it passed. One waits with the handle of its first upload,
+  so its new declaration no longer reaches the wait. One needs `polaris attest`, which the commit's rules now require.
+
+## Runs before the final commit
+
+Each ran once, with one ledger a site and TCP proxies, on three cores of a busy machine.
+
+| Run | Commit | Result |
+| --- | --- | --- |
+| Audit, seed 7700, 24 images, 10 faults, `--cadence-s 2 --loss-after-death --object-store` | 6821c046 | **Fails** P4: one wrong late flag (K760) |
+| History, seed 70711, 76 images, 28 faults | 6821c046 | **Fails**: one saved notice for a partial image (K761), and the driver's mismatches below |
+| History, seed 70712, 82 images, 41 faults | 4be036d5 | **Fails** only by two refused subsets |
+
+**K760.** A gateway that had rebuilt its catalog flagged a batch as late 7.7 s after its readout, with a deadline of 20 s. Only that catalog had the batch's age. A script reproduced it twice, and passed twice without the deletion.
+
+**K761.** The watcher printed "image watched-50 is saved at two sites" while one of four declared files was missing. The notice listed only the other three, which three sites held, so only the sentence was wrong.
+
+The driver dates from 0.6.0. We made its waits name a submission and gave its watcher `--image-id-pattern`, and left its checker unchanged. Its other findings are changes of the contract:
+
+- Its `abandon` named neither a submission nor the camera's journal, so five images stayed partial in the first run. The second run passed the journal.
+- A subset of an image that was declared without fingerprints is refused unless it states the submission. That occurred twice in each run.
+- `report` omitted a late calibration frame, because its share now covers only science images.
