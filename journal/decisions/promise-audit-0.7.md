@@ -3,7 +3,7 @@
 ## Problem
 
 This release changes how files are identified and how images commit, and adds instruments, programs, withdrawals, light curves and an arrivals feed. An independent tester, who wrote
-none of it, listed the promises, reviewed the changed tests, and ran the audit on the final code. A limit in `docs/` excuses nothing.
+none of it, listed the promises, reviewed the changed tests, and ran the audit on the frozen code. A limit in `docs/` excuses nothing.
 
 ## The promises, and what checks them
 
@@ -51,15 +51,17 @@ The tester read the limits that `docs/guarantees.md` had at 6821c046, and their 
 
 ## Review of the changed tests
 
-The review covered 5ec45a87, c8e09593 and every test file that changed from there to 6821c046. No file was deleted, and no limit, tolerance or checker was loosened. The audit gained three checks.
+The review covered 5ec45a87, c8e09593 and every test file that changed from there to 33637ab8. No file was deleted, and no limit, tolerance or checker was loosened. The audit gained three checks.
 
 - **One test no longer tests the matcher.** With the grid's scale changed from 0.499 to 0.6, all eight cases of `test_largest_radius_of_each_order_reaches_across_cell_corners` passed. The new test of the rims
-  failed in 48 of 64, so the matcher is still covered.
+  failed in 48 of 64, so the matcher is still covered. We first proposed to delete the old test, but it still checks the radii on which searches rely.
+- **`search/test_brute_force.py` now raises the priority of the query process.** Its assertions are unchanged, but it no longer runs that process as the product does on a busy host.
+- **The test of K689 became an expected failure** when f20d5c10 reverted its fix.
 - **Two expectations are reversed with the contract.** Equal pixels of a second instrument, and a quantized twin after a lost journal, were published and are now withheld by name.
-- **Four of the adapted fault scripts are weaker.** Two with sidecars now pass `--image-id-pattern`, and so omit the default key; the tester ran the early sidecar with that key, and it passed. One waits with the handle of its first upload,
-  so its new declaration no longer reaches the wait. One needs `polaris attest`, which the commit's rules now require.
+- **Four of the adapted fault scripts were weaker.** Two with sidecars omitted the default key, and one no longer waited with its new declaration. Those three have since got the missing variants.
+  The fourth needs `polaris attest`, which the commit's rules now require.
 
-## Runs before the final commit
+## Runs before the freeze
 
 Each ran once, with one ledger a site and TCP proxies, on three cores of a busy machine.
 
@@ -69,12 +71,51 @@ Each ran once, with one ledger a site and TCP proxies, on three cores of a busy 
 | History, seed 70711, 76 images, 28 faults | 6821c046 | **Fails**: one saved notice for a partial image (K761), and the driver's mismatches below |
 | History, seed 70712, 82 images, 41 faults | 4be036d5 | **Fails** only by two refused subsets |
 
-**K760.** A gateway that had rebuilt its catalog flagged a batch as late 7.7 s after its readout, with a deadline of 20 s. Only that catalog had the batch's age. A script reproduced it twice, and passed twice without the deletion.
+**K760.** A gateway that had rebuilt its catalog flagged a batch as late 7.7 s after its readout, with a deadline of 20 s. Only that catalog had the batch's age. A script reproduced it twice, and passed twice without the deletion. 48e355e8 recovers the age from peers.
 
-**K761.** The watcher printed "image watched-50 is saved at two sites" while one of four declared files was missing. The notice listed only the other three, which three sites held, so only the sentence was wrong.
+**K761.** The watcher printed "image watched-50 is saved at two sites" while one of four declared files was missing. The notice listed only the other three, which three sites held, so only the sentence was wrong. 66156def corrects it.
 
 The driver dates from 0.6.0. We made its waits name a submission and gave its watcher `--image-id-pattern`, and left its checker unchanged. Its other findings are changes of the contract:
 
 - Its `abandon` named neither a submission nor the camera's journal, so five images stayed partial in the first run. The second run passed the journal.
 - A subset of an image that was declared without fingerprints is refused unless it states the submission. That occurred twice in each run.
 - `report` omitted a late calibration frame, because its share now covers only science images.
+
+## Results at 2b940182
+
+**All seven seeds with random faults fail, and all eight phases pass.** No run had a false saved or held reply, a lost file, a second version of a batch, wrong or repeated alerts, a wrong reference, a skipped arrival,
+a disclosure or a crash. f20d5c10 later changed the gateway's order of lagging streams, and no audit ran on it.
+
+Each run started once, with three ledgers a site, ext4 images on a RAM disk, and network namespaces (TCP proxies with `--object-store`). Three ran at a time, on eight cores each of a 32-core virtual machine. Fault scripts and
+tests saturated the other eight, and the tester's short diagnoses shared the machine, so **it was not idle**. `docs/guarantees.md` has the options. The new seeds were chosen before any of them ran, and had 200 images instead of the default 500 for lack of time.
+Idle is the lowest minute of the run's cores in `/proc/stat`, and steal the highest, both including the final comparison.
+
+| Seed | Cores | Images over 60 s | Wait (s) | Other failures | Idle, steal (%) |
+| --- | --- | --- | --- | --- | --- |
+| 904 | 8-15 | 38 of 200 | 98 | None | 3, 22 |
+| 921 | 16-23 | 102 of 200 | 119 | Not drained. `main` lacks every batch, which fails P2, Ingest and Withdrawals. | 6, 14 |
+| 10751 | 0-7 | 141 of 501 | 156 | Not drained. 494 images are incomplete at `base`. Five wrong late flags. | 1, 3 |
+| 10752 | 8-15 | 119 of 500 | 120 | Not drained. K762, K763, and four wrong late flags. | 1, 39 |
+| 70701 | 0-7 | 30 of 200 | 90 | Not drained. K764. | 3, 17 |
+| 70702 | 8-15 | 95 of 200 | 132 | Not drained. One image is incomplete at `base`. K764. | 2, 6 |
+| 70703, with a bucket | 0-7 | 88 of 200 | 121 | Not drained. 26 images are incomplete at `base`. | 1, 17 |
+| 70704: both host-loss phases | 16-23 | 0 of 16 | 2 | None | 65, 2 |
+| 70705: the six other phases | 16-23 | 0 of 116 | 59 | None | 6, 37 |
+
+### Three bugs
+
+- **K762: a false "not found".** `withdraw` twice, and `reprocess --supersede` once, exited with status 1 and "site main knows no image", for images that a subscriber had received. The ledger that answered had lost its catalog and later its disk.
+  By the code, `_send_request` in `client/reprocessing.py` treats that reply as final, and `_fetch_status` retries it. We did not reproduce it separately.
+- **K763: a valid frame is refused.** `D027` of `image-0441` failed with "the best match removes only 32% of its sources: it shows another field". The camera's two files give that without any fault or cluster,
+  and release 0.6.0 subtracts them. It is the only such detector of about 26,000.
+- **K764: the watcher omits a report.** In two seeds, every summit ledger lost its catalog within 3 s of a readout. The image was saved, published and archived, and the watcher logged its files as saved,
+  but the audit never saw its JSON line, and so waited until the timeout. By the code, `_report_image` in `client/watch/delivery.py` suppresses a failed status request and does not repeat it. We did not reproduce it separately.
+
+### Likely causes of the other failures
+
+- **P4** matches [K64](../bugs/commit/k64-waits-on-eight-cores.md): every failed run had a minute with at most 6% of idle time. Stolen time does not explain it, because seed 10751 had almost none.
+  Seeds 904 and 921 had passed on eight cores at 3bfa352d and 147c2a96, before the audit gained its feeds and private images. **We did not separate that added load from a slower product,** and ran nothing on more cores.
+- **Recovery and P2.** The audit starts a disk loss only when the previous one has refilled, so slow refills push faults toward the timeout. `base` lost a host 8, 24 and 18 s before the comparison in seeds 10751, 70702 and 70703,
+  and waits 30 s before it restores that host's files. No run shows that it then did.
+- **Seed 921.** The audit had begun to replace a host of `main` and counted it as alive, but its ledger never started. The three checks read only the batches that every living ledger has. The run stays a failure.
+- **Late flags.** Seven server-sent events were unflagged at 21 to 23 s, with a deadline of 20 s, as K541 describes. Two were flagged at 16.8 s, after all nodes of `base` had lost their catalogs. That resembles K760, despite its fix, and we did not trace it.
