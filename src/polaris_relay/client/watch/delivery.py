@@ -228,12 +228,15 @@ class DeliveryQueue:
         self._start_uploads()
         if handle is not None:
             await self._wait_for_files(handle, files, Milestone.HELD)
+            is_reported = False
             if files:
-                await self._report_image(handle.object_key)
+                is_reported = await self._report_image(handle.object_key)
                 if handle.declaration and handle.declaration.exposure.key:  # The next wait may repeat it.
                     declared = [_declare_file(item, self._journal_start_time) for item in files.values()]
                     handle = replace(handle, declaration=replace(handle.declaration, files=declared))
             saved_id = await self._wait_for_files(handle, files, Milestone.SAVED)
+            if files and not is_reported:  # The summit may have lost its catalog, and has now rebuilt it.
+                await self._report_image(handle.object_key)
             for item in files.values():
                 item.assignment = replace(item.assignment, image_id=saved_id)
             self.saved_files += files.values()
@@ -297,10 +300,12 @@ class DeliveryQueue:
                 self.add_files(lacking)
         return handle.object_key.object_id
 
-    async def _report_image(self, key: ObjectKey) -> None:
-        """Call `on_held` once for each manifest, however many declarations it has the files of."""
+    async def _report_image(self, key: ObjectKey) -> bool:
+        """Call `on_held` once for each manifest. Return whether the summit has replied with a manifest."""
         with contextlib.suppress(PolarisError):
             status = await self._client.get_object_status(key)
             if len(status.manifests) > self._reported_counts.get(key.object_id, 0):
                 self._reported_counts[key.object_id] = len(status.manifests)
                 self._on_held(status)
+            return bool(status.manifests)
+        return False
