@@ -18,6 +18,7 @@
 - [Ten years of catalog, a long backlog, and images with many files](decisions/catalog-scale.md)
 - [Certificates and their rotation](decisions/certificate-rotation.md)
 - [Columns for the Python client](decisions/columnar-encoding.md)
+- [The latency of the commands](decisions/command-latency.md)
 - [Command start-up](decisions/command-startup.md)
 - [Latency and ocean bytes of the commit](decisions/commit-latency.md)
 - [Timing a batch to its commit](decisions/commit-time.md)
@@ -57,12 +58,14 @@
 - [Keeping a replaced host out](decisions/host-replacement.md)
 - [Idle channels](decisions/idle-channels.md)
 - [Idle streams and announcements at a high batch rate](decisions/idle-streams.md)
+- [The processor time of an image, by process and stage](decisions/image-budget.md)
 - [The ingest client](decisions/ingest-client.md)
 - [The cost of one image, from the camera to "saved"](decisions/ingest-streams.md)
 - [Instrument keywords](decisions/instrument-keywords.md)
 - [Several instruments on one cluster (K381, K382)](decisions/instruments.md)
 - [A relay crashed after an interrupted upload](decisions/interrupted-upload-crash.md)
 - [Which Kafka errors end the export](decisions/kafka-errors.md)
+- [Small batches do not wait behind a large one](decisions/large-batches.md)
 - [Lateness is judged where the batch arrives](decisions/late-at-the-subscriber.md)
 - [Moving clients between ledger replicas](decisions/ledger-failover-in-clients.md)
 - [Memory and descriptors of ledgers and gateways](decisions/ledger-memory.md)
@@ -90,6 +93,7 @@
 - [Programs, embargo and private alerts](decisions/programs.md)
 - [The promise audit of release 0.4](decisions/promise-audit-0.4.md)
 - [The promise audit of release 0.5](decisions/promise-audit-0.5.md)
+- [The promise audit of release 0.7](decisions/promise-audit-0.7.md)
 - [The promise audit](decisions/promise-audit.md)
 - [A publicly trusted certificate at a gateway](decisions/public-certificate.md)
 - [The cost of publication](decisions/publication-cost.md)
@@ -135,6 +139,7 @@
 - [The summit's streams, space and memory](decisions/summit-budgets.md)
 - [A summit host that returns to a snapshot](decisions/summit-rollback.md)
 - [One mechanism for alerts that a batch lacks](decisions/supplementary-images.md)
+- [Scheduling the test suite](decisions/test-scheduling.md)
 - [Making BBR deliver a burst](decisions/transport-congestion.md)
 - [Detecting link failures](decisions/transport-failure-detection.md)
 - [Urgent messages on a lossy link](decisions/transport-messages.md)
@@ -146,6 +151,7 @@
 - [A batch does not wait for a dead summit host](decisions/unreachable-files.md)
 - [One variance model for the subtraction](decisions/variance-model.md)
 - [Recovery, quarantine and the release of registers](decisions/voter-recovery.md)
+- [Matching watch lists with a grid](decisions/watch-list-grid.md)
 - [Detecting a hung node](decisions/watchdog.md)
 - [What makes two watched files the same exposure](decisions/watcher-identity.md)
 - [Reading watch lists and regions without guessing](decisions/watchlist-files.md)
@@ -232,6 +238,9 @@
 - [K590: a subscriber needed 5 s to leave a gateway that fell behind](bugs/delivery/k590-slow-to-leave-a-lagging-gateway.md)
 - [K605: lagging streams collapsed a gateway](bugs/delivery/k605-lagging-streams-collapse-a-gateway.md)
 - [K638 and K639: a repeated packet download kept stale files](bugs/delivery/k638-stale-packet-files.md)
+- [K689: backlogs of many epochs shared no work (open)](bugs/delivery/k689-backlogs-of-many-epochs-share-no-work.md)
+- [K760: a gateway that had lost its batch index flagged fresh batches as late](bugs/delivery/k760-age-lost-with-the-batch-index.md)
+- [K762: `withdraw` and `reprocess` called a published image unknown](bugs/delivery/k762-one-ledger-denies-an-image.md)
 
 ## bugs/ingest
 
@@ -352,6 +361,9 @@
 - [K398: status and the dashboard did not say which image was affected](bugs/operations/k398-affected-images.md)
 - [K551-K554: `fetch` and `reference list` succeed without saved data](bugs/operations/k551-fetch-omits-saved-files.md)
 - [K651: `polaris verify` abandoned a ledger that was busy verifying](bugs/operations/k651-verify-abandons-a-busy-ledger.md)
+- [K660: `verify` started no repair of a dead relay's files](bugs/operations/k660-verify-starts-no-repair.md)
+- [K700: an idle relay opened and closed 25 streams to each partner every 20 seconds](bugs/operations/k700-short-link-counted-as-long.md)
+- [K706: an emptied ledger raised a critical alarm for published images](bugs/operations/k706-replica-ready-without-batches.md)
 
 ## bugs/references
 
@@ -447,6 +459,7 @@
 - [K600: small images waited for a mosaic at the receiver's disk](bugs/storage/k600-small-images-wait-for-a-mosaic.md)
 - [K606: small images waited behind a mosaic in every channel](bugs/storage/k606-small-images-wait-in-the-channel.md)
 - [K618: with eight relays a site, each step of a ledger grew with the history](bugs/storage/k618-fragmented-claims.md)
+- [K705: evicting small images stalled every relay of the summit](bugs/storage/k705-evictions-stall-the-relays.md)
 - [L14 and L15: copies that seemed to be missing](bugs/storage/l14-l15-copies-that-seemed-missing.md)
 
 ## bugs/subtraction
@@ -506,6 +519,8 @@
 - [K465, K467, K103: Fluxes of blends and of unusual profiles; K485: halos; K468 is open](bugs/subtraction/k465-blends-and-asymmetric-profiles.md)
 - [K480, K490: Gain steps of small amplifiers, and small padded patches](bugs/subtraction/k480-k490-gain-steps-and-small-patches.md)
 - [K635 to K637: a light curve stated limits that did not hold, and lost times](bugs/subtraction/k635-limits-that-do-not-hold.md)
+- [K670: The error of a bright source does not cover the bias of its flux (open)](bugs/subtraction/k670-bias-of-bright-sources.md)
+- [K763: a frame of the right field is refused as another field (open)](bugs/subtraction/k763-right-field-refused.md)
 
 ## bugs/tests
 
@@ -529,7 +544,7 @@
 - [K23: An exposure that was compressed while unsaved lost its alerts](bugs/watcher/k23-compressed-before-loss.md)
 - [K24: A header edit of floating-point tiles published twice](bugs/watcher/k24-quantized-header-edit.md)
 - [K25: Two watchers with one journal published twice](bugs/watcher/k25-two-watchers.md)
-- [K26: A watcher without its journal published changed files again (fixed, except K561 and a new quantization)](bugs/watcher/k26-lost-journal.md)
+- [K26: A watcher without its journal published changed files again (fixed, except for changed undated files of release 0.6)](bugs/watcher/k26-lost-journal.md)
 - [K27: A notice named only paths](bugs/watcher/k27-notice-contents.md)
 - [K28: Short images lowered the expected count](bugs/watcher/k28-unnamed-absent-detectors.md)
 - [K29: A late file whose name was taken got no alerts (partly open)](bugs/watcher/k29-late-file-with-taken-name.md)
@@ -612,6 +627,10 @@
 - [K475: Two exposures with one key mix if the first lacks a detector (outside the fault model)](bugs/watcher/k475-equal-keys-and-a-missing-detector.md)
 - [K555, K556, K559: A backlog published a stale frame or a preview, and withheld its original](bugs/watcher/k555-stale-frame-in-a-backlog.md)
 - [K550, K557, K558: A restored and isolated summit classified files without the history](bugs/watcher/k557-k558-restored-summit.md)
+- [K661: An image with a withheld or missing detector was listed as repaired (fixed)](bugs/watcher/k661-withheld-file-listed-as-repaired.md)
+- [K740: A private instrument's sidecar joined another instrument's public image (fixed, except without instrument tables)](bugs/watcher/k740-sidecar-of-another-instrument.md)
+- [K741: Light curves and histories merged a released exposure with the first one of its key (fixed)](bugs/watcher/k741-released-exposure-merged.md)
+- [K764: the watcher omitted the report of a saved image](bugs/watcher/k764-omitted-image-report.md)
 
 ## bugs/watchlists
 
