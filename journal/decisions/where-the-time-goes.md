@@ -234,6 +234,20 @@ The first six rows give the slowest image of each kind, in seconds. The last col
 **The release is slower than 3bfa352d was,** while the p99 of 0.6.0 is the same on both instances. The two commits did not run side by side, and we have not looked for the cause.
 On the backup and through `archive`, it is also slower than 0.6.0 in five of six pairs. There its first subscriber has the batch about as early as in 0.6.0, after 0.8 to 1.05 s, so the time is lost between the first and the last subscriber.
 
+On another instance, the baseline (1660c29, installed with the release's `requirements.lock` as constraints) alternated with 2b940182 on the baseline's scenario file, to which the release added `ledgers_per_site = 3`.
+The p99 was 4.80, 6.10 and 4.85 s against 2.05, 2.10 and 1.83 s, and the p50 2.53, 2.64 and 2.76 s against 1.73, 1.69 and 1.61 s. Every check passed. The release used about a third more CPU time.
+The CPU time of its third run is unknown, because these cases of `fanout.py` followed in the same timed command, one after another and once each. The host withheld 43 core-seconds of that command.
+
+| Case at 2b940182 | Gateway core-seconds of each batch | Seconds to the last subscriber | Earlier result |
+| --- | --- | --- | --- |
+| `standard --subscribers 50000 --workers 10 --load-processes 16 --images 3` | 15.55, 6.90, 6.56; idle 0.43 cores | 2.82, 0.98, 0.92 | 7.1; 0.9 s; idle 0.39 (b35af881) |
+| `distinct`, with the same arguments | 27.73, 19.02, 19.20; idle 0.45 cores | 3.01, 2.12, 2.04 | 19.9; 2.1 s; idle 0.36 (b35af881) |
+| `unfiltered --nats --workers 4 --images 3` | 1.91, 2.28, 2.09; nats-server 3.80, 3.18, 3.13 | 1.01, 0.66, 0.68; nats-server 1.54, 1.05, 0.77 | 2.6, 0.66 times nats-server's (94ec8f94) |
+| `standard --nats --workers 4 --images 3` | 0.74, 0.89, 0.77; nats-server 0.79, 0.84, 0.78 | 0.31, 0.27, 0.28; nats-server 0.25, 0.17, 0.18 | 1.0, 1.17 times (94ec8f94) |
+| `small --subscribers 30000 --workers 12 --load-processes 18` | 64,008 deliveries a core-second | p50 1.09, p99 2.11; p99 of all deliveries 1.26 | 69,000; p99 0.8 s (0200f1a6) |
+
+The idle cost now misses its target of 0.4 cores, and `small` is slower. These are single runs on different instances, and the earlier numbers of load processes are not recorded. `watchlists.py field` was not run again.
+
 The first requests of `search.py` were timed three times at 7b2fd402 on a busy machine. The first light curve took 0.39 to 0.45 s (90 million alerts, `--idle-s 5`).
 The first history took 0.10 to 0.14 s (30 million, `--idle-s 10`), or 0.7 to 1.3 s if its stream had opened only 2 s before.
 
