@@ -119,3 +119,10 @@ Idle is the lowest minute of the run's cores in `/proc/stat`, and steal the high
   and waits 30 s before it restores that host's files. No run shows that it then did.
 - **Seed 921.** The audit had begun to replace a host of `main` and counted it as alive, but its ledger never started. The three checks read only the batches that every living ledger has. The run stays a failure.
 - **Late flags.** Seven server-sent events were unflagged at 21 to 23 s, with a deadline of 20 s, as K541 describes. Two were flagged at 16.8 s, after all nodes of `base` had lost their catalogs. That resembles K760, despite its fix, and we did not trace it.
+
+## After the audit
+
+K762 and K764 were fixed in part, and K763 has an expected failure. Their entries have the rest.
+
+Running three audits and the fault cases at once was a mistake: the release calls for an idle machine, and the load average passed 150. Those results stand, as results under overload.
+Seed 904 then ran once more, with the same options at b04b14bc, on 24 cores that nothing else used. Every check passed, and the longest wait was 17.3 s.
