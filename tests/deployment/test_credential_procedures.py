@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 
 import pytest
 
@@ -67,3 +68,26 @@ async def test_reader_stays_revoked_and_a_subscriber_continues_through_a_key_rot
             await wait_for_refusal(alice, name)
         async with AsyncOperatorClient(bob) as client:
             assert await download_object(client, ObjectKey(ObjectKind.IMAGE, "image-000"), tmp_path / "files")
+
+
+async def test_revocation_is_pending_until_each_node_has_it_and_needs_no_gateway(config_path):
+    async def get_state():
+        rows = json.loads(await deployment.run_command("token", "list", "--json"))
+        return next(row["state"] for row in rows if row["subject"] == "readers/alice")
+
+    async with run_observatory(config_path) as (deployment, observatory), observatory.camera_lock:
+        programs = ",".join(f"program-{index:056}" for index in range(64))
+        await deployment.run_command("certificates", "add-reader", "alice", "--programs", programs)
+        alice = load_config(config_path.parent / "clients/readers/alice/polaris.toml")
+        gateways = "main-gateway-0", "base-gateway-0"
+        await deployment.stop_nodes("archive-relay-0", *gateways)
+        output = await deployment.run_command("certificates", "revoke-reader", "alice")
+        assert sum("pending:" in line for line in output.splitlines()) == 3
+        assert await get_state() == "revocation pending"
+        # The nodes start with the bundles that they had before the revocation.
+        await deployment.start_nodes("archive-relay-0", install_bundle=False)
+        await wait_for_refusal(alice, "archive-relay-0")
+        await deployment.start_nodes(*gateways, install_bundle=False)
+        with pytest.raises(AuthenticationError, match="revoked"):
+            await fetch_batch(alice)
+        assert await get_state() == "revoked"

@@ -11,7 +11,7 @@ from polaris_relay.cli.token import app
 from polaris_relay.client.subscription.gateways import EXPIRY_PATTERN
 from polaris_relay.deployment.certificates import revoke_reader
 from polaris_relay.security.credentials import create_client_context
-from polaris_relay.security.tokens import issue_token, read_revocations
+from polaris_relay.security.tokens import issue_token, read_revocations, revoke_token
 from tests.gateway.session import TIMEOUT_S
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -23,6 +23,12 @@ async def run_token_command(gateway, *arguments):
     )
     assert result.exit_code == 0, result.exception
     return result.stdout.strip()
+
+
+async def post_revocation(gateway, revocation, holder_name="admin"):
+    context = create_client_context(gateway.harness.config, holder_name)
+    async with gateway.http.post("/v1/revocations", data=revocation, ssl=context) as response:
+        return response.status
 
 
 async def test_stream_limit_spans_workers_and_a_closed_stream_is_released(gateway):
@@ -57,9 +63,18 @@ async def test_packet_stream_needs_a_broker_token(gateway):
 
 
 async def test_token_is_not_accepted_as_a_revocation(gateway):
-    async with gateway.http.post("/v1/revocations", data=gateway.token) as response:
-        assert response.status == 401
+    assert await post_revocation(gateway, gateway.token) == 401
     assert (await gateway.fetch_json("/v1/status"))[0] == 200
+
+
+async def test_token_key_alone_revokes_nothing(gateway):
+    config = gateway.harness.config
+    token = issue_token(config, "victim", token_id="f" * 16)
+    revocation = revoke_token(config, "f" * 16)
+    async with gateway.http.post("/v1/revocations", data=revocation) as response:
+        assert response.status == 403
+    assert await post_revocation(gateway, revocation, "monitor") == 403
+    assert (await gateway.fetch_json("/v1/status", token=token))[0] == 200
 
 
 async def test_revoked_reader_gets_no_metrics(gateway):
@@ -69,7 +84,7 @@ async def test_revoked_reader_gets_no_metrics(gateway):
             return response.status
 
     assert await fetch_status() == 200
-    (await gateway.http.post("/v1/revocations", data=revoke_reader(gateway.harness.config, "reader"))).close()
+    assert await post_revocation(gateway, revoke_reader(gateway.harness.config, "reader")) == 204
     async with asyncio.timeout(TIMEOUT_S):
         while await fetch_status() != 403:
             await asyncio.sleep(0.02)
@@ -89,7 +104,10 @@ async def test_revocation_ends_streams_and_survives_a_wiped_gateway(gateway):
         assert await failure == {"status": 401, "error": f"token {row['token_id']} is revoked"}
         with pytest.raises(aiohttp.ClientError):
             await reader.read_event()
-    assert "revoked" in await run_token_command(gateway, "list")
+    states = {
+        row["subject"]: row["state"] for row in json.loads(await run_token_command(gateway, "list", "--json"))
+    }
+    assert states["visitor"] == "revocation pending"  # The configuration's other gateway does not run.
     assert (await gateway.fetch_json("/v1/status", token=read_revocations(config)[row["token_id"]]))[0] == 401
 
     while not Path(config.nodes["main-ledger"].data_directory, "revocations.record").exists():

@@ -14,6 +14,7 @@ from yarl import URL
 
 from polaris_relay.model.batch import Batch
 from polaris_relay.model.withdrawals import Withdrawal
+from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.tokens import issue_token, list_tokens, revoke_token
 from tests.dashboard.browser import isolate_network, press_by_keyboard  # noqa: F401
 from tests.gateway.page_driver import apply_filter, check_layout, open_gateway_page
@@ -147,7 +148,8 @@ async def test_revoked_token_returns_to_the_sign_in_form(gateway):
         await gateway.commit_image("revocation", 3)
         await wait_for_totals(page, alerts=3)
         (token_id,) = (claims.token_id for claims in list_tokens(config) if claims.subject == "visitor")
-        (await gateway.http.post("/v1/revocations", data=revoke_token(config, token_id))).close()
+        context, revocation = create_client_context(config, "admin"), revoke_token(config, token_id)
+        (await gateway.http.post("/v1/revocations", data=revocation, ssl=context)).close()
         await expect(page.locator("#token")).to_have_accessible_description(f"token {token_id} is revoked")
         await expect(page.locator("#token")).to_be_focused()
         await expect(page.locator("#alerts button")).to_have_count(0)

@@ -2,8 +2,10 @@ import contextlib
 import time
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
+from polaris_relay.deployment import authority
 from polaris_relay.deployment.certificates import create_credentials
 from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.model.batch import Batch
@@ -50,12 +52,15 @@ async def test_gateway_that_restarts_in_a_partition_still_knows_the_old_epochs(t
     assert results == [False, True, True]
 
 
-async def test_gateway_with_an_expired_certificate_records_no_delivery(tmp_path, monkeypatch):
+@pytest.mark.parametrize("expired_name", ["main-gateway-0", "ca"])
+async def test_gateway_with_an_expired_certificate_records_no_delivery(tmp_path, monkeypatch, expired_name):
+    if expired_name == "ca":
+        monkeypatch.setattr(authority, "AUTHORITY_VALIDITY", authority.CERTIFICATE_VALIDITY / 2)
     config, name = plan_cluster(ClusterOptions()).config, "main-gateway-0"
     config = replace(config, settings=replace(config.settings, credentials_directory=str(tmp_path / "keys")))
     config.nodes[name] = replace(config.nodes[name], data_directory=str(tmp_path))
     create_credentials(config)
-    expiry_time = read_expiry_time(get_certificate_path(config, name))
+    expiry_time = read_expiry_time(get_certificate_path(config, expired_name))
     await (replica := BatchReplica(config, name)).open()
     replica.is_ready, replicator, results = True, replica._replicator, []
     for offset_s in (-1, 1):

@@ -23,7 +23,7 @@ _HANDLERS_BY_POLICY = {
         "_activate_pipeline _get_incarnation _post_declaration _wait_for_submissions _offer_stream "
         "_start_stream _retire_reference _reprocess_image _withdraw_image _record_heartbeat _forget_watcher "
         "_verify_site _get_progress handle_request _put_file offer_stream start_stream "
-        "_list_pending_images",
+        "_list_pending_images store_revocation",
         # The operator's access token guards the whole dashboard.
         "dashboard": "_get_page _STATIC_DIRECTORY _get_snapshot _get_image _get_alert _get_cutout _set_fault",
         # A private socket of one node.

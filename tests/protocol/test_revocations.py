@@ -2,7 +2,7 @@ import asyncio
 import contextlib
 import shutil
 from functools import partial
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import aiohttp
 import pytest
@@ -16,17 +16,27 @@ from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.model.errors import AuthenticationError
-from polaris_relay.node.http_server import create_application, refuse_revoked_readers
-from polaris_relay.protocol.gateway_messages import RevocationQuery
+from polaris_relay.model.identifiers import NodeRole
+from polaris_relay.node.http_server import create_application, refuse_replaced_nodes, refuse_revoked_readers
+from polaris_relay.protocol.gateway_messages import RevocationQuery, RevocationUpdate
 from polaris_relay.protocol.network import Envelope
 from polaris_relay.protocol.revocations import RevocationSet
-from polaris_relay.security.credentials import create_client_context, create_server_context
+from polaris_relay.security.credentials import (
+    TRUSTED_TOKEN_KEYS_FILE,
+    create_client_context,
+    create_server_context,
+    get_credential_path,
+)
+from polaris_relay.security.generations import GenerationTable
 from polaris_relay.security.tokens import (
     compute_holder_id,
     issue_token,
     list_tokens,
     list_trusted_key_ids,
     read_revocations,
+    revoke_key,
+    revoke_token,
+    split_pem_blocks,
 )
 from polaris_relay.testbed.cluster_config import ClusterOptions, plan_cluster
 
@@ -201,3 +211,70 @@ async def test_retirement_of_a_key_ends_its_open_streams(config):
     worker.check_claims(new_claims)
     with pytest.raises(AuthenticationError, match="retired"):
         worker.check_claims(old_claims)
+
+
+@pytest.mark.parametrize("is_stored_before_the_key_is_known", [False, True])
+def test_key_cannot_revoke_its_successor_or_itself(config, tmp_path, is_stored_before_the_key_is_known):
+    old_config = install_bundle(config, GATEWAY, tmp_path / "old")
+    token_keys.add_key(config)
+    new_id, old_id = list_trusted_key_ids(config)
+    for key in split_pem_blocks(get_credential_path(config, TRUSTED_TOKEN_KEYS_FILE).read_bytes()):
+        revoke_key(config, key)  # The old key still signs.
+    forged = read_revocations(config)
+    shutil.rmtree(f"{config.settings.credentials_directory}/tokens")
+    if is_stored_before_the_key_is_known:
+        RevocationSet(old_config, GATEWAY, Mock()).add_revocation(forged[new_id])
+    revocations = RevocationSet(config, GATEWAY, Mock())
+    revocations.handle_message(Envelope(LEDGER, RevocationUpdate(list(forged.values()), False), 0.0))
+    assert revocations.token_ids == set()
+    with pytest.raises(AuthenticationError, match="newer key"):
+        revocations.add_revocation(forged[new_id])
+    token_keys.use_key(config)
+    token_keys.retire_keys(config)
+    assert RevocationSet(config, GATEWAY, Mock()).token_ids == {old_id}
+
+
+def test_revocation_has_the_same_size_for_every_token(config):
+    issue_token(config, "a", token_id="0" * 16)
+    issue_token(config, "é" * 200, token_id="1" * 16, programs=[f"{index:064}" for index in range(64)])
+    assert len(revoke_token(config, "0" * 16)) == len(revoke_token(config, "1" * 16))
+
+
+def test_revocation_at_one_relay_reaches_every_node_without_a_gateway(config, tmp_path):
+    names = [name for name, node in config.nodes.items() if node.role is not NodeRole.GATEWAY]
+    nodes = connect_nodes({name: install_bundle(config, name, tmp_path / name) for name in names})
+    running_nodes = dict(nodes)
+    nodes.clear()
+    running_nodes["archive-relay-0"].add_revocation(create_unrecorded_revocation(config))
+    nodes.update(running_nodes)
+    for name in [name for name in names if config.nodes[name].role is NodeRole.LEDGER]:
+        nodes[name].query_peers()
+    assert [name for name in names if nodes[name].token_ids != REVOKED_IDS] == []
+
+
+def test_replacement_reaches_every_node_and_no_gateway_can_claim_one(config, tmp_path):
+    configs = {name: install_bundle(config, name, tmp_path / name) for name in config.nodes}
+    GenerationTable(configs["base-relay-0"]).accept_generation("base-relay-0", 5)
+    GenerationTable(configs[GATEWAY]).accept_generation("summit-ledger", 7)
+    nodes = connect_nodes(configs)
+    for name in [name for name, node in config.nodes.items() if node.role is not NodeRole.RELAY]:
+        nodes[name].query_peers()
+    tables = {name: GenerationTable(item) for name, item in configs.items()}
+    assert {table.get_generation("base-relay-0") for table in tables.values()} == {5}
+    assert [name for name, table in tables.items() if table.get_generation("summit-ledger")] == [GATEWAY]
+
+
+async def test_certificate_of_a_removed_node_is_refused(config):
+    nodes = {name: node for name, node in config.nodes.items() if name != GATEWAY}
+    app = create_application()
+    app.router.add_get("/", AsyncMock(side_effect=lambda request: web.Response()))
+    refuse_replaced_nodes(app, lambda: GenerationTable(replace(config, nodes=nodes)))
+    server = test_utils.TestServer(app)
+    await server.start_server(ssl=create_server_context(config, LEDGER))
+    async with contextlib.AsyncExitStack() as stack, aiohttp.ClientSession() as session:
+        stack.push_async_callback(server.close)
+        statuses = [
+            (await session.get(server.make_url("/"), ssl=create_client_context(config, name))).status
+            for name in (GATEWAY, "base-gateway-0", "reader")
+        ]
+    assert statuses == [403, 200, 200]

@@ -37,6 +37,7 @@ def replace_dead_hosts(
     for host in new_hosts.values():
         names = " ".join(group_nodes_by_host(config)[host])
         typer.echo(f"Install {config_path.parent / 'hosts' / host}/ on the new host, and start {names}.")
+    typer.echo("The replacement is pending: the cluster refuses the old host once the new one has started.")
     if any(host != new_host for host, new_host in new_hosts.items()):
         typer.echo(
             "An address has changed. Then install every other bundle, and restart one host at a time, "

@@ -9,14 +9,16 @@ import typer
 
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, warn_of_unknown_programs
 from polaris_relay.cli.output import print_json, print_table
-from polaris_relay.client.connections import ConnectionPool, Request
+from polaris_relay.client.operations.revocations import (
+    deliver_revocations,
+    list_accepting_nodes,
+    list_pending_nodes,
+)
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import load_config
 from polaris_relay.deployment import token_keys
 from polaris_relay.deployment.bundles import write_bundles
-from polaris_relay.gateway_api.stream import REVOCATIONS_PATH
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.programs import parse_program_names
 from polaris_relay.model.times import format_time
 from polaris_relay.security import tokens
@@ -65,9 +67,12 @@ def issue_token(
 
 @app.command("list")
 def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
-    """List the tokens that were issued with this credentials directory."""
+    """List the tokens of this credentials directory, after sending each pending revocation again."""
     config = load_config(config_path)
     revoked_ids = tokens.read_revocations(config).keys()
+    if pending_nodes := list_pending_nodes(config):
+        asyncio.run(deliver_revocations(config, pending_nodes))
+        pending_nodes = list_pending_nodes(config)
     outdated_ids = tokens.list_outdated_ids(config)
     columns = ["token_id", "subject", "state", "expiry_time", "max_streams", "requests_per_s", "is_broker"]
     columns.append("programs")
@@ -77,7 +82,7 @@ def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
         if state == "valid" and claims.token_id in outdated_ids:
             state = "old key"
         if claims.token_id in revoked_ids:
-            state = "revoked"
+            state = "revocation pending" if claims.token_id in pending_nodes else "revoked"
         programs = sorted(claims.programs) if as_json else ",".join(sorted(claims.programs))
         limits = claims.max_streams, claims.requests_per_s, claims.is_broker, programs
         rows.append((claims.token_id, claims.subject, state, format_time(claims.expiry_time), *limits))
@@ -91,7 +96,7 @@ def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
 def revoke_token(
     token_id: Annotated[str, typer.Argument(help="From `polaris token list`.")], config_path: ConfigOption
 ) -> None:
-    """End a token's streams and refuse it from now on. Unreachable gateways learn this from their peers."""
+    """End a token's streams and refuse it from now on. Unreachable nodes learn this from their peers."""
     config = load_config(config_path)
     publish_revocation(config, tokens.revoke_token(config, token_id))
 
@@ -126,25 +131,15 @@ def update_bundles(config: ClusterConfig, config_path: Path, message: str) -> No
 
 
 def publish_revocation(config: ClusterConfig, revocation: str) -> None:
-    results = asyncio.run(send_revocation(config, revocation))
-    print_table(["GATEWAY", "RESULT"], [(name, error or "revoked") for name, error in results.items()])
-    if all(results.values()):
-        raise RetryableError("no gateway has accepted the revocation; run this again")
-
-
-async def send_revocation(config: ClusterConfig, revocation: str) -> dict[str, BaseException | None]:
-    """Return each gateway's error, or None if it accepted `revocation`."""
-    names = [name for name, node in config.nodes.items() if node.role is NodeRole.GATEWAY]
-    pool, request = (
-        ConnectionPool(config, "admin"),
-        Request("POST", REVOCATIONS_PATH, body=revocation.encode()),
+    token_id = tokens.parse_token_id(revocation)
+    errors = asyncio.run(deliver_revocations(config, {token_id: list(config.nodes)}))
+    (claims,) = (claims for claims in tokens.list_tokens(config) if claims.token_id == token_id)
+    names = list_accepting_nodes(config, claims)
+    print_table(
+        ["NODE", "RESULT"],
+        [(name, f"pending: {errors[name]}" if name in errors else "revoked") for name in names],
     )
-    try:
-        replies = await asyncio.gather(
-            *(pool.send_request(name, request) for name in names), return_exceptions=True
-        )
-    finally:
-        pool.close()
-    return {
-        name: None if isinstance(reply, bytes) else reply for name, reply in zip(names, replies, strict=True)
-    }
+    if len(errors) == len(config.nodes):
+        raise RetryableError("no node has accepted the revocation; run this again")
+    if errors.keys() & names:
+        typer.echo("The pending nodes get the revocation from the others, once they have a route.")

@@ -71,7 +71,7 @@ PERMITTED_SENDERS: dict[type[Message], Sender] = {
     publication.BatchTransfer: Sender.LEDGER | Sender.GATEWAY,
     gateway.CutoutRequest: Sender.GATEWAY,
     gateway.CutoutReply: Sender.RELAY | Sender.GATEWAY,
-    gateway.RevocationQuery: Sender.GATEWAY,
+    gateway.RevocationQuery: Sender.LEDGER | Sender.GATEWAY,
     gateway.RevocationUpdate: Sender.LEDGER | Sender.GATEWAY | Sender.RELAY,
 }
 """Only ledgers may send a message that is not listed."""

@@ -317,7 +317,7 @@ _PATHS = {
     stream.REVOCATIONS_PATH: {
         "post": {
             "operationId": "revokeToken",
-            "summary": "Takes the signed revocation that `polaris token revoke` sends.",
+            "summary": "Takes the signed revocation of `polaris token revoke`, with the admin certificate.",
             "security": [],
             "requestBody": {"required": True, "content": {"text/plain": {}}},
             "responses": {"204": {"description": "The token is revoked."}, "default": _ERROR_RESPONSE},

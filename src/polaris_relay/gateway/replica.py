@@ -20,7 +20,7 @@ from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoi
 from polaris_relay.protocol.publication_messages import BatchTransfer
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.gateway_replication import GatewayReplicator
-from polaris_relay.security.credentials import get_certificate_path, read_expiry_time
+from polaris_relay.security.credentials import read_chain_expiry_time
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.storage.database import open_when_writable
 
@@ -51,9 +51,8 @@ class BatchReplica:
         """A heap of the fresh batches, by their deadline on the monotonic clock."""
 
     async def open(self) -> None:
-        certificate_path = get_certificate_path(self._config, self._node_name)
-        self._certificate_expiry_time = await asyncio.to_thread(read_expiry_time, certificate_path)
-        """Of the certificate at start, which the workers keep. No subscriber can connect after it."""
+        self._expiry_time = await asyncio.to_thread(read_chain_expiry_time, self._config, self._node_name)
+        """Of the certificate chain at start, which the workers keep. No subscriber can connect after it."""
         directory = Path(self._config.nodes[self._node_name].data_directory)
         self._store = await open_when_writable(partial(FileBatchStore, directory))
         self._marker_path = directory / "batches" / "complete"
@@ -122,7 +121,7 @@ class BatchReplica:
     def _apply_events(self, events: list[Envelope | NetworkView]) -> tuple[GatewayState, list[ServedBatch]]:
         now, replicator = time.monotonic(), self._replicator
         self._outbox.now = now
-        is_serving = self.is_serving and time.time() < (self._certificate_expiry_time or math.inf)
+        is_serving = self.is_serving and time.time() < (self._expiry_time or math.inf)
         replicator.set_serving(is_serving)
         for event in events:
             if isinstance(event, Envelope):

@@ -54,6 +54,7 @@ from polaris_relay.pipeline.cutout_format import render_png
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 from polaris_relay.runtime.http import create_error_middleware, create_json_response
 from polaris_relay.runtime.query_process import forward_reply, send_query
+from polaris_relay.security.credentials import CredentialRole, get_peer_identity
 from polaris_relay.security.tokens import REVOCATION_AUDIENCE, TokenClaims, verify_claims
 
 _MAX_BODY_BYTES = 4096
@@ -407,7 +408,10 @@ async def _handle_upload(request: web.Request) -> web.Response:
 
 @_routes.post(stream.REVOCATIONS_PATH)
 async def _handle_revocation(request: web.Request) -> web.Response:
-    """The signature is the authorization. A bad one is refused here, at no cost to the main process."""
+    """The signature alone is not enough, because the token key may have leaked."""
+    certificate = request.get_extra_info("peercert")
+    if not certificate or get_peer_identity(certificate).role is not CredentialRole.ADMIN:
+        raise web.HTTPForbidden(text="a revocation requires the admin certificate")
     worker, revocation = request.app[_WORKER], (await request.read()).decode(errors="replace").strip()
     verify_claims(revocation, worker.public_keys, REVOCATION_AUDIENCE)
     await worker.backend.call_method(GatewayBackend.add_revocation, revocation)

@@ -19,6 +19,7 @@ from polaris_relay.gateway.state import GatewayState, ServedBatch
 from polaris_relay.model.errors import ConfigError, RetryableError
 from polaris_relay.node.gateway_supervisor import WorkerSupervisor
 from polaris_relay.node.watchdog import monitor_progress
+from polaris_relay.protocol.revocations import QUERY_INTERVAL_S
 from polaris_relay.runtime.fork_server import ForkServer
 from polaris_relay.runtime.host import get_core_count
 from polaris_relay.security.tokens import list_trusted_key_ids
@@ -26,7 +27,6 @@ from polaris_relay.transport.mesh import Mesh
 
 _CATCH_UP_LINK_TIMEOUTS = 2.5
 """A gateway without contact to another site for this many link timeouts at start serves what it holds."""
-_REVOCATION_INTERVAL_S = 5.0
 _FIRST_REVOCATION_INTERVAL_S = 0.2
 _LISTEN_BACKLOG = 4096
 _QUERY_PROCESS_INTERVAL_S = 15.0
@@ -100,7 +100,7 @@ async def _synchronize_revocations(backend: GatewayBackend) -> None:
     while True:
         backend.revocations.query_peers()
         await asyncio.sleep(
-            _REVOCATION_INTERVAL_S if backend.revocations.has_remote_reply else _FIRST_REVOCATION_INTERVAL_S
+            QUERY_INTERVAL_S if backend.revocations.has_remote_reply else _FIRST_REVOCATION_INTERVAL_S
         )
 
 

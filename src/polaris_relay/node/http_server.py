@@ -13,8 +13,10 @@ from aiohttp import web
 from aiohttp.typedefs import Handler
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway_api.stream import REVOCATIONS_PATH
 from polaris_relay.model.errors import InvalidInputError, ProtocolError
-from polaris_relay.model.identifiers import ObjectKey, ObjectKind
+from polaris_relay.model.identifiers import NodeRole, ObjectKey, ObjectKind
+from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.blocking_sockets import FrameSocket
 from polaris_relay.runtime.encryption import SECRET_BYTES, create_codecs
 from polaris_relay.runtime.http import create_error_middleware, serve_requests
@@ -108,16 +110,19 @@ def create_application() -> web.Application:
 
 
 def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], GenerationTable]) -> None:
-    """Make `app` answer 403 to an expired certificate, and to that of a node whose host has been replaced."""
+    """Make `app` answer 403 to an expired certificate, and to that of a replaced or removed node."""
 
     @web.middleware
     async def check_generation(request: web.Request, handler: Handler) -> web.StreamResponse:
         if certificate := request.get_extra_info("peercert"):
             try:
-                name, generation = get_peer_identity(certificate).name, get_peer_generation(certificate)
+                (name, role), generation = get_peer_identity(certificate), get_peer_generation(certificate)
             except ProtocolError as error:
                 raise web.HTTPForbidden(text=str(error)) from error
-            if not get_generations().accept_generation(name, generation):
+            generations = get_generations()
+            if role in tuple(NodeRole) and not generations.has_node(name):
+                raise web.HTTPForbidden(text=f"the configuration has no node of the certificate's {name=}")
+            if not generations.accept_generation(name, generation):
                 raise web.HTTPForbidden(text=f"the certificate has been replaced: {name=} {generation=}")
         return await handler(request)
 
@@ -156,6 +161,17 @@ def refuse_revoked_readers(app: web.Application, get_revoked_ids: Callable[[], f
 
     app.middlewares.append(check_revocation)
     app.cleanup_ctx.append(run_checks)
+
+
+def enforce_revocations(app: web.Application, revocations: RevocationSet) -> None:
+    """Refuse the revoked readers, and add the route that takes a revocation from the operator."""
+
+    async def store_revocation(request: web.Request) -> web.Response:
+        revocations.add_revocation((await request.read()).decode(errors="replace").strip())
+        return web.Response(status=204)
+
+    refuse_revoked_readers(app, lambda: revocations.token_ids)
+    app.router.add_post(REVOCATIONS_PATH, require_role(store_revocation))
 
 
 def serve_application(

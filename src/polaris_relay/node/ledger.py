@@ -18,7 +18,7 @@ from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.arrivals_api import ArrivalsApi
 from polaris_relay.node.attestation_api import create_attestation_route
-from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
+from polaris_relay.node.http_server import create_application, enforce_revocations, serve_application
 from polaris_relay.node.ingest_api import IngestApi
 from polaris_relay.node.ledger_api import LedgerApi
 from polaris_relay.node.ledger_driver import LedgerDriver, LedgerStores, open_ledger_stores
@@ -30,9 +30,11 @@ from polaris_relay.node.verification_api import VerificationApi
 from polaris_relay.node.watcher_api import WatcherApi
 from polaris_relay.protocol.admission import Admission
 from polaris_relay.protocol.custody_messages import RelayTelemetry
+from polaris_relay.protocol.gateway_messages import RevocationQuery, RevocationUpdate
 from polaris_relay.protocol.membership_messages import AdmissionReply, AdmissionRequest
 from polaris_relay.protocol.network import Envelope, NetworkView, Outgoing
-from polaris_relay.protocol.revocations import RevocationSet
+from polaris_relay.protocol.revocations import QUERY_INTERVAL_S, RevocationSet
+from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.transport.mesh import Mesh
 
 _ADMISSION_INTERVAL_S = 0.1
@@ -49,7 +51,7 @@ class Ledger:
         self._site = config.nodes[node_name].site
         self._max_deadline_s = config.max_deadline_s
         self._admission = Admission(config, node_name, self.mesh.generations, self.mesh.send)
-        self.revocations = RevocationSet(config, node_name, self.mesh.send)
+        self.revocations = RevocationSet(config, node_name, self.mesh.send, self.mesh.generations)
         self._node_name = node_name
         self.watchers = WatcherApi(config, Path(config.nodes[node_name].data_directory))
         self._telemetry: dict[str, RelayTelemetry] = {}
@@ -74,6 +76,11 @@ class Ledger:
                     ", ".join(self._admission.list_awaited_ledgers()),
                 )
         self._handle_view(self.mesh.view)
+
+    async def synchronize_revocations(self) -> None:
+        while True:
+            self.revocations.query_peers()
+            await asyncio.sleep(QUERY_INTERVAL_S)
 
     def require_admission(self) -> None:
         if not self._admission.is_admitted:
@@ -115,8 +122,9 @@ class Ledger:
             return
         if not self._is_peer_permitted(envelope.source):
             return
-        self.revocations.handle_message(envelope)
-        if isinstance(envelope.message, RelayTelemetry):
+        if isinstance(envelope.message, RevocationQuery | RevocationUpdate):
+            self.revocations.handle_message(envelope)
+        elif isinstance(envelope.message, RelayTelemetry):
             self._telemetry[envelope.source] = envelope.message
         else:
             self.driver.post_event(lambda core, now: core.handle_message(envelope, now))
@@ -154,7 +162,7 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
     stores = await open_ledger_stores(directory, round(config.settings.register_store_mb * 1e6))
     ledger = Ledger(config, node_name, stores)
     app = create_application()
-    refuse_revoked_readers(app, lambda: ledger.revocations.token_ids)
+    enforce_revocations(app, ledger.revocations)
     lister = LedgerLister(ledger.driver, node_name, directory)
     app.add_routes(LedgerApi(ledger.driver, lister, ledger.collect_status).list_routes())
     app.add_routes((ingest_api := IngestApi(ledger.driver)).list_routes())
@@ -187,6 +195,8 @@ async def run_ledger(config: ClusterConfig, node_name: str) -> None:
             ledger.driver.start()
             stack.push_async_callback(ledger.driver.close)
             await ledger.wait_for_admission()
+            stack.push_async_callback((tasks := TaskSet(is_essential=True)).close)
+            tasks.start_task(ledger.synchronize_revocations())
             if object_store := config.sites[config.nodes[node_name].site].object_store:
                 # Only a site with an object store needs the slow import of botocore.
                 from polaris_relay.node.object_store_sync import ObjectStoreSync

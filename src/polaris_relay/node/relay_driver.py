@@ -116,7 +116,7 @@ class RelayDriver:
         )
         is_source = config.sites[config.nodes[node_name].site].role is SiteRole.SOURCE
         self.uploads = UploadService(config, node_name, store, self.mesh.send) if is_source else None
-        self.revocations = RevocationSet(config, node_name, self.mesh.send)
+        self.revocations = RevocationSet(config, node_name, self.mesh.send, self.mesh.generations)
         self._loop = asyncio.get_running_loop()
         self._dispatch: asyncio.Handle | None = None
         self._deferred_dispatch: asyncio.TimerHandle | None = None

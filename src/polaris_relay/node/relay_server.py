@@ -5,7 +5,7 @@ import contextlib
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import DiskHistory
-from polaris_relay.node.http_server import create_application, refuse_revoked_readers, serve_application
+from polaris_relay.node.http_server import create_application, enforce_revocations, serve_application
 from polaris_relay.node.metrics import record_process_metrics
 from polaris_relay.node.monitoring import add_monitoring_routes
 from polaris_relay.node.object_access import FileAuthorizer
@@ -35,7 +35,7 @@ async def serve_relay(
         stack.push_async_callback(driver.mesh.close)
         driver.start()
         app = create_application()
-        refuse_revoked_readers(app, lambda: driver.revocations.token_ids)
+        enforce_revocations(app, driver.revocations)
         api = RelayApi(driver, store, FileAuthorizer(config, node_name))
         stack.push_async_callback(api.close)
         app.add_routes(api.list_routes())

@@ -41,12 +41,14 @@ class GatewayStatus(msgspec.Struct, frozen=True):
 
 
 class RevocationQuery(Message, frozen=True):
-    """Gateway to every other node, periodically."""
+    """Periodically, from a gateway to every node, and from a ledger to its site and the other ledgers."""
 
     digest: bytes
     """Of the token IDs that the sender knows to be revoked."""
     status: GatewayStatus | None = None
     """Between gateways, the query is also the heartbeat."""
+    generations: dict[str, int] = msgspec.field(default_factory=dict)
+    """Of the nodes that the sender knows to be replaced. Empty if the sender is a gateway."""
 
     @property
     def is_heartbeat(self) -> bool:
@@ -58,3 +60,5 @@ class RevocationUpdate(Message, frozen=True):
     """Signed, so the receiver need not trust the sender."""
     is_complete: bool
     """`revocations` is the sender's whole set, and the receiver returns those that it lacks."""
+    generations: dict[str, int] = msgspec.field(default_factory=dict)
+    """As in RevocationQuery."""

@@ -83,6 +83,19 @@ def read_expiry_time(path: Path) -> float | None:
         return None
 
 
+def read_chain_expiry_time(config: ClusterConfig, name: str) -> float | None:
+    """Like `read_expiry_time`, for the certificate of `name` or its authority, whichever expires first."""
+    from cryptography import x509
+
+    try:
+        certificate = x509.load_pem_x509_certificate(get_certificate_path(config, name).read_bytes())
+        authorities = x509.load_pem_x509_certificates(get_ca_path(config).read_bytes())
+    except (OSError, ValueError):
+        return None
+    chain = [certificate, *(item for item in authorities if item.subject == certificate.issuer)]
+    return min(item.not_valid_after_utc.timestamp() for item in chain)
+
+
 def create_server_context(
     config: ClusterConfig, name: str, *, require_client_certificate: bool = True
 ) -> ssl.SSLContext:

@@ -94,6 +94,13 @@ class GenerationTable:
     def get_generation(self, node_name: str) -> int:
         return self._generations.get(node_name, 0)
 
+    def has_node(self, node_name: str) -> bool:
+        return node_name in self._generations
+
+    def get_replaced_generations(self) -> dict[str, int]:
+        """Return the generation of each node that has been replaced."""
+        return {name: generation for name, generation in self._generations.items() if generation}
+
     def get_site_generations(self, site: str) -> dict[str, int]:
         """Return the generation of each ledger of `site` that has been replaced."""
         ledgers = self._config.list_ledgers(site)

@@ -89,8 +89,11 @@ def compute_key_id(public_key_pem: bytes) -> str:
 
 def list_trusted_key_ids(config: ClusterConfig) -> list[str]:
     """Return the ID of each key of `read_public_keys`."""
-    content = get_credential_path(config, get_trusted_keys_name(config)).read_bytes()
-    return list(map(compute_key_id, split_pem_blocks(content)))
+    return _list_key_ids(config, get_trusted_keys_name(config))
+
+
+def _list_key_ids(config: ClusterConfig, name: str) -> list[str]:
+    return list(map(compute_key_id, split_pem_blocks(get_credential_path(config, name).read_bytes())))
 
 
 def read_public_keys(config: ClusterConfig) -> list[jwt.Key]:
@@ -108,6 +111,18 @@ def list_public_key_files(config: ClusterConfig) -> list[str]:
 def read_revocation_keys(config: ClusterConfig) -> list[jwt.Key]:
     """Return every key that may have signed a revocation which another node has."""
     return [key for name in list_public_key_files(config) for key in _read_keys(config, name)]
+
+
+def read_predecessor_keys(config: ClusterConfig) -> dict[str, list[jwt.Key]]:
+    """Return, by the ID of each trusted key, that key and every older one."""
+    keys, key_ids = read_public_keys(config), list_trusted_key_ids(config)  # The newest is first.
+    retired_keys = [
+        key
+        for name in list_public_key_files(config)
+        for key, key_id in zip(_read_keys(config, name), _list_key_ids(config, name), strict=True)
+        if key_id not in key_ids
+    ]
+    return {key_id: keys[index:] + retired_keys for index, key_id in enumerate(key_ids)}
 
 
 def parse_token_id(signed_claims: str) -> str:
@@ -195,25 +210,36 @@ def list_outdated_ids(config: ClusterConfig) -> set[str]:
 
 
 def revoke_token(config: ClusterConfig, token_id: str) -> str:
-    """Record and return the signed revocation of `token_id`. The caller sends it to the gateways."""
+    """Record and return the signed revocation of `token_id`. The caller sends it to the nodes."""
     directory = _get_registry_directory(config)
-    claims = next((claims for claims in list_tokens(config) if claims.token_id == token_id), None)
-    if claims is None:
+    if all(claims.token_id != token_id for claims in list_tokens(config)):
         raise NotFoundError(f"unknown token ID {token_id[:40]!r}: {directory} has no record of it")
-    return _record_revocation(config, claims)
+    return _record_revocation(config, token_id)
 
 
 def revoke_key(config: ClusterConfig, public_key_pem: bytes) -> None:
     """Record the retirement of a key as a revocation, which also reaches nodes with an outdated bundle."""
-    _record_revocation(config, TokenClaims(compute_key_id(public_key_pem), "retired key", 0, 1, 1, False))
+    _record_revocation(config, compute_key_id(public_key_pem))
 
 
-def _record_revocation(config: ClusterConfig, claims: TokenClaims) -> str:
-    revocation = _sign_claims(config, claims, REVOCATION_AUDIENCE)
-    write_atomically(_get_registry_directory(config) / f"{claims.token_id}.revoked", revocation.encode())
+def _record_revocation(config: ClusterConfig, token_id: str) -> str:
+    """A revocation states only `token_id`, so its size does not depend on the token."""
+    revocation = _sign_claims(config, TokenClaims(token_id, "revoked", 0, 1, 1, False), REVOCATION_AUDIENCE)
+    write_atomically(_get_registry_directory(config) / f"{token_id}.revoked", revocation.encode())
     return revocation
 
 
 def read_revocations(config: ClusterConfig) -> dict[str, str]:
     """Return the recorded revocations by token ID."""
     return {path.stem: path.read_text() for path in _get_registry_directory(config).glob("*.revoked")}
+
+
+def read_confirmations(config: ClusterConfig, token_id: str) -> set[str]:
+    """Return the names of the nodes that have confirmed the revocation of `token_id`."""
+    path = _get_registry_directory(config) / f"{token_id}.confirmed"
+    return set(path.read_text().split()) if path.exists() else set()
+
+
+def record_confirmations(config: ClusterConfig, token_id: str, node_names: Iterable[str]) -> None:
+    content = "\n".join(sorted(read_confirmations(config, token_id).union(node_names)))
+    write_atomically(_get_registry_directory(config) / f"{token_id}.confirmed", content.encode())
