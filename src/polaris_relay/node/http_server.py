@@ -120,7 +120,7 @@ def refuse_replaced_nodes(app: web.Application, get_generations: Callable[[], Ge
             except ProtocolError as error:
                 raise web.HTTPForbidden(text=str(error)) from error
             generations = get_generations()
-            if role in tuple(NodeRole) and not generations.has_node(name):
+            if role.value in tuple(NodeRole) and not generations.has_node(name):
                 raise web.HTTPForbidden(text=f"the configuration has no node of the certificate's {name=}")
             if not generations.accept_generation(name, generation):
                 raise web.HTTPForbidden(text=f"the certificate has been replaced: {name=} {generation=}")
