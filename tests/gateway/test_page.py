@@ -6,13 +6,14 @@ import json
 import os
 import re
 import sys
+import time
 from pathlib import Path
 
 import pytest
 from playwright.async_api import expect
 from yarl import URL
 
-from polaris_relay.model.batch import Batch
+from polaris_relay.model.batch import Batch, DetectorResult, DetectorStatus
 from polaris_relay.model.withdrawals import Withdrawal
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.security.tokens import issue_token, list_tokens, revoke_token
@@ -81,7 +82,7 @@ async def test_withdrawals_and_late_batches_are_marked_while_the_list_is_paused(
         await gateway.commit_batch(Batch(image_id=f"{image_id}+supp1", results=(), withdrawal=withdrawal))
 
     async with open_gateway_page(gateway.url, gateway.token) as page:
-        await gateway.commit_image("retracted", 3)
+        await gateway.commit_image("retracted", 3, readout_time=time.time() - 7200)
         await wait_for_totals(page, batches=1)
         await gateway.commit_image("delayed", 4, age_s=3600)
         await expect(page.locator(f"{rows_selector}:has(.badge)")).to_have_text(
@@ -113,7 +114,7 @@ async def test_filter_error_is_at_the_field_and_the_command_selects_the_same_ale
         await expect(field).to_have_accessible_description(re.compile("snrr"))
         await expect(field).to_have_attribute("aria-invalid", "true")
         assert await page.evaluate("getSelection().toString()") == "snrr"
-        await expect(page.locator("#command")).to_be_hidden()
+        await expect(page.locator("#command")).not_to_contain_text("snrr")
         for example in await page.locator("#examples button").all():
             await example.click()
             await expect(page.locator("#connection .badge")).to_have_text("Live")
@@ -127,7 +128,7 @@ async def test_filter_error_is_at_the_field_and_the_command_selects_the_same_ale
         await page.get_by_role("button", name="Sign out").click()
         await page.get_by_label("Subscriber token").fill(gateway.token[:-9])
         await page.keyboard.press("Enter")
-        await expect(page.locator("#token")).to_have_accessible_description(re.compile("token"))
+        await expect(page.locator("#token")).to_have_accessible_description(re.compile("whole token"))
         await check_layout(page)
     (tmp_path / "polaris.token").write_text(gateway.token)
     (tmp_path / "ca.pem").write_bytes(gateway.ca_path.read_bytes())
@@ -153,6 +154,87 @@ async def test_revoked_token_returns_to_the_sign_in_form(gateway):
         await expect(page.locator("#token")).to_have_accessible_description(f"token {token_id} is revoked")
         await expect(page.locator("#token")).to_be_focused()
         await expect(page.locator("#alerts button")).to_have_count(0)
+
+
+async def test_signing_out_leaves_nothing_of_the_user(gateway):
+    async with open_gateway_page(gateway.url, gateway.token) as page:
+        await page.locator("#filter").press_sequentially("alertId LIKE 'confidential%'")
+        await page.get_by_label("Start").select_option("earliest")
+        await page.get_by_role("button", name="Apply").click()
+        await gateway.commit_image("confidential", 1)
+        await page.locator("#alerts button", has_text="confidential").click()
+        await page.locator("#ra").press_sequentially("confidential")
+        await page.get_by_role("button", name="Plot").click()
+        await expect(page.locator("#position-error")).to_contain_text("confidential")
+        await page.get_by_role("button", name="Sign out").click()
+        assert "confidential" not in await page.content()
+        await page.get_by_label("Subscriber token").fill(gateway.token)
+        await page.keyboard.press("Enter")
+        await expect(page.locator("#connection .badge")).to_have_text("Live")
+        for name in ("filter", "ra", "dec"):
+            await page.locator(f"#{name}").press("Control+z")
+            await expect(page.locator(f"#{name}")).to_have_value("", timeout=1)
+        await expect(page.get_by_label("Start")).to_have_value("latest")
+
+
+async def test_list_is_ordered_by_readout_and_names_what_was_not_searched(gateway):
+    async with open_gateway_page(gateway.url, gateway.token) as page:
+        await gateway.commit_image("newest", 2)
+        await gateway.commit_image("replayed", 2 * MAX_ROW_COUNT, readout_time=1e9)
+        await wait_for_totals(page, batches=2)
+        await expect(page.locator("#alerts button").first).to_contain_text("newest:")
+        await expect(page.locator("#alerts button").last).to_contain_text("2001-09-09")
+        failure = DetectorResult("R11", DetectorStatus.FAILED, "unreadable pixels")
+        await gateway.commit_batch(Batch(image_id="failed", results=(failure,)))
+        await gateway.commit_batch(Batch(image_id="unpaired", results=(), empty_reason="no reference"))
+        await wait_for_totals(page, batches=4, incomplete=2)
+        await expect(page.locator("#notices")).to_contain_text("failed: detector R11: unreadable pixels")
+        await expect(page.locator("#notices")).to_contain_text("unpaired: no reference")
+        await check_layout(page)
+
+
+async def test_subscription_continues_if_a_new_filter_is_invalid_or_meets_an_outage(gateway):
+    async with open_gateway_page(gateway.url, gateway.token) as page:
+        await gateway.commit_image("first", 1)
+        await wait_for_totals(page, batches=1)
+        await apply_filter(page, "snrr > 5")
+        await expect(page.locator("#filter")).to_have_accessible_description(re.compile("snrr"))
+        await gateway.commit_image("second", 1)
+        await wait_for_totals(page, batches=2)
+        await gateway.process.kill()
+        await expect(page.locator("#connection .badge")).to_have_text("Reconnecting")
+        await apply_filter(page, "snr > 0")
+        await expect(page.locator("#filter")).to_have_accessible_description(re.compile("previous filter"))
+        await gateway.process.start()
+        await gateway.harness.wait_until_ready()
+        await gateway.commit_image("third", 1)
+        await wait_for_totals(page, batches=3)
+
+
+async def test_open_light_curve_follows_the_gateway(gateway):
+    point = {
+        "image_id": "old",
+        "status": "detected",
+        "readout_time": "2027-01-01T00:00:00Z",
+        "magnitude": None,
+    }
+    reply = {"json": [point | {"midpoint_mjd_tai": 61406.0}], "headers": {"Polaris-Warning": "see `attest`"}}
+    async with open_gateway_page(gateway.url, gateway.token) as page:
+        await page.clock.install()
+        await page.route("**/v1/lightcurve?*", lambda route: route.fulfill(**reply))
+        for name in ("ra", "dec"):
+            await page.locator(f"#{name}").fill("10")
+        await page.get_by_role("button", name="Plot").click()
+        curve = page.locator("#curve")
+        await expect(curve).to_contain_text("1 detection")
+        await expect(curve).to_contain_text("zero point")
+        await expect(curve.locator(".caution code")).to_have_text("attest")
+        reply = {"status": 503, "json": {"error": "the gateway is starting"}}
+        await page.clock.fast_forward(60_000)
+        await expect(curve).to_contain_text("may be outdated: the gateway is starting")
+        reply = {"json": []}
+        await page.clock.fast_forward(60_000)
+        await expect(curve).to_have_text("No exposure covers this position.")
 
 
 async def test_only_the_files_of_the_page_are_served(gateway):

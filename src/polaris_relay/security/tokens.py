@@ -157,8 +157,10 @@ def verify_claims(signed_claims: str, public_keys: Sequence[jwt.Key], audience: 
         except jwt.InvalidSignatureError:
             continue
         except (jwt.InvalidTokenError, msgspec.ValidationError, UnicodeError) as error:
-            raise AuthenticationError(f"invalid token: {error}") from error
-    raise AuthenticationError("invalid token: its signature is from another cluster's key, or a retired one")
+            raise AuthenticationError(f"invalid token: it is not a whole token of type {audience}") from error
+    raise AuthenticationError(
+        "invalid token: it is not the whole token, or its key is another cluster's or a retired one"
+    )
 
 
 def issue_token(

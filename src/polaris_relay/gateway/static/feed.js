@@ -1,28 +1,43 @@
 // The bounded state of one subscription, and the panel that shows it.
 
-import { createElement } from "./dom.js";
+import { createElement, renderCommands } from "./dom.js";
 import { formatCount, formatInteger } from "./format.js";
 
 export const MAX_ALERT_COUNT = 100;
 const MAX_NOTICE_COUNT = 3;
 const MAX_WITHDRAWN_IMAGE_COUNT = 100000;
 
+const getReadoutMs = ({ envelope }) => Date.parse(envelope.readout_time);
+
+/** Why a batch lacks the alerts of some or all of its sky, or null. A withdrawal has its own notice. */
+function describeGap({ detector_problems, empty_reason, withdrawn_image_id }) {
+  if (empty_reason) return withdrawn_image_id ? null : empty_reason;
+  const [first, ...others] = detector_problems.filter(({ status }) => status !== "ok");
+  if (!first) return null;
+  const remainder = others.length ? `, and ${formatCount(others.length, "other problem")}` : "";
+  return `detector ${first.detector}: ${first.reason ?? first.status}${remainder}`;
+}
+
 export class Feed {
-  totals = { batches: 0, alerts: 0, late: 0, withdrawals: 0 };
-  /** { alert, envelope } of the latest alerts, the strongest of each batch first. */
+  totals = { batches: 0, alerts: 0, late: 0, incomplete: 0, withdrawals: 0 };
+  /** { alert, envelope } of the latest readouts, the strongest of each batch first. */
   entries = [];
   withdrawals = [];
   lateBatches = [];
+  incompleteBatches = [];
   /** By image ID. In a replay, a withdrawal can arrive before the batch that it retracts. */
   withdrawalReasons = new Map();
 
   addBatch({ alerts, ...envelope }) {
     this.totals.batches += 1;
     this.totals.alerts += envelope.alert_count;
-    this.entries = [...alerts.map((alert) => ({ alert, envelope })), ...this.entries].slice(
-      0,
-      MAX_ALERT_COUNT,
-    );
+    this.entries = [...alerts.map((alert) => ({ alert, envelope })), ...this.entries]
+      .sort((first, second) => getReadoutMs(second) - getReadoutMs(first))
+      .slice(0, MAX_ALERT_COUNT);
+    if (describeGap(envelope)) {
+      this.totals.incomplete += 1;
+      this.incompleteBatches = [envelope, ...this.incompleteBatches].slice(0, MAX_NOTICE_COUNT);
+    }
     if (envelope.withdrawn_image_id) {
       this.totals.withdrawals += 1;
       this.withdrawals = [envelope, ...this.withdrawals].slice(0, MAX_NOTICE_COUNT);
@@ -52,7 +67,13 @@ export function formatPosition({ ra, dec, x, y }, digitCount) {
 export const renderBadge = (className, text) => createElement("span", { class: `badge ${className}` }, text);
 
 export function renderTotals({ totals }) {
-  const labels = { alerts: "Alerts", batches: "Batches", late: "Late batches", withdrawals: "Withdrawals" };
+  const labels = {
+    alerts: "Alerts",
+    batches: "Batches",
+    late: "Late",
+    incomplete: "Incomplete",
+    withdrawals: "Withdrawals",
+  };
   return Object.entries(labels).map(([name, label]) =>
     createElement(
       "div",
@@ -63,7 +84,7 @@ export function renderTotals({ totals }) {
   );
 }
 
-export function renderNotices({ withdrawals, lateBatches, totals }) {
+export function renderNotices({ withdrawals, lateBatches, incompleteBatches, totals }) {
   const renderNotice = (className, label, text) =>
     createElement("li", {}, renderBadge(className, label), createElement("span", {}, text));
   const describeIds = (ids, totalCount) =>
@@ -76,6 +97,9 @@ export function renderNotices({ withdrawals, lateBatches, totals }) {
         "withdrawn",
         `${describeIds(ids.slice(0, MAX_NOTICE_COUNT), ids.length)}: ${reason}`,
       ),
+    ),
+    incompleteBatches.map((envelope) =>
+      renderNotice("warning", "incomplete", renderCommands(`${envelope.image_id}: ${describeGap(envelope)}`)),
     ),
     totals.late > 0 && renderNotice("warning", "late", describeIds(lateIds, totals.late)),
   ];
@@ -112,7 +136,7 @@ export function renderAlerts(feed, entries, selectedEntry) {
         envelope.late && renderBadge("warning", "late"),
       ),
       createElement("span", {}, [alert.band, alert.magnitude?.toFixed(2)].filter(Boolean).join(" ")),
-      createElement("small", {}, `${formatPosition(alert, 4)} · ${envelope.readout_time.slice(11, 19)} UTC`),
+      createElement("small", {}, `${formatPosition(alert, 4)} · ${formatReadout(envelope.readout_time)}`),
       createElement("small", {}, `S/N ${formatNumber(alert.snr, 1)}`),
     );
   });

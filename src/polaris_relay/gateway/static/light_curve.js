@@ -1,6 +1,6 @@
 // The plot and the table of a light curve. Each series is one path, so 100,000 exposures need few elements.
 
-import { createElement } from "./dom.js";
+import { createElement, renderCommands } from "./dom.js";
 import { formatNumber, formatReadout } from "./feed.js";
 import { formatCount, formatInteger } from "./format.js";
 
@@ -165,7 +165,7 @@ function renderTable(points) {
 }
 
 export function renderLightCurve({ points, warning }, width) {
-  const note = warning && createElement("p", { class: "caution" }, warning);
+  const note = warning && createElement("p", { class: "caution" }, renderCommands(warning));
   if (!points.length)
     return [note, createElement("p", { class: "empty" }, "No exposure covers this position.")];
   const countPoints = (status) => points.filter((point) => point.status === status).length;
@@ -176,6 +176,7 @@ export function renderLightCurve({ points, warning }, width) {
   ];
   const colors = assignColors(points);
   const datedPoints = points.filter((point) => getMjd(point) !== null);
+  const hasMagnitudes = points.some((point) => getMagnitude(point) !== null);
   const undatedCount = points.length - datedPoints.length;
   return [
     note,
@@ -185,10 +186,12 @@ export function renderLightCurve({ points, warning }, width) {
       createElement("b", { role: "status" }, counts.join(" · ")),
       createElement("small", {}, "difference magnitude against MJD"),
     ),
-    datedPoints.length > 0 && renderPlot(datedPoints, colors, width),
+    hasMagnitudes
+      ? datedPoints.length > 0 && renderPlot(datedPoints, colors, width)
+      : createElement("p", { class: "empty" }, "No magnitude to plot: that needs a search and a zero point."),
     undatedCount > 0 &&
       createElement("p", { class: "caution" }, `The plot omits ${formatCount(undatedCount, "exposure")} without an MJD.`),
-    renderLegend(colors),
+    hasMagnitudes && renderLegend(colors),
     renderTable(points),
   ];
 }

@@ -1,21 +1,26 @@
 // The page's state and event handlers. See journal/decisions/scientist-page.md.
 
 import { convertError, GatewayError, sendRequest } from "./api.js";
-import { createElement, updateContent } from "./dom.js";
+import { createElement, renderCommands, updateContent } from "./dom.js";
 import { Feed, MAX_ALERT_COUNT, renderAlerts, renderBadge, renderNotices, renderTotals } from "./feed.js";
 import { formatCount } from "./format.js";
 import { renderLightCurve } from "./light_curve.js";
 import { fetchCutouts, renderSelection } from "./selection.js";
 
 const RENDER_INTERVAL_MS = 250;
+const CURVE_INTERVAL_MS = 15000;
 const HOUR_MS = 3600000;
 const HAS_PUBLIC_CERTIFICATE = document.documentElement.dataset.authority === "public";
+
+const UNLOADED_WORKER_FAILURE = { message: "The gateway does not answer. Apply the filter again." };
 
 const getElement = (id) => document.getElementById(id);
 const alertList = getElement("alerts");
 
 let token = "";
 let streamWorker = null;
+/** The stream of a new filter. It replaces `streamWorker` once the gateway has accepted it. */
+let pendingWorker = null;
 let feed = new Feed();
 /** The class and label of the badge, and a detail. Null without a token. */
 let connection = null;
@@ -23,9 +28,9 @@ let connection = null;
 let [shownEntries, shownAlertCount] = [[], 0];
 let [isPaused, isPointerInList] = [false, false];
 let selection = null;
-/** The latest request for a light curve. It gets `points` and `warning` from the response. */
+/** The latest request for a light curve. It gets `points` and `warning` from each response. */
 let curve = null;
-let renderTimer = null;
+let [renderTimer, curveTimer] = [null, null];
 
 function renderPage() {
   clearTimeout(renderTimer);
@@ -61,7 +66,7 @@ function renderCurve() {
 }
 
 function setFieldError(name, message) {
-  getElement(`${name}-error`).textContent = message;
+  updateContent(getElement(`${name}-error`), message && renderCommands(message));
   for (const field of document.querySelectorAll(`[aria-describedby="${name}-error"]`)) {
     field.setAttribute("aria-invalid", Boolean(message));
   }
@@ -86,17 +91,26 @@ function showCommand({ filter, start }) {
   getElement("copy").textContent = "Copy";
 }
 
-function stopStream() {
-  if (streamWorker) streamWorker.onmessage = null;
-  streamWorker?.terminate();
+function stopWorker(worker) {
+  if (worker) worker.onmessage = worker.onerror = null;
+  worker?.terminate();
+}
+
+function replaceStream(worker) {
+  stopWorker(streamWorker);
+  [streamWorker, pendingWorker] = [worker, null];
   [feed, shownEntries, shownAlertCount, isPaused] = [new Feed(), [], 0, false];
   setSelection(null);
 }
 
+/** Also removes everything that the previous user has typed or seen. */
 function setToken(value, message = "") {
-  stopStream();
+  stopWorker(pendingWorker);
+  replaceStream(null);
   [token, connection, curve] = [value, null, null];
-  getElement("token").value = "";
+  for (const form of document.forms) form.reset();
+  for (const name of ["filter", "position"]) setFieldError(name, "");
+  updateContent(getElement("command"), null);
   getElement("sign-in").hidden = Boolean(token);
   document.querySelector("main").hidden = getElement("sign-out").hidden = !token;
   setFieldError("token", message);
@@ -108,7 +122,6 @@ function setToken(value, message = "") {
 function showFilterError(message) {
   const field = getElement("filter");
   setFieldError("filter", message);
-  getElement("command-section").hidden = true;
   const position = message.match(/^invalid filter at position (\d+)/)?.[1];
   if (!position) return;
   const offset = [...field.value].slice(0, position - 1).join("").length; // The gateway counts code points.
@@ -119,9 +132,7 @@ function showFilterError(message) {
 function handleStreamMessage({ data: { batch, heartbeat, failure } }) {
   if (batch) {
     feed.addBatch(batch);
-    // A point has the ID of its exposure, which is also the parent of the withdrawal.
-    const isAffected = ({ image_id }) => [batch.parent_image_id, batch.withdrawn_image_id].includes(image_id);
-    if (batch.withdrawn_image_id && curve?.points?.some(isAffected)) loadLightCurve(curve.position);
+    if (batch.withdrawn_image_id && curve?.points) scheduleCurveUpdate(RENDER_INTERVAL_MS);
   } else if (heartbeat?.is_current) {
     const { gateway, pending_count: count } = heartbeat;
     const backlog = count > 1 ? `, ${formatCount(count, "batch", "batches")} to come` : "";
@@ -136,24 +147,32 @@ function handleStreamMessage({ data: { batch, heartbeat, failure } }) {
   scheduleRender();
 }
 
+/** A running stream continues if the new one fails, because a later start would skip batches. */
 function startStream() {
-  stopStream();
   const [filter, choice] = [getElement("filter").value, getElement("start").value];
   const start = Number(choice)
     ? `${new Date(Date.now() - choice * HOUR_MS).toISOString().slice(0, 19)}Z`
     : choice;
   const query = filter.trim() ? { start, filter } : { start };
-  streamWorker = new Worker(new URL("stream.js", import.meta.url), { type: "module" });
-  streamWorker.onmessage = handleStreamMessage;
-  streamWorker.onerror = () => {
-    connection = ["failed", "Stopped", "The gateway does not answer. Apply the filter again."];
+  stopWorker(pendingWorker);
+  const worker = (pendingWorker = new Worker(new URL("stream.js", import.meta.url), { type: "module" }));
+  worker.onmessage = (event) => {
+    const { failure } = event.data;
+    if (failure && failure.status !== 401 && streamWorker) {
+      stopWorker(worker);
+      showFilterError(`${failure.message.replace(/\.$/, "")}. The previous filter still applies.`);
+      return;
+    }
+    replaceStream(worker);
+    showCommand(query);
+    worker.onmessage = handleStreamMessage;
+    handleStreamMessage(event);
     renderPage();
   };
-  streamWorker.postMessage({ token, query, maxAlertCount: MAX_ALERT_COUNT });
-  connection = ["pending", "Connecting"];
+  worker.onerror = () => worker.onmessage({ data: { failure: UNLOADED_WORKER_FAILURE } });
+  worker.postMessage({ token, query, maxAlertCount: MAX_ALERT_COUNT });
+  connection ??= ["pending", "Connecting"];
   setFieldError("filter", "");
-  getElement("command-section").hidden = false;
-  showCommand(query);
   renderPage();
 }
 
@@ -179,23 +198,37 @@ async function selectAlert(entry) {
   renderPage();
 }
 
-const readPosition = () => ({ ra: getElement("ra").value.trim(), dec: getElement("dec").value.trim() });
-
-async function loadLightCurve(position = readPosition()) {
-  const request = (curve = { position });
+function loadLightCurve() {
+  curve = { position: { ra: getElement("ra").value.trim(), dec: getElement("dec").value.trim() } };
   setFieldError("position", "");
   renderCurve();
+  updateLightCurve();
+}
+
+/** The stream cannot tell when a light curve changes: it has another selection, and a later start. */
+function scheduleCurveUpdate(delayMs) {
+  clearTimeout(curveTimer);
+  curveTimer = setTimeout(() => curve && !document.hidden && updateLightCurve(), delayMs);
+}
+
+async function updateLightCurve() {
+  const request = (curve = { ...curve });
+  clearTimeout(curveTimer);
   try {
-    const response = await sendRequest(token, "lightcurve", { ...position, allow_partial: true });
+    const response = await sendRequest(token, "lightcurve", { ...request.position, allow_partial: true });
     Object.assign(request, {
       points: await response.json(),
       warning: response.headers.get("Polaris-Warning"),
     });
   } catch (error) {
-    if (curve !== request) return;
-    curve = null;
-    setFieldError("position", convertError(error).message);
+    const { message } = convertError(error);
+    if (request.points) request.warning = `This light curve may be outdated: ${message}`;
+    else if (curve === request) {
+      curve = null;
+      setFieldError("position", message);
+    }
   }
+  if (curve === request) scheduleCurveUpdate(CURVE_INTERVAL_MS);
   renderCurve();
 }
 
@@ -255,3 +288,4 @@ alertList.onpointerenter = alertList.onpointerleave = ({ type }) => {
 };
 for (const type of ["focusin", "focusout"]) alertList.addEventListener(type, scheduleRender);
 addEventListener("resize", renderCurve);
+document.addEventListener("visibilitychange", () => scheduleCurveUpdate(0));

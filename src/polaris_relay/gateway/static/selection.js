@@ -1,7 +1,7 @@
 // The selected alert: its cutouts and its values.
 
 import { convertError, sendRequest } from "./api.js";
-import { createElement } from "./dom.js";
+import { createElement, renderCommands } from "./dom.js";
 import { formatNumber, formatPosition, formatReadout, renderBadge } from "./feed.js";
 
 const CUTOUT_KINDS = ["science", "reference", "difference"];
@@ -26,7 +26,10 @@ function listValues({ alert, envelope }) {
     Position: formatPosition(alert, 6),
     Change: `${alert.isNegative ? "fainter" : "brighter"}, S/N ${formatNumber(alert.snr, 1)}`,
     Magnitude: formatMeasurement(alert.magnitude, alert.magnitudeErr, 2),
-    Flux: formatMeasurement(alert.calibratedFlux, alert.calibratedFluxErr, 0, " nJy"),
+    Flux:
+      alert.calibratedFlux === null
+        ? formatMeasurement(alert.psfFlux, alert.psfFluxErr, 1, " counts")
+        : formatMeasurement(alert.calibratedFlux, alert.calibratedFluxErr, 0, " nJy"),
     Band: alert.band ?? "–",
     Reliability: formatNumber(alert.reliability, 2),
     Readout: formatReadout(envelope.readout_time),
@@ -61,7 +64,7 @@ export function renderSelection(selection, feed) {
     createElement("h2", {}, entry.alert.alertId, entry.envelope.late && renderBadge("warning", "late")),
     createElement("p", { class: "error" }, reason !== undefined && `Withdrawn: ${reason}`),
     createElement("div", { class: "cutouts" }, CUTOUT_KINDS.map(renderCutout)),
-    createElement("p", { class: "error", role: "alert" }, error && `No cutouts: ${error.message}`),
+    createElement("p", { class: "error", role: "alert" }, error && renderCommands(`No cutouts: ${error.message}`)),
     createElement("dl", {}, Object.entries(listValues(entry)).map(renderValue)),
   ];
 }
