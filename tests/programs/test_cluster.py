@@ -66,7 +66,7 @@ def cli(tmp_path_factory):
         )
         cli.read_output("reference", "add", sky_directory, "--reference-id", "sky")
         for index, (image_id, options) in enumerate(INGEST_OPTIONS.items()):
-            options = "--image-id", image_id, "--reference-id", "sky", *options
+            options = "--image-id", image_id, "--reference-id", "sky", "--instrument", "", *options
             cli.read_output("ingest", cli.write_exposure(index), *options)
         cli.tokens = {
             "outsider": cli.read_output("token", "issue", "outsider", "--broker", "--programs", "other"),
@@ -339,7 +339,17 @@ async def test_live_streams_with_one_cursor_and_filter_share_no_private_data(cli
             responses.append(await stack.enter_async_context(request))
         directory = cli.write_exposure(len(INGEST_OPTIONS))
         for image_id, options in [("live-secret", ("--program", "secret")), ("live-public", ())]:
-            arguments = "ingest", directory, "--image-id", image_id, "--reference-id", "sky", *options
+            arguments = (
+                "ingest",
+                directory,
+                "--image-id",
+                image_id,
+                "--reference-id",
+                "sky",
+                "--instrument",
+                "",
+                *options,
+            )
             await asyncio.to_thread(cli.read_output, *arguments)
             while (await request_gateway(cli, "member", f"/v1/images/{image_id}/batch"))[0] != 200:
                 await asyncio.sleep(0.2)

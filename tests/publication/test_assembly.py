@@ -22,6 +22,20 @@ def test_batch_does_not_depend_on_the_order_of_results():
     assert assemble_batch(manifest, results) == assemble_batch(manifest, dict(reversed(results.items())))
 
 
+@pytest.mark.parametrize("template", ["reference file {}: truncated", "cannot open /scratch/{}"])
+def test_batch_does_not_name_a_private_reference_file(template):
+    """K779"""
+    manifest = replace(create_manifest(), reference_exposure=Exposure(0.0, program="deep"))
+    entries = (
+        replace(e, reference=e.reference and replace(e.reference, name="secret.fits"))
+        for e in manifest.entries
+    )
+    manifest = replace(manifest, entries=tuple(entries))
+    reason = template.format("secret.fits")
+    results = {task: replace(result, reason=reason) for task, result in create_results(manifest).items()}
+    assert assemble_batch(manifest, results).results[0].reason == template.format("(private)")
+
+
 @pytest.mark.parametrize(("program", "expected_name"), [(None, "(private)"), ("deep", "r")])
 def test_batch_does_not_name_a_reference_of_another_program(program, expected_name):
     manifest = replace(

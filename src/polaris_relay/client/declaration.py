@@ -113,6 +113,7 @@ def create_declaration(
             _check_single_value(labels, name, object_key)
         return _choose_common_value(list(labels.values()), f"{name} of {object_key}")
 
+    default_instrument = None if instrument is None or instrument.strip() else ""
     instrument = find_label("instrument", find_instrument) if instrument is None else instrument.strip()
     if config and instrument and instrument not in config.instruments:
         for name in (name for name in config.instruments if name.casefold() == instrument.casefold()):
@@ -139,7 +140,14 @@ def create_declaration(
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid exposure of {object_key}: {error}") from error
     declared_files, total_bytes = describe_files(object_key, files, headers, keywords)
-    return Declaration(object_key, exposure, declared_files, reference_id, total_bytes=total_bytes)
+    return Declaration(
+        object_key,
+        exposure,
+        declared_files,
+        reference_id,
+        total_bytes=total_bytes,
+        default_instrument=default_instrument,
+    )
 
 
 def _find_frame_type(header: Header) -> HeaderLabel:

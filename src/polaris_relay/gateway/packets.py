@@ -22,6 +22,7 @@ from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import EmbargoError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS, AlertPosition
 from polaris_relay.security.access import Principal, Resource, describe_embargo, is_visible
+from polaris_relay.security.file_terms import delay_embargo
 
 _REQUESTS_IN_FLIGHT = 8
 CUTOUT_TIMEOUT_S = 60.0
@@ -42,6 +43,9 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
 
 def _find_embargo(worker: WorkerState, batch: EncodedBatch, principal: Principal) -> EmbargoError | None:
     exposure, reference = batch.served.exposure, batch.served.reference_exposure
+    if exposure.key and batch.batch.parent_image_id:
+        # Release 0.7.0 gave the supplementary image of a reused key the first exposure's embargo start.
+        exposure = delay_embargo(exposure, min(exposure.readout_time, batch.served.publication_time))
     if not is_visible(worker.config, principal, exposure, Resource.PIXELS):
         return EmbargoError(describe_embargo(worker.config, exposure))
     if reference and not is_visible(worker.config, principal, reference, Resource.PIXELS):

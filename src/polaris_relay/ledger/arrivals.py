@@ -36,6 +36,7 @@ from polaris_relay.model.shares import join_sequences
 from polaris_relay.model.submissions import get_provenance
 from polaris_relay.model.times import format_time
 from polaris_relay.security.access import Principal, Resource, is_visible, may_become_visible
+from polaris_relay.security.file_terms import get_start_time, list_image_exposures, map_file_exposures
 from polaris_relay.storage.files.layout import StoreLayout
 
 _MAX_PAGE_FILES = 2000
@@ -90,10 +91,6 @@ def _explain_incompleteness(core: LedgerCore, cursor: ArrivalCursor, now: float)
     if holdings.unavailable - cursor.examined:
         return f"images are unavailable: absent_relays={list(holdings.absent_relays)}"
     return None
-
-
-def _get_start_time(exposure: Exposure) -> float:
-    return exposure.program_terms.start_time if exposure.program_terms else 0.0
 
 
 class PageBuilder:
@@ -206,7 +203,7 @@ class PageBuilder:
                     return
                 else:
                     embargoed |= RangeSet.from_range(counter, counter + 1)
-                    earliest = min(earliest or exposure, exposure, key=_get_start_time)
+                    earliest = min(earliest or exposure, exposure, key=get_start_time)
                     blocks[epoch, start] = embargoed, earliest
                     self._embargoed_count += 1
                     if self._embargoed_count >= _MAX_PAGE_MANIFESTS:  # The other epochs still get their turn.
@@ -238,13 +235,12 @@ class PageBuilder:
             return False
         if not (isinstance(manifest, CameraManifest) and (manifest.entries or manifest.abandoned_files)):
             return True
-        # As in a status request, every manifest of the ID counts. A repetition may lack the program.
-        if not self._core.contents.has_single_complete_manifest(sequence) and not all(
-            self._is_visible(item.exposure)
-            for item in self._core.manifests.list_manifests(manifest.object_key)
-        ):
+        if sequence in (hidden_sequences := self._find_hidden_manifests(manifest)):
             return False
         manifests, missing_names, abandoned_names = self._find_exposure(manifest)
+        if manifests[0].sequence in hidden_sequences:
+            return False
+        manifests = [item for item in manifests if item.sequence not in hidden_sequences]
         exposure = manifest.exposure
         held = [item for item in manifests if item.sequence in arrived]
         new_sequences = [
@@ -274,6 +270,16 @@ class PageBuilder:
         self._passed.update(new_sequences)
         self._file_count += len(files)
         return True
+
+    def _find_hidden_manifests(self, manifest: Manifest) -> set[SequenceNumber]:
+        """Return the manifests of the same ID that list a file which the principal may not see."""
+        is_single = self._core.contents.has_single_complete_manifest(manifest.sequence)
+        manifests = [manifest] if is_single else self._core.manifests.list_manifests(manifest.object_key)
+        if not all(map(self._is_visible, list_image_exposures(manifests))):
+            return {item.sequence for item in manifests}
+        exposures = map_file_exposures(self._config, manifests)
+        hidden_files = {file for file, items in exposures.items() if not all(map(self._is_visible, items))}
+        return {item.sequence for item in manifests if any(e.file in hidden_files for e in item.entries)}
 
     def _find_exposure(
         self, manifest: CameraManifest

@@ -115,6 +115,7 @@ def get_object_status(
         else None,
         supplement_ids=core.manifests.list_supplement_ids(key),
         unsealed_files=unsealed_files,
+        unsealed_exposures=submission.list_file_exposures(unsealed_files) if submission else [],
         withheld_files=[
             WithheldFile(file.name, file.digest.hex(), reason)
             for file, reason in core.withheld.list_files(key).items()

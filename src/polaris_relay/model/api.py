@@ -106,6 +106,8 @@ class Declaration(msgspec.Struct, frozen=True):
     """The caller stated no readout time, so that of an earlier declaration of the same exposure applies."""
     default_program: ProgramName | None = None
     """From the camera's configuration. It applies to a new object for which the summit's names no program."""
+    default_instrument: Label | None = None
+    """Selects the program if `exposure` has no instrument. Empty states that the files are of none."""
 
 
 class Abandonment(msgspec.Struct, frozen=True):
@@ -278,6 +280,8 @@ class ObjectStatus(msgspec.Struct):
     """Files of `manifests` of which no site has an intact copy, as the summit has determined."""
     submission_id: bytes = b""
     """The submission that this status describes."""
+    unsealed_exposures: list[tuple[FileKey, Exposure]] = []
+    """For those of `unsealed_files` that have program terms of their own."""
 
     def __post_init__(self) -> None:
         self.manifests = list(map(convert_record, self.manifests))

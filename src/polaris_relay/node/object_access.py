@@ -14,8 +14,16 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.api import ObjectStatus
 from polaris_relay.model.errors import EmbargoError, NotFoundError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind
-from polaris_relay.model.manifest import BatchManifest, Exposure, Manifest, SupplementaryManifest
+from polaris_relay.model.manifest import (
+    BatchManifest,
+    Exposure,
+    LateFilesManifest,
+    Manifest,
+    ReferenceManifest,
+    SupplementaryManifest,
+)
 from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
+from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.protocol.batch_listing import withhold_reference
 from polaris_relay.security.access import (
@@ -26,6 +34,7 @@ from polaris_relay.security.access import (
     is_visible,
 )
 from polaris_relay.security.credentials import create_client_context
+from polaris_relay.security.file_terms import list_image_exposures, map_file_exposures
 
 _LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0)
 _MAX_CACHED_FILES = 100_000
@@ -51,11 +60,21 @@ def restrict_status(
     list_manifests: Callable[[ObjectKey], list[Manifest]],
 ) -> ObjectStatus | None:
     """Return what `principal` may see of `status`, or None if it is nothing. Raises EmbargoError."""
-    exposures = {status.summary.exposure, *(manifest.exposure for manifest in status.manifests)}
-    if not check_pixels(config, principal, exposures):
+    if principal.is_unrestricted:
+        return status
+    exposures, file_exposures = _list_status_exposures(config, status)
+    first_files = (entry.file for manifest in status.manifests[:1] for entry in manifest.entries)
+    first_exposures = {item for file in first_files for item in file_exposures.get(file, ())}
+    if not check_pixels(config, principal, exposures | first_exposures):
         return None
-    if not principal.is_unrestricted:
-        status = _restrict_references(config, principal, status, list_manifests)
+    hidden_files = {
+        file
+        for file, items in file_exposures.items()
+        if not all(is_visible(config, principal, item, Resource.PIXELS) for item in items)
+    }
+    status = _omit_files(status, hidden_files) if hidden_files else status
+    status = _restrict_references(config, principal, status, list_manifests)
+    status = _restrict_rivals(config, principal, status, list_manifests)
     if all(is_visible(config, principal, item, Resource.ALERTS) for item in exposures):
         return status
     # The embargo has ended and the alerts stay private, so only what a download needs remains.
@@ -74,6 +93,41 @@ def restrict_status(
     )
 
 
+def _list_status_exposures(
+    config: ClusterConfig, status: ObjectStatus
+) -> tuple[set[Exposure], _ExposuresByFile]:
+    """Return the exposures that restrict the whole object, and the further ones of single files."""
+    file_exposures = map_file_exposures(config, status.manifests)
+    for file, exposure in status.unsealed_exposures:
+        file_exposures.setdefault(file, set()).add(exposure)
+    return {status.summary.exposure, *list_image_exposures(status.manifests)}, file_exposures
+
+
+def _omit_files(status: ObjectStatus, hidden_files: set[FileKey]) -> ObjectStatus:
+    """No hidden file counts toward completeness, so the result describes the image before their arrival."""
+    manifests: list[Manifest] = []
+    for manifest in status.manifests:
+        entries = tuple(entry for entry in manifest.entries if entry.file not in hidden_files)
+        is_ruling = isinstance(manifest, LateFilesManifest) and bool(manifest.rulings)
+        if not is_ruling and (entries or not manifest.entries):
+            manifests.append(replace(manifest, entries=entries))
+    files = {entry.file for manifest in manifests for entry in manifest.entries}
+    hidden_names = {file.name for file in hidden_files} - {file.name for file in files}
+    hidden_digests = {file.digest.hex() for file in hidden_files}
+    return replace(
+        status,
+        summary=replace(status.summary, total_bytes=sum(file.size for file in files)),
+        manifests=manifests,
+        waiting_reason=None,
+        withheld_files=[item for item in status.withheld_files if item.blake3 not in hidden_digests],
+        unheld_files=status.unheld_files
+        and [name for name in status.unheld_files if name not in hidden_names],
+        lost_files=[name for name in status.lost_files if name not in hidden_names],
+        unsealed_files=[file for file in status.unsealed_files if file not in hidden_files],
+        unsealed_exposures=[item for item in status.unsealed_exposures if item[0] not in hidden_files],
+    )
+
+
 def _restrict_references(
     config: ClusterConfig,
     principal: Principal,
@@ -82,12 +136,21 @@ def _restrict_references(
 ) -> ObjectStatus:
     """Omit each reference that `principal` may not see, or whose program this ledger does not know yet."""
     is_named = partial(is_reference_visible, config, principal, status.summary.exposure)
+
+    def is_id_visible(reference_id: str) -> bool:
+        references = list_manifests(ObjectKey(ObjectKind.REFERENCE, reference_id))
+        return all(is_named(item.exposure) for item in references) if references else not config.programs
+
     manifests, summary = list(status.manifests), status.summary
     for index, manifest in enumerate(manifests):
-        if not isinstance(manifest, BatchManifest) or manifest.reference_id is None:
-            continue
-        references = list_manifests(ObjectKey(ObjectKind.REFERENCE, manifest.reference_id))
-        if not (all(is_named(item.exposure) for item in references) if references else not config.programs):
+        if isinstance(manifest, ReferenceManifest):
+            replaced_ids = manifest.replaced_ids and tuple(filter(is_id_visible, manifest.replaced_ids))
+            manifests[index] = replace(manifest, replaced_ids=replaced_ids, preceding_images=EMPTY_SEQUENCES)
+        elif (
+            isinstance(manifest, BatchManifest)
+            and manifest.reference_id
+            and not is_id_visible(manifest.reference_id)
+        ):
             field_name = "parent_entries" if isinstance(manifest, SupplementaryManifest) else "entries"
             entries = {field_name: tuple(replace(item, reference=None) for item in manifest.batch_entries)}
             manifests[index] = replace(
@@ -103,10 +166,41 @@ def _restrict_references(
     return replace(status, summary=summary, manifests=manifests)
 
 
-def _list_files(status: ObjectStatus) -> Iterator[tuple[FileKey, Exposure]]:
-    yield from ((file, status.summary.exposure) for file in status.unsealed_files)
-    for manifest in status.manifests:
-        yield from ((entry.file, manifest.exposure) for entry in manifest.batch_entries)
+def _restrict_rivals(
+    config: ClusterConfig,
+    principal: Principal,
+    status: ObjectStatus,
+    list_manifests: Callable[[ObjectKey], list[Manifest]],
+) -> ObjectStatus:
+    """Omit the other exposures of the ID that `principal` may not see."""
+    if not (status.rival_ids or status.has_other_exposures):
+        return status
+    key, own_sequences = status.summary.object_key, {item.sequence for item in status.manifests}
+    rivals = [item for item in list_manifests(key) if item.sequence not in own_sequences]
+    visible = [item for item in rivals if is_visible(config, principal, item.exposure, Resource.PIXELS)]
+    names = {entry.file.name for item in visible for entry in item.entries}
+    rival_ids = [
+        rival_id
+        for rival_id in status.rival_ids
+        if all(
+            is_visible(config, principal, item.exposure, Resource.ALERTS)
+            for item in list_manifests(ObjectKey(key.kind, rival_id))
+        )
+    ]
+    return replace(
+        status,
+        rival_ids=rival_ids,
+        rival_files=[name for name in status.rival_files if name in names],
+        has_other_exposures=status.has_other_exposures and bool(visible or rival_ids),
+        waiting_reason=status.waiting_reason if len(visible) == len(rivals) else None,
+    )
+
+
+def _list_files(config: ClusterConfig, status: ObjectStatus) -> Iterator[tuple[FileKey, set[Exposure]]]:
+    exposures, file_exposures = _list_status_exposures(config, status)
+    sealed_files = (entry.file for manifest in status.manifests for entry in manifest.batch_entries)
+    for file in (*status.unsealed_files, *sealed_files):
+        yield file, exposures | file_exposures[file] if file in file_exposures else exposures
 
 
 class FileAuthorizer:
@@ -159,8 +253,8 @@ class FileAuthorizer:
                 statuses.append(await self._fetch_status(session, ObjectKey(ObjectKind.IMAGE, rival_id)))
         files: _ExposuresByFile = {}
         for status in statuses:
-            for file, exposure in _list_files(status):
-                files.setdefault(file, set()).add(exposure)
+            for file, exposures in _list_files(self._config, status):
+                files[file] = files[file] | exposures if file in files else exposures
         return files
 
     async def _fetch_status(self, session: aiohttp.ClientSession, key: ObjectKey) -> ObjectStatus:

@@ -182,10 +182,22 @@ def assemble_batch(
 def _withhold_reference_names(batch: Batch, manifest: BatchManifest) -> Batch:
     """All tokens get the same reasons, and the terms of the reference's program may become stricter."""
     names = {entry.reference.name for entry in manifest.batch_entries if entry.reference}
-    names.add(manifest.reference_id or PRIVATE_REFERENCE_ID)
-    alternatives = "|".join(map(re.escape, sorted(names, key=lambda name: (-len(name), name))))
+    own_names = {entry.file.name for entry in manifest.batch_entries}
+    # A science file can have the same name, and an ID can be an ordinary word.
+    alternatives = "|".join(
+        (
+            r"(?<!\w)"
+            if name in names and name not in own_names
+            else "(?:(?<=reference )|(?<=reference file ))"
+        )
+        + re.escape(name)
+        for name in sorted(
+            {*names, manifest.reference_id or PRIVATE_REFERENCE_ID}, key=lambda name: (-len(name), name)
+        )
+    )
     withhold_names = partial(
-        re.compile(rf"(?<=reference )(?:{alternatives})(?!\w)").sub, PRIVATE_REFERENCE_ID
+        re.compile(rf"(?:{alternatives})(?!\w)").sub,
+        PRIVATE_REFERENCE_ID,
     )
     results = tuple(
         replace(

@@ -66,12 +66,15 @@ def _assign_file(
 
 
 def assign_attachment(file: WatchedFile, inspection: Inspection) -> Assignment:
-    """The files of one directory and minute share an image, which is only archived."""
+    """The files of one directory, minute and instrument share an image, which is only archived."""
     minute = datetime.fromtimestamp(min(max(file.modification_time_ns / 1e9, 0), 2**32), UTC)
-    source = compute_checksum(f"{socket.gethostname()}:{file.path.parent}")
+    instrument = inspection.exposure.instrument
+    source = compute_checksum(
+        ":".join(filter(None, (socket.gethostname(), str(file.path.parent), instrument)))
+    )
     image_id = f"attachments-{minute:%Y%m%dT%H%M}-{source}"
     declared = DeclaredFile(inspection.declared.name, is_image=False, digest=inspection.declared.digest)
-    exposure = Exposure(file.readout_time, key=image_id, is_archive_only=True)
+    exposure = Exposure(file.readout_time, instrument=instrument, key=image_id, is_archive_only=True)
     return _assign_file(replace(inspection, declared=declared), image_id, exposure, None)
 
 

@@ -89,14 +89,16 @@ def create_declaration(
 def add_program(declaration: Declaration, options: WatchOptions, config: ClusterConfig) -> Declaration:
     """A file without an instrument, such as a log or a quick-look image, may be of one with a program."""
     exposure, default_program = declaration.exposure, None
-    if exposure.key is None:  # An earlier release has declared it.
-        return declaration
+    declaration = replace(declaration, default_instrument=options.instrument and options.instrument.strip())
     if exposure.instrument is None:
         if options.instrument is not None:
             default_program = config.get_program(options.instrument.strip())
         elif any(table.program for table in config.instruments.values()):
             default_program = UNASSIGNED_PROGRAM
-    exposure = replace(exposure, program=options.program)
+    if exposure.key is not None:  # Otherwise an earlier release has declared it.
+        exposure = replace(exposure, program=options.program)
+    elif default_program:
+        default_program = options.program or default_program
     return replace(declaration, exposure=exposure, default_program=default_program)
 
 

@@ -23,7 +23,10 @@ class FieldAnnouncer:
     def announce_field(self, announcement: Announcement) -> AnnouncementReply:
         instrument = (announcement.instrument or "").strip() or None
         if announcement.reference_id is None:
-            exposure = Exposure(0, announcement.field, announcement.band, instrument=instrument)
+            program = self._context.config.get_program(instrument)
+            exposure = Exposure(
+                0, announcement.field, announcement.band, instrument=instrument, program=program
+            )
             reference = self._references.find_newest_reference(exposure)
         else:
             reference = self._references.find_named_reference(announcement.reference_id)

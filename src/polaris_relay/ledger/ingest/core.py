@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Iterable, Sequence
 
+from msgspec.structs import replace
+
 from polaris_relay.ledger.acquisition import Acquirer
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
@@ -107,7 +109,11 @@ class IngestCore:
 
     def predict_reference(self, declaration: Declaration, now: float) -> ReferenceManifest | None:
         """Raises RetryableError instead of returning None while this ledger is catching up."""
-        reference = self._pinner.pin_declaration(declaration, ()).reference
+        program = declaration.exposure.program or self._context.config.get_program(
+            declaration.exposure.instrument
+        )
+        exposure = replace(declaration.exposure, program=program)
+        reference = self._pinner.pin_declaration(replace(declaration, exposure=exposure), ()).reference
         if reference is None and self._readiness.may_lack_references(now):
             raise RetryableError("the summit ledger is reading the references of its relays and peers")
         return reference

@@ -16,7 +16,13 @@ from polaris_relay.ledger.ingest.keyed_files import assign_keyed_files
 from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS, OpenObjects
 from polaris_relay.ledger.ingest.pairing import assign_files, is_ignored
 from polaris_relay.ledger.ingest.pinning import Pinner
-from polaris_relay.ledger.ingest.programs import assign_program, check_program, copy_program
+from polaris_relay.ledger.ingest.programs import (
+    assign_file_terms,
+    assign_program,
+    check_instrument_program,
+    check_program,
+    copy_program,
+)
 from polaris_relay.ledger.ingest.published_files import withhold_declared_files
 from polaris_relay.ledger.ingest.readiness import Readiness
 from polaris_relay.ledger.ingest.spreading import FileSpreader
@@ -164,7 +170,8 @@ class DeclarationResolver:
         submission = self._find_submission(declaration, provenance, contents, now)
         check_program(declaration, submission.exposure)
         if not all(submission.get_label(file) in contents.entries for file in declaration.files):
-            self._open_submission(submission, declaration, now)
+            check_instrument_program(self._context.config, declaration, submission.exposure)
+            self._open_submission(submission, declaration, contents, now)
         return submission, contents
 
     def assign_new_files(self, submission: Submission, declaration: Declaration) -> None:
@@ -211,7 +218,12 @@ class DeclarationResolver:
         is_whole = declaration.is_single_host and _has_every_name(declaration, earlier, contents)
         if is_restart and is_whole and not is_named and not contents.is_sealed:
             exposure = replace(declaration.exposure, readout_time=earlier.exposure.readout_time)
-            return self._create_competitor(replace(declaration, exposure=exposure), provenance, earlier, now)
+            restart = self._create_competitor(
+                replace(declaration, exposure=exposure), provenance, earlier, now
+            )
+            if restart.exposure.program == earlier.exposure.program:
+                restart.set_exposure(copy_program(restart.exposure, earlier.exposure))
+            return restart
         return earlier
 
     def _handle_other_submission(
@@ -272,23 +284,21 @@ class DeclarationResolver:
         self, declaration: Declaration, provenance: Provenance, earlier: Submission, now: float
     ) -> Submission:
         """It has its own exposure and pairing. An image ID has one partner, so the token stays."""
-        competitor = replace(self._create_submission(declaration, provenance, now), token=earlier.token)
-        exposure = competitor.exposure
-        # It may be a repetition that omits the program.
-        if earlier.exposure.program and (
-            exposure.program is None or exposure.instrument == earlier.exposure.instrument
-        ):
-            competitor.set_exposure(copy_program(exposure, earlier.exposure))
-        return competitor
+        competitor = self._create_submission(declaration, provenance, now, earlier.exposure)
+        return replace(competitor, token=earlier.token)
 
-    def _create_submission(self, declaration: Declaration, provenance: Provenance, now: float) -> Submission:
+    def _create_submission(
+        self, declaration: Declaration, provenance: Provenance, now: float, earlier: Exposure | None = None
+    ) -> Submission:
         key, token = declaration.object_key, declaration.token
-        exposure = assign_program(self._context, declaration)
+        exposure = assign_program(self._context, declaration, earlier)
         # A client asks for a token only before its first submission, so no older manifest is expected.
         self._readiness.check_new_object(
             now, is_first_submission=bool(token and self._is_token_issuer(token))
         )
-        pin = self._pinner.pin_declaration(declaration, self._open_objects.objects.keys())
+        pin = self._pinner.pin_declaration(
+            replace(declaration, exposure=exposure), self._open_objects.objects.keys()
+        )
         config, file_count = self._context.config, declaration.file_count or 0
         if exposure.key is not None and not file_count and pin.reference:
             file_count = _count_detectors(
@@ -310,7 +320,9 @@ class DeclarationResolver:
             is_single_host=declaration.is_single_host,
         )
 
-    def _open_submission(self, submission: Submission, declaration: Declaration, now: float) -> None:
+    def _open_submission(
+        self, submission: Submission, declaration: Declaration, contents: ObjectContents, now: float
+    ) -> None:
         """Store `submission` with every file of `declaration`, unless it is stored so already."""
         key, objects = submission.object_key, self._open_objects.objects
         is_open = key in objects and submission.submission_id in objects[key].submissions
@@ -333,8 +345,17 @@ class DeclarationResolver:
             raise RetryableError(f"too many objects are waiting for files: limit={MAX_OPEN_OBJECTS}")
         if has_new_files:
             declaration = withhold_declared_files(self._context.catalog, declaration)
-            is_new = not submission.assignments
+            is_new, earlier = not submission.assignments, submission.assignments
+            is_later = submission.is_keyed and not is_new
+            declared = (
+                assign_program(self._context, declaration, submission.exposure)
+                if is_later
+                else submission.exposure
+            )
             self.assign_new_files(submission, declaration)
+            if submission.is_keyed and declared.program:
+                labels = [label for label in submission.assignments if label not in earlier]
+                assign_file_terms(submission, labels, declared, is_sealed=contents.is_sealed)
             if is_new and submission.file_count <= 1:
                 self._spreader.spread_file(submission, now)
         if is_open and submission.is_keyed:

@@ -326,6 +326,7 @@ class OpenObjects:
             if received.exposure.program and not submission.exposure.program:  # Configurations can differ.
                 submission.set_exposure(copy_program(submission.exposure, received.exposure))
                 open_object.has_unsaved_changes = True
+            submission.file_exposures = received.file_exposures | submission.file_exposures
             if not received.assignments.keys() <= submission.assignments.keys():
                 submission.assignments = received.assignments | submission.assignments
                 submission.file_count = submission.file_count or received.file_count

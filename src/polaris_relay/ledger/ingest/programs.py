@@ -1,29 +1,110 @@
-"""Gives a new submission its program. Invariant: no later declaration changes or removes that program."""
+"""Decides the program and the embargo start of every declared file.
+
+Invariants:
+- No later declaration changes or removes the program of a file.
+- A file has the terms of its image only if it is known to be of that exposure. In a keyed image, any other
+  file gets terms from its own declaration, and is sealed in a manifest that has those.
+"""
+
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
+from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.ledger.context import LedgerContext
+from polaris_relay.ledger.ingest.keyed_files import classify_entries, get_file_name
+from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.model.api import Declaration
-from polaris_relay.model.errors import ConflictError, RetryableError
+from polaris_relay.model.errors import ConflictError, InvalidInputError, RetryableError
+from polaris_relay.model.identifiers import FileKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
-from polaris_relay.model.programs import ProgramTerms
+from polaris_relay.model.programs import UNASSIGNED_PROGRAM
+from polaris_relay.security.access import extract_terms
+from polaris_relay.security.file_terms import create_terms, get_start_time, is_marked_reused
+
+_UNKNOWN_DIGEST = bytes(32)
 
 
-def assign_program(context: LedgerContext, declaration: Declaration) -> Exposure:
-    """Return the exposure of a first declaration, with its program and the terms as of now."""
-    config, exposure = context.config, declaration.exposure
-    program = exposure.program or config.get_program(exposure.instrument) or declaration.default_program
-    terms = None
-    if program is not None:
-        for name in context.replicas.list_live_ledgers(context.site):
-            if name in context.replicas.siblings and not context.replicas.supports_programs(name):
-                raise RetryableError(
-                    f"cannot accept {declaration.object_key} with {program=}, because {name} runs release "
-                    "0.6.0: upgrade or stop it"
-                )
-        table, start_time = config.programs.get(program), context.get_wall_time()
-        terms = table.create_terms(start_time) if table else ProgramTerms(start_time)
-    return replace(exposure, program=program, program_terms=terms)
+def _select_program(config: ClusterConfig, declaration: Declaration, earlier: Exposure | None) -> str | None:
+    exposure, key = declaration.exposure, declaration.object_key
+    instrument = exposure.instrument or declaration.default_instrument
+    program = exposure.program or config.get_program(instrument) or declaration.default_program
+    if earlier and earlier.program:
+        # It may be a repetition that omits the program. A keyed file with another gets the terms of both.
+        if program is None and not (instrument and earlier.instrument not in (None, instrument)):
+            return earlier.program
+        if exposure.key is None and exposure.instrument == earlier.instrument:
+            return earlier.program
+    # A reference without an instrument serves all of them.
+    if program or instrument is not None or key.kind is ObjectKind.REFERENCE:
+        return program
+    if not (names := sorted(name for name, table in config.instruments.items() if table.program)):
+        return None
+    if exposure.key is not None:  # A watcher cannot state more than a file's header does.
+        return UNASSIGNED_PROGRAM
+    raise InvalidInputError(
+        f"{key} states neither an instrument nor a program, and instrument {names[0]!r} has a program: "
+        "set the exposure's `instrument` (--instrument) or `program` (--program)"
+    )
+
+
+def assign_program(
+    context: LedgerContext, declaration: Declaration, earlier: Exposure | None = None
+) -> Exposure:
+    """Return the exposure of `declaration`, with its program and the terms as of now.
+
+    `earlier` is that of another declaration of the ID, which may have had the same pixels.
+    """
+    if (program := _select_program(context.config, declaration, earlier)) is None:
+        return replace(declaration.exposure, program_terms=None)
+    for name in context.replicas.list_live_ledgers(context.site):
+        if name in context.replicas.siblings and not context.replicas.supports_programs(name):
+            raise RetryableError(
+                f"cannot accept {declaration.object_key} with {program=}, because {name} runs release "
+                "0.6.0: upgrade or stop it"
+            )
+    terms = create_terms(context.config, program, context.get_wall_time())
+    return replace(declaration.exposure, program=program, program_terms=terms)
+
+
+def assign_file_terms(
+    submission: Submission, labels: Iterable[str], declared: Exposure, *, is_sealed: bool
+) -> None:
+    """Give the terms of `declared` to those of the new `labels` that may be of a later exposure.
+
+    Those are the versions, the files that reuse the key, and the sidecars that follow those or a manifest.
+    """
+    key, assignments = submission.object_key, submission.assignments
+    entries = classify_entries(
+        item.create_entry(FileKey(key, get_file_name(label), 0, _UNKNOWN_DIGEST))
+        for label, item in assignments.items()
+    )
+    science = {label: e for label, e in zip(assignments, entries, strict=True) if assignments[label].detector}
+    has_first_exposure = not all(map(is_marked_reused, science.values()))
+    first_labels = {assignments[label].detector: label for label in reversed(science)}
+    exposure = copy_program(submission.exposure, declared)
+    for label in labels:
+        if (entry := science.get(label)) is None:
+            has_own_terms = (
+                is_sealed
+                or bool(submission.file_exposures)
+                or declared.program != submission.exposure.program
+            )
+        else:
+            is_version = first_labels[assignments[label].detector] != label and entry.detector is None
+            has_own_terms = is_version or (has_first_exposure and is_marked_reused(entry))
+        if has_own_terms:
+            submission.file_exposures[label] = exposure
+
+
+def select_sealed_labels(submission: Submission, labels: list[str]) -> tuple[list[str], Exposure | None]:
+    """Return those of `labels` that the next manifest lists, and its exposure if that is not the image's."""
+    exposures = submission.file_exposures
+    if (shared := [label for label in labels if label not in exposures]) or not labels:
+        return shared, None
+    terms = extract_terms(exposures[labels[0]])
+    labels = [label for label in labels if extract_terms(exposures[label]) == terms]
+    return labels, max((exposures[label] for label in labels), key=get_start_time)
 
 
 def copy_program(exposure: Exposure, source: Exposure) -> Exposure:
@@ -36,3 +117,11 @@ def check_program(declaration: Declaration, existing: Exposure) -> None:
         raise ConflictError(
             f"{declaration.object_key} already exists {actual}, which cannot change to {program!r}"
         )
+
+
+def check_instrument_program(config: ClusterConfig, declaration: Declaration, existing: Exposure) -> None:
+    """Raise ConflictError if `declaration` adds files of another instrument, which has another program."""
+    instrument = declaration.exposure.instrument
+    if instrument != existing.instrument and declaration.exposure.program is None:
+        exposure = replace(declaration.exposure, program=config.get_program(instrument))
+        check_program(replace(declaration, exposure=exposure), existing)

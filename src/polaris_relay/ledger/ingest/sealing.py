@@ -23,6 +23,7 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.ingest.contents import ObjectContents
 from polaris_relay.ledger.ingest.open_objects import OpenObject, OpenObjects
+from polaris_relay.ledger.ingest.programs import copy_program, select_sealed_labels
 from polaris_relay.ledger.ingest.submission import Submission, list_absent_names
 from polaris_relay.ledger.manifest_index import ManifestIndex
 from polaris_relay.ledger.manifest_offers import ManifestOffers
@@ -237,16 +238,16 @@ class Sealer:
 
     def _seal_submission(self, open_object: OpenObject, submission: Submission) -> Manifest:
         key, contents = open_object.key, open_object.contents
+        unsealed = submission.files.keys() - contents.entries.keys()
+        labels, own_exposure = select_sealed_labels(
+            submission, [label for label in submission.assignments if label in unsealed]
+        )
         # A manifest has each name once. A further version of a name follows in the next one.
-        new_files = {
-            file.name: file
-            for label in reversed(submission.assignments)
-            if label not in contents.entries and (file := submission.files.get(label))
-        }
+        new_files = {submission.files[label].name: submission.files[label] for label in reversed(labels)}
         files = {
             label: file
             for label, file in submission.files.items()
-            if label in contents.entries or new_files[file.name] == file
+            if label in contents.entries or new_files.get(file.name) == file
         }
         submission = replace(submission, files=files)
         missing_names, abandoned_names = list_absent_names(contents, submission)
@@ -255,6 +256,7 @@ class Sealer:
         is_image = key.kind is ObjectKind.IMAGE
         # With another exposure than that of the image, late files would be a rival.
         exposure = contents.manifests[0].exposure if contents.is_sealed else submission.exposure
+        exposure = copy_program(exposure, own_exposure) if own_exposure else exposure
         sequence = self._sequences.create_sequence(
             exposure if is_image else None, needs_batch=is_image and not contents.is_sealed, entries=entries
         )
@@ -285,7 +287,7 @@ class Sealer:
             manifest = ImageManifest(
                 sequence=sequence,
                 object_key=key,
-                exposure=submission.exposure,
+                exposure=exposure,
                 entries=entries,
                 missing_files=absent_names,
                 abandoned_files=tuple(abandoned_names),

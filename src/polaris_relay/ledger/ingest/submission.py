@@ -47,6 +47,8 @@ class Submission(msgspec.Struct):
         default=msgspec.UNSET, name="declaration_digest"
     )
     """Release 0.6.0 expects bytes under this name. It then fails, instead of sealing without the program."""
+    file_exposures: dict[str, Exposure] = {}
+    """By label, for the files of a keyed image that have program terms of their own."""
 
     def __post_init__(self) -> None:
         self.set_exposure(self.exposure)
@@ -65,6 +67,9 @@ class Submission(msgspec.Struct):
 
     def get_label(self, file: FileKey | DeclaredFile) -> str:
         return keyed_files.get_label(file, self.exposure)
+
+    def list_file_exposures(self, files: list[FileKey]) -> list[tuple[FileKey, Exposure]]:
+        return [(file, item) for file in files if (item := self.file_exposures.get(self.get_label(file)))]
 
     def get_provenance(self) -> Provenance:
         return complete_provenance(self.provenance, self.exposure)

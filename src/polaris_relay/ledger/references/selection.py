@@ -2,6 +2,8 @@
 
 An image takes a reference of its field and band: one of its own instrument, or else one that states none. An
 image that states no instrument then takes one of the only instrument that has any.
+
+An image's alerts derive from its reference, so one of another program with private alerts must be named.
 """
 
 from collections.abc import Iterator
@@ -26,6 +28,7 @@ from polaris_relay.model.manifest import (
 from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.protocol.batch_listing import get_batch_inputs
+from polaris_relay.security.access import PUBLIC, is_reference_visible
 
 _MAX_CACHED_LOOK_UPS = 16_384
 
@@ -129,10 +132,15 @@ class ReferenceIndex:
     def _iterate_references(self, exposure: Exposure) -> Iterator[ReferenceManifest]:
         """Yield the references that may serve `exposure`, best first, including retired ones."""
         for instrument in self._iterate_serving_instruments(exposure):
-            for version in self.order.list_versions(replace(exposure, instrument=instrument)):
-                for manifest in map(self._manifests.get_manifest, reversed(version.sequences)):
-                    if isinstance(manifest, ReferenceManifest):
-                        yield manifest
+            yield from self._iterate_versions(exposure, instrument)
+
+    def _iterate_versions(self, exposure: Exposure, instrument: str | None) -> Iterator[ReferenceManifest]:
+        for version in self.order.list_versions(replace(exposure, instrument=instrument)):
+            for manifest in map(self._manifests.get_manifest, reversed(version.sequences)):
+                if isinstance(manifest, ReferenceManifest) and is_reference_visible(
+                    self._context.config, PUBLIC, exposure, manifest.exposure
+                ):
+                    yield manifest
 
     def _iterate_serving_instruments(self, exposure: Exposure) -> Iterator[str | None]:
         yield exposure.instrument
@@ -145,8 +153,8 @@ class ReferenceIndex:
         """Return at most two instruments with a reference of the field and band that is not retired."""
 
         def has_reference(instrument: str) -> bool:
-            versions = self.order.list_versions(replace(exposure, instrument=instrument))
-            return not all(self.is_retired(version.reference_id) for version in versions)
+            references = self._iterate_versions(exposure, instrument)
+            return not all(self.is_retired(reference.object_id) for reference in references)
 
         self._validate_caches()
         if (labels := (exposure.field, exposure.band)) not in self._instruments:

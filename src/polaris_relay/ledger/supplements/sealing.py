@@ -40,6 +40,7 @@ from polaris_relay.ledger.supplements.rivals import (
     create_rival_manifest,
 )
 from polaris_relay.ledger.supplements.slots import SlotCoverage, SupplementPlan, pair_named_files
+from polaris_relay.ledger.supplements.terms import apply_file_terms, select_releasable_files
 from polaris_relay.ledger.supplements.withholding import (
     MergedRulings,
     correct_sealed_entries,
@@ -438,6 +439,9 @@ class SupplementSealer:
         files = set(list_withheld_files(manifests, includes_dismissed=is_release))
         if is_rival_id(image_id):
             files &= self._contents.get_contents(ObjectKey(ObjectKind.IMAGE, image_id)).files
+        if is_release:
+            image = self._contents.get_contents(ObjectKey(ObjectKind.IMAGE, image_id)).manifests or manifests
+            files = select_releasable_files(self._context.config, manifests, image[0], files)
         if digests := tuple(sorted({file.digest for file in files})):
             self._find_requested_reference(request.reference_id)  # A mistyped ID must release nothing.
             self._seal_rulings(
@@ -467,6 +471,9 @@ class SupplementSealer:
     ) -> SupplementaryManifest:
         paired = pair_named_files(plan.entries, reference, is_lone_image=plan.is_lone_image)
         parent = _describe_exposure(chain, plan)
+        if plan.reused_origin:
+            manifests = self._list_storing_manifests(parent.object_id)
+            parent = apply_file_terms(self._context.config, manifests, parent, [e.file for e in paired])
         return self._seal_supplement(
             chain, parent, paired, plan.extensions, reference, pipeline_id, requested_id
         )
