@@ -21,7 +21,7 @@ from polaris_relay.protocol.object_store_messages import (
     RestoreRequest,
     format_bucket_id,
 )
-from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, get_reserved_bytes
+from polaris_relay.storage.space import EVICTION_LIMIT, get_reserved_bytes
 from polaris_relay.testbed.simulation import cluster as simulation
 from polaris_relay.testbed.simulation.checker import SafetyChecker
 from polaris_relay.testbed.simulation.cluster import ARCHIVE, BASE, SUMMIT, Scope, SimulationOptions
@@ -214,9 +214,7 @@ def test_images_that_were_evicted_before_their_upload_reach_the_bucket(create_bu
         save_images(cluster, 12, file_sizes=FILE_SIZES)
         cluster.wait_until(lambda: len(core.holdings.evicted) >= 4, "the evictions")
         # The fixture's `check_deletion` rejects every eviction, so none may be due after the outage.
-        cluster.wait_until(
-            lambda: not core.holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE), "free space"
-        )
+        cluster.wait_until(lambda: not core.holdings.compute_shortage_bytes(EVICTION_LIMIT), "free space")
     cluster.wait_until(lambda: core.bucket.stored == core.manifests.sequences, "the uploads", 60.0)
 
 

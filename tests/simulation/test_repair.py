@@ -175,18 +175,8 @@ def test_second_copy_of_a_destroyed_site_is_replaced(create_cluster):
     wait_for_second_copies(cluster, files, "main", timeout_s=30.0)
 
 
-def test_second_copies_go_before_the_summit_evicts_for_a_burst(create_cluster):
-    cluster = create_cluster({"archive": "aa", "main": "aa", "base": "aa"})
-    files = save_images(cluster, 4)
-    wait_for_second_copies(cluster, files, "summit")
-    set_capacity(cluster, ["summit"], free_fraction=0.01)
-    cluster.wait_until(lambda: cluster.ledgers["summit-ledger"].machine.holdings.evicted, "the eviction")
-    disks = [relay.disk for relay in cluster.relays.values() if relay.site == "summit"]
-    assert {sum(disk.holds_file(file) for disk in disks) for file in files} == {1}
-
-
 def test_second_copies_go_before_any_image_is_evicted_and_status_says_so(create_cluster, monkeypatch):
-    monkeypatch.setattr("polaris_relay.ledger.holdings.get_burst_bytes", lambda capacity_bytes: 0)
+    monkeypatch.setattr("polaris_relay.storage.space.get_burst_bytes", lambda capacity_bytes: 0)
     cluster = create_cluster({"archive": "aa", "main": "aa", "base": "aa"})
     files = save_images(cluster, 4)
     wait_for_second_copies(cluster, files, "summit")

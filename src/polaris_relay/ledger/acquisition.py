@@ -38,7 +38,7 @@ from polaris_relay.protocol.custody_messages import FileRequest, Urgency
 from polaris_relay.protocol.network import NetworkView
 from polaris_relay.protocol.object_store_messages import RestoreRequest
 from polaris_relay.protocol.timers import get_next_period_time
-from polaris_relay.storage.space import BULK_SPACE_MULTIPLE, EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE
+from polaris_relay.storage.space import BULK_LIMIT, EVICTION_LIMIT, REFILL_LIMIT
 
 WINDOW_OBJECTS = 128
 WINDOW_FILES = 6000
@@ -312,15 +312,13 @@ class Acquirer:
         holdings, selected = self._holdings, []
         total_bytes = len(holdings.reports) * holdings.next_file_bytes
         for sequence in itertools.islice(holdings.evicted - self._deferred, MAX_CONCURRENT_REFILLS):
-            if (acquisition := self.acquisitions.get(sequence)) and holdings.has_free_space(
-                EVICTION_SPACE_MULTIPLE
-            ):
+            if (acquisition := self.acquisitions.get(sequence)) and holdings.has_free_space(EVICTION_LIMIT):
                 total_bytes += sum(file.size for file in acquisition.missing)
-            elif holdings.has_free_space(REFILL_SPACE_MULTIPLE) and (
+            elif holdings.has_free_space(REFILL_LIMIT) and (
                 manifest := self._manifests.get_manifest(sequence)
             ):
                 total_bytes += holdings.compute_required_bytes(manifest)
-                if not holdings.has_free_space(REFILL_SPACE_MULTIPLE, total_bytes):
+                if not holdings.has_free_space(REFILL_LIMIT, total_bytes):
                     break
             else:
                 break
@@ -401,7 +399,7 @@ class Acquirer:
     ) -> Iterator[tuple[Urgency, SequenceSet]]:
         """A request cannot be cancelled, so a window has at most one optional object that does not fit."""
         optional = self._find_limited_by_space(needed)
-        spare_bytes = self._holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE)
+        spare_bytes = self._holdings.compute_spare_bytes(EVICTION_LIMIT)
         references = needed & self._manifests.references
         if any(references & peer.receipts for peer in self._inventories.list_reachable_inventories()):
             spare_bytes = 0  # The space that the references leave is not known yet.
@@ -558,7 +556,7 @@ class Acquirer:
     def _request_missing(self, acquisition: Acquisition, now: float) -> None:
         context, holdings, sequence = self._context, self._holdings, acquisition.manifest.sequence
         acquisition.source = self._sources.choose_source(sequence, acquisition.failure_count)
-        has_space = acquisition.urgency <= Urgency.REFERENCE or holdings.has_free_space(BULK_SPACE_MULTIPLE)
+        has_space = acquisition.urgency <= Urgency.REFERENCE or holdings.has_free_space(BULK_LIMIT)
         if not has_space or self._is_queued_upstream(acquisition):
             return
         urgency, age_s = acquisition.urgency, self._estimate_age(acquisition, now)

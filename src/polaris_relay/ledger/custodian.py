@@ -164,7 +164,7 @@ class Custodian:
             is_throttled=self._is_throttled,
         )
         self._second_copies.handle_tick(self._rebalancer.stalled, now)
-        self._evictor.handle_tick(now, has_second_copies=lambda: self._second_copies.can_free_space)
+        self._evictor.handle_tick(now, second_copies=self._second_copies)
         if self._context.replicas.is_active:
             self._rebalancer.handle_tick(
                 self._inventories.get_inventory(self._context.site).under_replicated, now

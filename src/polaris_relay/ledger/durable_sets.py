@@ -62,7 +62,9 @@ class DurableSets:
     migrated_evictions = _DurableSet("evicted")
     """Release 0.3.0 recorded evictions at the ledger. The set is kept until every relay has recorded it."""
     second_copy_admitted = _DurableSet("second-copy-admitted")
-    """The objects to which COPY_LIMIT applies. The others were stored by a release without second copies."""
+    """The other objects were stored by a release without second copies. See UPGRADE_FREE_FRACTION."""
+    second_copy_elsewhere = _DurableSet("second-copy-elsewhere")
+    """The objects of which a preceding site has last listed a second copy, or any site one in its bucket."""
     remote_receipts = _DurableSet("remote-receipts")
     """At the summit, the objects that the primary site or an archive has last listed."""
     unscrubbed = _DurableSet("unscrubbed")

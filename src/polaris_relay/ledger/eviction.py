@@ -21,7 +21,6 @@ after a pause deletes nothing on old evidence.
 import itertools
 import logging
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial, reduce
 from operator import and_
@@ -32,6 +31,7 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.ledger.share_queries import ShareQueryResult, ShareQueryTracker
 from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.manifest import Manifest
@@ -43,7 +43,7 @@ from polaris_relay.protocol.custody_messages import (
     VerificationReply,
     VerificationRequest,
 )
-from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE
+from polaris_relay.storage.space import EVICTION_LIMIT
 
 logger = logging.getLogger(__name__)
 
@@ -144,8 +144,8 @@ class Evictor:
     def has_pending_work(self) -> bool:
         return bool(self._pending_releases or self._unqueried)
 
-    def handle_tick(self, now: float, *, has_second_copies: Callable[[], bool]) -> None:
-        """No round starts while the site `has_second_copies` that it can release instead."""
+    def handle_tick(self, now: float, *, second_copies: SecondCopyPlanner) -> None:
+        """A round frees only the space that the releases of `second_copies` do not."""
         if now >= self._next_record_time:
             self._record_absent_images(now)
         self._start_queries()
@@ -156,9 +156,9 @@ class Evictor:
             release = self._pending_releases.popleft()
             self._share_queries.start_query(release.manifest, partial(self._record_answer, release))
         is_evicting = self._context.role in EVICTING_ROLES and self._replicas.is_active
-        is_short = is_evicting and self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE) > 0
-        self._withdraw_verified_images(now, is_short=is_short)
-        if is_short and not self._round and has_second_copies():
+        shortage_bytes = self._holdings.compute_shortage_bytes(EVICTION_LIMIT) if is_evicting else 0.0
+        self._withdraw_verified_images(now, is_short=shortage_bytes > 0)
+        if not self._round and 0 < shortage_bytes <= second_copies.release_bytes:
             self._next_round_time = now + ROUND_INTERVAL_S
         if self._round and not self._round.pending_ledgers.items() <= self._list_verifiers().items():
             self._finish_round(self._round, now)
@@ -168,8 +168,11 @@ class Evictor:
             return
         if self._round:
             self._finish_round(self._round, now)
-        if is_short and not self._withdrawn:
-            self._start_round(now)
+        if shortage_bytes > 0 and not self._withdrawn:
+            if (needed_bytes := shortage_bytes - second_copies.compute_release_bytes()) > 0:
+                self._start_round(min(needed_bytes, MAX_BYTES_PER_ROUND), now)
+            else:
+                self._next_round_time = now + ROUND_INTERVAL_S
 
     def handle_reply(self, site: str, reply: VerificationReply, now: float) -> None:
         current = self._round
@@ -245,12 +248,12 @@ class Evictor:
         overlapping = (other for manifest in released for other in self._manifests.list_overlapping(manifest))
         return [] if retained and any(other.sequence in retained for other in overlapping) else released
 
-    def _start_round(self, now: float) -> None:
+    def _start_round(self, needed_bytes: float, now: float) -> None:
         self._holdings.unclaimed = self._find_unclaimed()
         candidates = self._find_evictable()
         if not candidates & self._holdings.stored and not self._verified_images:
             candidates = self._find_evictable(requires_batch=False)
-        if not (images := self._select_oldest(candidates, now)):
+        if not (images := self._select_oldest(candidates, needed_bytes, now)):
             return
         request = VerificationRequest(self._context.rng.getrandbits(63), join_sequences(images.values()))
         self._next_round_time = deadline = now + max(ROUND_TIMEOUT_S, 2 * self._last_duration_s)
@@ -307,16 +310,15 @@ class Evictor:
         for ledger in current.pending_ledgers.values():
             self._context.outbox.send(ledger, current.request)
 
-    def _select_oldest(self, evictable: SequenceSet, now: float) -> dict[ObjectKey, SequenceSet]:
-        """Return the manifests of as many of the oldest images as the fullest relay needs to release."""
+    def _select_oldest(
+        self, evictable: SequenceSet, needed_bytes: float, now: float
+    ) -> dict[ObjectKey, SequenceSet]:
+        """Return the manifests of as many of the oldest images as free `needed_bytes`."""
         holdings = self._holdings
         candidates = (evictable & holdings.stored) - self._deferred
         if self._deferred and (not candidates or now >= self._retry_time):
             self._deferred, self._next_round_time = EMPTY_SEQUENCES, now + ROUND_INTERVAL_S
             return {}
-        needed_bytes = min(
-            self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE), MAX_BYTES_PER_ROUND
-        )
         selected: dict[ObjectKey, SequenceSet] = {}
         # Files may be here on their way to another site, which fetches its oldest images first.
         in_use = self._inventories.find_needed_by_peers(candidates)

@@ -14,7 +14,6 @@ from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
-from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.manifest_index import ManifestIndex
@@ -27,7 +26,7 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, Sequen
 from polaris_relay.model.shares import NO_CLAIMS, ShareClaims, StorageFault, join_sequences
 from polaris_relay.protocol.custody_messages import RelayReport, ReportRequest
 from polaris_relay.protocol.network import NetworkView
-from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, get_burst_bytes, get_reserved_bytes
+from polaris_relay.storage.space import RESERVE_LIMIT, SpaceLimit
 
 REQUEST_INTERVAL_S = 0.25
 
@@ -278,9 +277,9 @@ class SiteHoldings:
         faults = ((relay, fault) for relay, report in self.reports.items() for fault in report.faults)
         return next(((relay, fault) for relay, fault in faults if fault.object_key == key), None)
 
-    def has_free_space(self, reserve_multiple: float, added_bytes: int = 0) -> bool:
-        """Whether each answering relay keeps `reserve_multiple` reserves free if they share `added_bytes`."""
-        return self.compute_spare_bytes(reserve_multiple) >= added_bytes
+    def has_free_space(self, limit: SpaceLimit, added_bytes: int = 0) -> bool:
+        """Whether each answering relay stays above `limit` if they share `added_bytes`."""
+        return self.compute_spare_bytes(limit) >= added_bytes
 
     def compute_required_bytes(self, manifest: Manifest) -> int:
         """Return the spare bytes that the object needs: those of its largest share, on every relay."""
@@ -288,29 +287,25 @@ class SiteHoldings:
         sizes = (sum(manifest.entries[index].file.size for index in share) for share in shares)
         return len(self.reports) * max(sizes, default=0)
 
-    def compute_shortage_bytes(self, reserve_multiple: float) -> float:
-        """Return the bytes to delete until `reserve_multiple` reserves are free and `next_file_bytes` fit."""
-        file_shortage_bytes = len(self.reports) * self.next_file_bytes - self.compute_spare_bytes(1.0)
-        return max(0.0, file_shortage_bytes, -self.compute_spare_bytes(reserve_multiple))
+    def compute_shortage_bytes(self, limit: SpaceLimit) -> float:
+        """Return the bytes to delete until the free space reaches `limit` and `next_file_bytes` fit."""
+        next_bytes = len(self.reports) * self.next_file_bytes
+        return max(
+            0.0, next_bytes - self.compute_spare_bytes(RESERVE_LIMIT), -self.compute_spare_bytes(limit)
+        )
 
-    def compute_spare_bytes(self, reserve_multiple: float, free_fraction: float = 0.0) -> float:
-        """Return the bytes that the answering relays can share and stay above both limits of free space.
+    def compute_spare_bytes(self, limit: SpaceLimit) -> float:
+        """Return the bytes that the answering relays can share and stay above `limit`.
 
-        A negative result is the amount that they must delete together for the fullest to reach the limits.
-        At the source site, the limit of eviction and all higher ones include the space for a burst.
+        A negative result is the amount that they must delete together for the fullest to reach it.
         """
-        spare_sizes = [
-            report.free_bytes
-            - max(
-                reserve_multiple * get_reserved_bytes(report.capacity_bytes),
-                free_fraction * report.capacity_bytes,
-            )
-            for report in self.reports.values()
-        ]
-        used_bytes = self.expected_bytes
-        if self._context.role is SiteRole.SOURCE and reserve_multiple >= EVICTION_SPACE_MULTIPLE:
-            used_bytes += get_burst_bytes(sum(report.capacity_bytes for report in self.reports.values()))
-        return len(spare_sizes) * min(spare_sizes) - used_bytes if spare_sizes else math.inf
+        if not (reports := self.reports.values()):
+            return math.inf
+        spare_bytes = min(
+            item.free_bytes - limit.compute_relay_bytes(item.capacity_bytes) for item in reports
+        )
+        burst_bytes = limit.compute_burst_bytes(self._context.role, [item.capacity_bytes for item in reports])
+        return len(reports) * spare_bytes - self.expected_bytes - burst_bytes
 
     def update_object_store(self, sequences: SequenceSet, is_reachable: bool) -> None:
         """`sequences` are the objects in the bucket that need no local copy. Only a relay can serve them."""

@@ -13,7 +13,7 @@ from polaris_relay.ledger.second_copies import SecondCopyPlanner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.protocol.custody_messages import Inventory
 from polaris_relay.protocol.object_store_messages import format_bucket_id
-from polaris_relay.storage.space import BULK_SPACE_MULTIPLE
+from polaris_relay.storage.space import BULK_LIMIT, RESERVE_LIMIT
 
 
 class InventoryPublisher:
@@ -59,7 +59,7 @@ class InventoryPublisher:
             has_all_relays=self._holdings.has_no_pending_relays,
             lost=self._losses.lost,
             under_replicated=self._find_under_replicated() | unordered_references,
-            is_full=self._holdings.compute_shortage_bytes(BULK_SPACE_MULTIPLE) > 0,
+            is_full=self._holdings.compute_shortage_bytes(BULK_LIMIT) > 0,
             references=self._manifests.references,
             has_reference_history=knowledge.has_complete_history,
             has_stored_history=knowledge.has_stored_history,
@@ -76,7 +76,7 @@ class InventoryPublisher:
     def _find_under_replicated(self) -> SequenceSet:
         """A relay that cannot take its copy must not keep a new reference from being used."""
         holdings = self._holdings
-        is_blocked = not holdings.has_free_space(1.0) or any(
+        is_blocked = not holdings.has_free_space(RESERVE_LIMIT) or any(
             report.faults for report in holdings.reports.values()
         )
         if self._context.site not in self._context.config.processing_sites or is_blocked:

@@ -11,12 +11,14 @@ object has had no second copy for COPY_TIMEOUT_S.
 Invariants:
 - A site releases a second copy only for lack of space, or while a preceding site reports one, or any
   site reports the object in its object store.
-- Second copies never take the space that any other file needs, and go before any object is evicted.
+- Second copies go before any file is refused, and inessential ones before any object is evicted or an
+  essential one lacks space. `storage.space` has the limits.
+- An object waits for its first copy once. No restart of a ledger or a relay starts that wait again.
 """
 
 import itertools
 import math
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
 
 from polaris_relay.config.cluster import SiteRole
 from polaris_relay.ledger.context import LedgerContext
@@ -25,11 +27,13 @@ from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.images import ImageTracker
 from polaris_relay.ledger.inventories import InventoryExchange
 from polaris_relay.ledger.manifest_index import ManifestIndex
+from polaris_relay.model.manifest import Manifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import Urgency
 from polaris_relay.protocol.flow_control import MIN_LOAD, estimate_load
 from polaris_relay.protocol.timers import get_next_period_time
+from polaris_relay.storage.space import UPGRADE_FREE_FRACTION, CopyLimits, get_copy_limits
 
 PLAN_INTERVAL_S, _PASSIVE_PLAN_INTERVAL_S = 0.5, 2.0
 PLAN_DELAY_S = 5.0
@@ -44,26 +48,12 @@ RESTART_DELAY_S = 10.0
 """A second copy that is no longer reported is replaced this much later than a new one is made."""
 NEW_WINDOW_OBJECTS = 16
 OLD_WINDOW_OBJECTS = 4
+RELEASE_WINDOW_OBJECTS = 16
 """Of large objects. See `estimate_load`."""
-MAX_CONCURRENT_RELEASES = 16
 RECENT_OBJECT_COUNT = 64
 """This many of the newest images from before an upgrade, and of the other objects, count as new."""
 
 _ROLE_ORDER = (SiteRole.ARCHIVE, SiteRole.PRIMARY, SiteRole.SOURCE, SiteRole.STANDBY)
-
-
-class SpaceLimit(NamedTuple):
-    """Each relay keeps free the larger of a multiple of its reserve and a fraction of its capacity."""
-
-    reserve_multiple: float
-    free_fraction: float
-
-
-RELEASE_LIMIT = SpaceLimit(3.0, 0.10)
-COPY_LIMIT = SpaceLimit(4.0, 0.15)
-UPGRADE_LIMIT = SpaceLimit(4.0, 0.50)
-_REFILL_RESERVES = 2.0
-"""Added to each limit while objects are evicted, so that their refill comes first."""
 
 
 class _ExpiringSet:
@@ -102,7 +92,15 @@ class SecondCopyPlanner:
             self._before_upgrade -= SequenceSet.from_numbers(
                 itertools.islice(reversed(known), RECENT_OBJECT_COUNT)
             )
-        self._once_protected = EMPTY_SEQUENCES
+        self._once_protected = sets.second_copy_elsewhere
+        self._inessential = EMPTY_SEQUENCES
+        """The objects from before an upgrade, and those of `DurableSets.second_copy_elsewhere`."""
+        self._displaced_bytes = 0.0
+        """The space that the next essential copies lack."""
+        self._waited = manifests.sequences
+        """The objects whose wait has started, in this process or possibly in an earlier one."""
+        self._unheard_sites = set(self._preceding_sites)
+        self._reported_relays: set[str] = set()
         self._candidates = self._superseded = self._stalled = EMPTY_SEQUENCES
         self._unplanned = EMPTY_SEQUENCES
         """The held objects without a second copy for which the last plan makes none."""
@@ -115,6 +113,8 @@ class SecondCopyPlanner:
         """The objects to copy now."""
         self.releases = EMPTY_SEQUENCES
         """The second copies to release now, for lack of space."""
+        self.release_bytes = 0
+        """Their size, as of the last plan."""
         self.planned = EMPTY_SEQUENCES
         """The objects that this site is copying or will copy."""
         self.unprotected = EMPTY_SEQUENCES
@@ -127,9 +127,9 @@ class SecondCopyPlanner:
         """The second copies that a preceding site has too. Their release reads the first copies again."""
         return self._releasable & self._superseded & self._find_optional_copies()
 
-    @property
-    def can_free_space(self) -> bool:
-        return bool(self._find_optional_copies() - self._stalled)
+    def compute_release_bytes(self) -> int:
+        """Return the size of the second copies that the present free space has the site release next."""
+        return sum(manifest.total_bytes for manifest in self._select_releases())
 
     def keeps_second_copy(self, sequence: SequenceNumber) -> bool:
         return sequence in self._holdings.with_second_copies and sequence not in self._superseded
@@ -153,10 +153,15 @@ class SecondCopyPlanner:
             self._releasable = self._superseded
         previous, self.additions = self.additions, {}
         self.planned = self.releases = self.lacking_space = EMPTY_SEQUENCES
-        if (spare_bytes := self._compute_spare_bytes(RELEASE_LIMIT)) < 0:
+        inessential_bytes, essential_bytes = self._compute_shortages()
+        selected = self._select_releases()
+        self.release_bytes = sum(manifest.total_bytes for manifest in selected)
+        if inessential_bytes > 0:
             # The files of an interrupted copy may have arrived, and no relay claims them until a query.
-            interrupted = SequenceSet.from_numbers(previous)
-            self.releases, previous = self._select_releases(-spare_bytes) | interrupted, {}
+            interrupted = [item for item in previous if essential_bytes > 0 or item in self._inessential]
+            self.releases = SequenceSet.from_numbers([*(item.sequence for item in selected), *interrupted])
+            previous = {item: urgency for item, urgency in previous.items() if item not in self.releases}
+        self._displaced_bytes = 0.0
         if self._context.placement.count_hosts(self._context.site, self._holdings.absent_relays) > 1:
             self._select_additions(previous, is_gap, now)
         single_copies = self._holdings.receipts - self._holdings.duplicated
@@ -176,15 +181,12 @@ class SecondCopyPlanner:
 
     def _update_candidates(self, now: float) -> None:
         context, inventories, holdings = self._context, self._inventories, self._holdings
-        self._superseded = protected = inventories.get_inventory(context.site).in_object_store
+        self._superseded = protected = self._find_superseding(context.site)
         for site in inventories.reachable_sites:
             inventory = inventories.get_inventory(site)
             protected |= inventory.duplicated | inventory.in_object_store
-            self._superseded |= inventory.in_object_store
-            if site in self._preceding_sites:
-                self._superseded |= inventory.duplicated
-            elif site in context.config.processing_sites:
-                self._superseded |= inventory.duplicated & inventory.references
+            self._superseded |= self._find_superseding(site)
+        self._update_inessential()
         held = holdings.receipts - holdings.duplicated
         if context.role is SiteRole.SOURCE:
             other_sites = context.config.sites.keys() - {context.site}
@@ -196,10 +198,41 @@ class SecondCopyPlanner:
                 # A copy moves only once: not to this site while the object is on its way to a preceding one.
                 candidates -= protected - inventory.receipts
         added, self._candidates = candidates - self._candidates, candidates
-        self._delayed.add_sequences(added - self._once_protected, PLAN_DELAY_S, now)
-        self._delayed.add_sequences(added & self._once_protected, PLAN_DELAY_S + RESTART_DELAY_S, now)
-        self._within_timeout.add_sequences(added, COPY_TIMEOUT_S, now)
+        self._start_waits(added, now)
         self._once_protected |= self._superseded | holdings.duplicated
+
+    def _find_superseding(self, site: str) -> SequenceSet:
+        """Return the objects that need no second copy here, according to the last inventory of `site`."""
+        inventory = self._inventories.get_inventory(site)
+        if site in self._preceding_sites:
+            return inventory.in_object_store | inventory.duplicated
+        if site != self._context.site and site in self._context.config.processing_sites:
+            return inventory.in_object_store | (inventory.duplicated & inventory.references)
+        return inventory.in_object_store
+
+    def _update_inessential(self) -> None:
+        """Inventories live in memory, so a restart in an outage relies on the stored set."""
+        sets, reachable_sites = self._sets, self._inventories.reachable_sites
+        self._unheard_sites.difference_update(reachable_sites)
+        unreachable_sites = self._context.config.sites.keys() - {self._context.site, *reachable_sites}
+        earlier = sets.second_copy_elsewhere if self._unheard_sites else EMPTY_SEQUENCES
+        last_listed = map(self._find_superseding, unreachable_sites)
+        sets.second_copy_elsewhere = join_sequences([earlier, self._superseded, *last_listed])
+        self._inessential = sets.second_copy_elsewhere | self._before_upgrade
+
+    def _start_waits(self, added: SequenceSet, now: float) -> None:
+        for relay in self._holdings.reports.keys() - self._reported_relays:
+            # A ledger that has lost its catalog learns from these which objects are older than its process.
+            self._reported_relays.add(relay)
+            self._waited |= self._holdings.reports[relay].manifests
+        waiting = (added - self._waited) | (added & self._inessential)
+        self._waited |= added
+        self._delayed.add_sequences(waiting - self._once_protected, PLAN_DELAY_S, now)
+        self._delayed.add_sequences(added & self._once_protected, PLAN_DELAY_S + RESTART_DELAY_S, now)
+        self._within_timeout.add_sequences(waiting, COPY_TIMEOUT_S, now)
+        # Until then, an existing second copy may only be unreported.
+        report_time = self._context.start_time + self._context.config.settings.link_timeout_s
+        self._delayed.add_sequences(added, report_time - now, now)
 
     def _select_additions(self, previous: dict[SequenceNumber, Urgency], is_gap: bool, now: float) -> None:
         inventories, sites = self._inventories, self._context.config.sites
@@ -216,11 +249,14 @@ class SecondCopyPlanner:
         new = self._candidates - self._once_protected - self._before_upgrade
         old = self._candidates - new - preceding_plans
         new -= preceding_plans - (timed_out & self.unprotected) - SequenceSet.from_numbers(previous)
+        essential_limit, limit = self._get_limits(True).addition, self._get_limits(False).addition
+        upgrade_limit = limit._replace(free_fraction=UPGRADE_FREE_FRACTION)
         added_bytes = 0
-        for candidates, limit, urgency, window_size in (
-            (new, COPY_LIMIT, Urgency.BACKLOG, NEW_WINDOW_OBJECTS),
-            (old - self._before_upgrade, COPY_LIMIT, Urgency.REFILL, OLD_WINDOW_OBJECTS),
-            (old & self._before_upgrade, UPGRADE_LIMIT, Urgency.REFILL, OLD_WINDOW_OBJECTS),
+        for candidates, addition_limit, urgency, window_size in (
+            (new, essential_limit, Urgency.BACKLOG, NEW_WINDOW_OBJECTS),
+            (old - self._inessential, essential_limit, Urgency.REFILL, OLD_WINDOW_OBJECTS),
+            ((old & self._inessential) - self._before_upgrade, limit, Urgency.REFILL, OLD_WINDOW_OBJECTS),
+            (old & self._before_upgrade, upgrade_limit, Urgency.REFILL, OLD_WINDOW_OBJECTS),
         ):
             if not (candidates := candidates - self._stalled):
                 continue
@@ -229,40 +265,60 @@ class SecondCopyPlanner:
             ready = candidates - started - delayed
             due = inventories.group_by_copy_count(ready) if ready else []
             ordered = itertools.chain(started, *map(reversed, due), candidates & (delayed - started))
-            spare_bytes, fitting = self._compute_spare_bytes(limit), EMPTY_SEQUENCES
-            free_share = float(window_size)
-            window = itertools.islice(ordered, round(window_size / MIN_LOAD))
-            for manifest in filter(None, map(self._manifests.get_manifest, window)):
+            spare_bytes = self._holdings.compute_spare_bytes(addition_limit) - self._displaced_bytes
+            fitting, oversized = EMPTY_SEQUENCES, list[Manifest]()
+            for manifest in self._iterate_window(ordered, window_size):
                 sequence = manifest.sequence
                 if sequence not in started and added_bytes + manifest.total_bytes > spare_bytes:
-                    break
+                    oversized.append(manifest)
+                    continue
                 fitting = candidates
                 if sequence in delayed and sequence not in started:
                     break
                 self.additions[sequence] = urgency
                 added_bytes += manifest.total_bytes
-                free_share -= estimate_load(manifest)
-                if free_share <= 0:
-                    break
+            if oversized and not candidates & self._inessential:
+                self._displaced_bytes += added_bytes + sum(m.total_bytes for m in oversized) - spare_bytes
+            fitting -= SequenceSet.from_numbers(manifest.sequence for manifest in oversized)
             self.planned |= fitting
             self.lacking_space |= candidates - fitting
         self.lacking_space = (self.lacking_space & self.unprotected) - join_sequences(plans.values())
 
-    def _select_releases(self, needed_bytes: float) -> SequenceSet:
-        """Return second copies of `needed_bytes` in all, those of objects with the most copies first."""
-        groups = self._inventories.group_by_copy_count(self._find_optional_copies() - self._stalled)
-        selected = []
-        for sequence in itertools.islice(itertools.chain(*reversed(groups)), MAX_CONCURRENT_RELEASES):
-            if needed_bytes > 0 and (manifest := self._manifests.get_manifest(sequence)):
-                selected.append(sequence)
-                needed_bytes -= manifest.total_bytes
-        return SequenceSet.from_numbers(selected)
+    def _iterate_window(self, sequences: Iterable[SequenceNumber], window_size: float) -> Iterator[Manifest]:
+        """Yield the first manifests, up to the load of `window_size` large objects."""
+        window = itertools.islice(sequences, round(window_size / MIN_LOAD))
+        for manifest in filter(None, map(self._manifests.get_manifest, window)):
+            yield manifest
+            if (window_size := window_size - estimate_load(manifest)) <= 0:
+                return
+
+    def _compute_shortages(self) -> tuple[float, float]:
+        """Return the bytes to free by the release of inessential copies, and by that of any copies."""
+        compute_spare_bytes = self._holdings.compute_spare_bytes
+        inessential_bytes = max(-compute_spare_bytes(self._get_limits(False).release), self._displaced_bytes)
+        return inessential_bytes, -compute_spare_bytes(self._get_limits(True).release)
+
+    def _select_releases(self) -> list[Manifest]:
+        """Inessential copies go first, and of each kind those of the objects with the most copies."""
+        inessential_bytes, essential_bytes = self._compute_shortages()
+        if inessential_bytes <= 0:
+            return []
+        copies, selected, selected_bytes = self._find_optional_copies() - self._stalled, [], 0
+        kinds = [copies & self._inessential, *([copies - self._inessential] if essential_bytes > 0 else [])]
+        groups = (group for kind in kinds for group in reversed(self._inventories.group_by_copy_count(kind)))
+        for manifest in self._iterate_window(itertools.chain.from_iterable(groups), RELEASE_WINDOW_OBJECTS):
+            needed_bytes = inessential_bytes if manifest.sequence in self._inessential else essential_bytes
+            if selected_bytes >= needed_bytes:
+                break
+            selected.append(manifest)
+            selected_bytes += manifest.total_bytes
+        return selected
 
     def _find_optional_copies(self) -> SequenceSet:
         copies = self._holdings.with_second_copies
         is_processing_site = self._context.site in self._context.config.processing_sites
         return copies - self._manifests.references if is_processing_site else copies
 
-    def _compute_spare_bytes(self, limit: SpaceLimit) -> float:
-        multiple = limit.reserve_multiple + _REFILL_RESERVES * bool(self._holdings.evicted)
-        return self._holdings.compute_spare_bytes(multiple, limit.free_fraction)
+    def _get_limits(self, is_essential: bool) -> CopyLimits:
+        has_evictions = bool(self._holdings.evicted)
+        return get_copy_limits(self._context.role, is_essential=is_essential, has_evictions=has_evictions)

@@ -26,7 +26,7 @@ from polaris_relay.model.shares import join_sequences
 from polaris_relay.protocol.custody_messages import ReleaseFiles, Urgency
 from polaris_relay.protocol.object_store_messages import BucketReply, RecordKind, format_bucket_id
 from polaris_relay.protocol.timers import get_next_period_time
-from polaris_relay.storage.space import EVICTION_SPACE_MULTIPLE, REFILL_SPACE_MULTIPLE
+from polaris_relay.storage.space import EVICTION_LIMIT, OFFLOAD_LIMIT, REFILL_LIMIT, RESERVE_LIMIT
 
 logger = logging.getLogger(__name__)
 
@@ -42,7 +42,6 @@ RELEASE_TIMEOUT_S = 60.0
 """A read-back is valid for this long, so a ledger that resumes after a pause releases nothing."""
 RESTORED_RETENTION_S = 20.0
 """Unless space is short, a file that was restored for a cutout or for another site stays for this long."""
-PRESSURE_SPACE_MULTIPLE = 3.5
 _SECONDS_PER_DAY = 86_400
 
 
@@ -186,7 +185,7 @@ class Offloader:
     def _start_releases(self, now: float) -> None:
         running = SequenceSet.from_numbers(self._releases)
         candidates = (self._holdings.stored & self._find_releasable()) - self._failed - running
-        if self._context.role is SiteRole.SOURCE and self._holdings.has_free_space(PRESSURE_SPACE_MULTIPLE):
+        if self._context.role is SiteRole.SOURCE and self._holdings.has_free_space(OFFLOAD_LIMIT):
             # Alerts must not depend on this bucket, whether they need an image, a late file or a reference.
             inventories = map(self._inventories.get_inventory, self._context.config.processing_sites)
             candidates &= join_sequences(item.receipts | item.evicted for item in inventories)
@@ -205,16 +204,15 @@ class Offloader:
     def _compute_spare_bytes(self) -> float:
         """An evicted object reaches the bucket only through a refill, which needs more free space."""
         holdings = self._holdings
-        spare_bytes = holdings.compute_spare_bytes(PRESSURE_SPACE_MULTIPLE, self._config.min_free_fraction)
-        if shortage_bytes := holdings.compute_shortage_bytes(1.0):  # The next arriving file does not fit.
+        limit = OFFLOAD_LIMIT._replace(free_fraction=self._config.min_free_fraction)
+        spare_bytes = holdings.compute_spare_bytes(limit)
+        if shortage_bytes := holdings.compute_shortage_bytes(RESERVE_LIMIT):  # The next file does not fit.
             spare_bytes = min(spare_bytes, -shortage_bytes)
         if restore_bytes := len(holdings.reports) * self._find_next_restore_bytes():
-            spare_bytes = min(
-                spare_bytes, holdings.compute_spare_bytes(EVICTION_SPACE_MULTIPLE) - restore_bytes
-            )
+            spare_bytes = min(spare_bytes, holdings.compute_spare_bytes(EVICTION_LIMIT) - restore_bytes)
         if not holdings.next_refill_bytes:
             return spare_bytes
-        refill_spare_bytes = holdings.compute_spare_bytes(REFILL_SPACE_MULTIPLE) - holdings.next_refill_bytes
+        refill_spare_bytes = holdings.compute_spare_bytes(REFILL_LIMIT) - holdings.next_refill_bytes
         return min(spare_bytes, refill_spare_bytes)
 
     def _list_due_manifests(self, candidates: SequenceSet, now: float) -> Iterator[Manifest]:
@@ -229,7 +227,7 @@ class Offloader:
         spare_bytes = self._compute_spare_bytes()
         if spare_bytes < 0:
             iterate_oldest = partial(self._manifests.iterate_by_readout, wall_time=self._timeline.wall_time)
-            shortage_bytes = self._holdings.compute_shortage_bytes(EVICTION_SPACE_MULTIPLE)
+            shortage_bytes = self._holdings.compute_shortage_bytes(EVICTION_LIMIT)
             for ordered, required_bytes in (
                 (iterate_oldest(idle), -spare_bytes),
                 (iterate_oldest(restored - needed), -spare_bytes),
