@@ -32,6 +32,7 @@ from polaris_relay.cli.options import create_app, expand_option_groups
 from polaris_relay.cli.selection_options import AlertOptions, FootprintsOption, InstrumentsOption
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.client.subscription.alert_batch import AlertBatch
+from polaris_relay.client.subscription.full_disk import write_output
 from polaris_relay.model.errors import InvalidInputError, RetryableError
 
 _PIPE_POLL_INTERVAL_S = 0.005
@@ -58,11 +59,14 @@ def _create_stdout_handler(batch_format: BatchFormat, max_rows: int, options: Al
     return handle_batch
 
 
-def _create_directory_handler(batch_format: BatchFormat, directory: Path) -> BatchHandler:
+def _create_directory_handler(
+    batch_format: BatchFormat, directory: Path, *, waits_for_space: bool
+) -> BatchHandler:
     directory.mkdir(parents=True, exist_ok=True)
 
     async def handle_batch(batch: AlertBatch) -> None:
-        save_batch(batch, batch_format, directory)
+        save = partial(asyncio.to_thread, save_batch, batch, batch_format, directory)
+        await write_output(save, f"image {batch.image_id}", waits_for_space=waits_for_space)
         typer.echo(format_batch_table(batch, max_rows=0))
 
     return handle_batch
@@ -199,7 +203,9 @@ def stream_batches(
     elif output_directory is None:
         handle_batch = _create_stdout_handler(batch_format, max_rows, alert_options)
     else:
-        handle_batch = _create_directory_handler(batch_format, output_directory)
+        handle_batch = _create_directory_handler(
+            batch_format, output_directory, waits_for_space=follow and timeout_s is None
+        )
     # cron mails any output, so a run with a command reports only problems.
     logging.basicConfig(level=logging.INFO if command is None else logging.WARNING, format="%(message)s")
     waits_for_reader = cursor_file is not None and output_directory is None and command is None

@@ -24,6 +24,7 @@ from polaris_relay.client.selections.sky_selections import compute_coverage, rea
 from polaris_relay.client.subscription.alert_batch import AlertBatch
 from polaris_relay.client.subscription.cursor_file import CursorFile
 from polaris_relay.client.subscription.event_stream import EventStream
+from polaris_relay.client.subscription.full_disk import write_output
 from polaris_relay.client.subscription.gateway_clock import GatewayClock
 from polaris_relay.client.subscription.gateways import FileToken, GatewayPool, QueryResult, parse_header_value
 from polaris_relay.client.subscription.light_curves import create_light_curve_table
@@ -572,7 +573,7 @@ class AsyncSubscriber(AsyncClient):
                     yield event
                 self._mark_handled()
                 if not isinstance(event, BatchDelivery) or event.ends_group:
-                    await self._sync_cursor_file()
+                    await write_output(self._sync_cursor_file, "the cursor", waits_for_space=self.follow)
                 if not self.follow and event_stream.is_current and event.pending_count == 0:
                     await self._release_cursor_file()
                     return

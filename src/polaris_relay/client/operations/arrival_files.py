@@ -10,7 +10,7 @@ from pathlib import Path
 from polaris_relay.client.operations.download import choose_paths, ensure_file, list_sources
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.model.arrivals import Arrival, ArrivedFile
-from polaris_relay.model.errors import ConflictError, InvalidInputError
+from polaris_relay.model.errors import ConflictError, InvalidInputError, PolarisError, RetryableError
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, parse_digest
 from polaris_relay.runtime.durable import create_directory, sync_directory
 from polaris_relay.runtime.local_files import READ_BYTES
@@ -34,7 +34,13 @@ class ArrivalFetcher:
         self._semaphore = asyncio.Semaphore(_CONCURRENT_DOWNLOADS)
 
     async def fetch_files(self, arrival: Arrival) -> None:
-        """Return once each file is durable. Raises RetryableError if one has no reachable copy."""
+        """Return once each file is durable. Every failure, also a local one, raises RetryableError."""
+        try:
+            await self._store_files(arrival)
+        except (OSError, PolarisError) as error:
+            raise RetryableError(str(error)) from error
+
+    async def _store_files(self, arrival: Arrival) -> None:
         key, directory = ObjectKey(ObjectKind.IMAGE, arrival.image_id), self._directory / arrival.image_id
         files = {
             FileKey(key, item.name, item.size, parse_digest(item.blake3)): item for item in arrival.files

@@ -16,6 +16,7 @@ from polaris_relay.client.connections import Request
 from polaris_relay.client.operations.arrival_files import ArrivalFetcher
 from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscription.cursor_file import CursorFile
+from polaris_relay.client.subscription.full_disk import write_output
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import load_config
 from polaris_relay.config.toml_tables import suggest_choice
@@ -139,7 +140,7 @@ class AsyncArrivalFeed(AsyncClient):
                     self._is_first_returned = True
                     return self._pending[0].arrival
                 self._unfetched += self._pending.popleft().sequences
-            await self._save_cursor()
+            await write_output(self._save_cursor, "the cursor", waits_for_space=self._follow)
             if self._is_exhausted:
                 if self._fetch_error:
                     raise RetryableError(f"some images were not fetched: {self._fetch_error}")
@@ -196,8 +197,8 @@ class AsyncArrivalFeed(AsyncClient):
         for arrival, sequences in zip(page.arrivals, page.sequences, strict=True):
             fetch = asyncio.create_task(self._fetcher.fetch_files(arrival)) if self._fetcher else None
             self._pending.append(_PendingArrival(arrival, sequences, fetch))
-        if self._saved_cursor is None:
-            await self._save_cursor()  # A restart must not choose a later start.
+        if self._saved_cursor is None:  # A restart must not choose a later start.
+            await write_output(self._save_cursor, "the cursor", waits_for_space=self._follow)
 
     async def _request_page(self) -> ArrivalPage:
         """Ask the ledgers in turn, until one has made progress or knows that there is none to make."""

@@ -219,8 +219,8 @@ async def _download_file(
 
 
 def _check_existing_file(file: FileKey, path: Path) -> None:
-    actual = compute_file_key(file.object_key, path)
-    if (actual.size, actual.digest) != (file.size, file.digest):
+    actual = None if path.is_dir() else compute_file_key(file.object_key, path)
+    if actual is None or (actual.size, actual.digest) != (file.size, file.digest):
         raise ConflictError(f"{path} exists and differs from {file}; choose another output directory")
 
 

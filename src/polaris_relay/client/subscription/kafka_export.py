@@ -18,14 +18,13 @@ import time
 from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
-import msgspec
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
 
 from polaris_relay.client.subscriber import Subscriber
 from polaris_relay.client.subscription.alert_batch import AlertBatch
-from polaris_relay.client.subscription.kafka_messages import MessageFormat, Records
+from polaris_relay.client.subscription.kafka_messages import MessageFormat, Records, encode_envelope
 from polaris_relay.model.errors import PolarisError
 
 logger = logging.getLogger(__name__)
@@ -34,6 +33,10 @@ _REQUEST_TIMEOUT_S = 10.0
 _COMMIT_TIMEOUT_S = 60.0
 _RETRY_DELAY_S = 1.0
 _CURSOR_TOPIC_CONFIG = {"cleanup.policy": "compact", "segment.ms": "86400000"}
+_DEFAULT_MAX_MESSAGE_BYTES = 1_000_000
+"""librdkafka's default, which is below that of a broker."""
+_MESSAGE_OVERHEAD_BYTES = 400
+"""Exceeds the key and the framing of a message."""
 _EXPORTER_HEADER = "exporter"
 _FENCING_ERROR_CODES = {KafkaError._FENCED, KafkaError.PRODUCER_FENCED}
 """The broker reports them after a transaction timeout, and after another exporter has started."""
@@ -204,7 +207,9 @@ class KafkaExporter:
             _produce_message(producer, self._topic, value, alert_id, headers=alert_headers)
         # Each alert has its matches in a header. Together they could exceed the size limit of a message.
         envelope = {name: value for name, value in batch.get_envelope().items() if name != "matches"}
-        _produce_message(producer, self._batch_topic, msgspec.json.encode(envelope), batch.image_id)
+        max_bytes = int(self._properties.get("message.max.bytes", _DEFAULT_MAX_MESSAGE_BYTES))
+        for message in encode_envelope(envelope, max_bytes - _MESSAGE_OVERHEAD_BYTES):
+            _produce_message(producer, self._batch_topic, message, batch.image_id)
         self._commit_with_cursor(producer, batch.cursor)
 
     def _commit_with_cursor(self, producer: Producer, cursor: str) -> None:

@@ -16,6 +16,8 @@ from polaris_relay.model.errors import InvalidInputError
 
 Records = Iterable[tuple[str, bytes]]
 """The ID and the Avro record of each alert."""
+_DIVISIBLE_FIELDS = ("detector_problems", "footprints")
+"""The fields of an envelope that grow with the number of image extensions."""
 
 
 def _encode_packet(packet: Packet, parsed_schema: Any) -> tuple[str, bytes]:
@@ -23,6 +25,30 @@ def _encode_packet(packet: Packet, parsed_schema: Any) -> tuple[str, bytes]:
     fields = msgspec.to_builtins(packet, builtin_types=[bytes])
     fastavro.schemaless_writer(output, parsed_schema, fields)
     return packet.alert_id, output.getvalue()
+
+
+def encode_envelope(envelope: dict[str, Any], max_bytes: int) -> list[bytes]:
+    """Return one JSON message, or numbered parts of up to `max_bytes` that divide _DIVISIBLE_FIELDS."""
+    if len(message := msgspec.json.encode(envelope)) <= max_bytes:
+        return [message]
+    items = [(name, item) for name in _DIVISIBLE_FIELDS for item in envelope.get(name) or ()]
+    names = [name for name in _DIVISIBLE_FIELDS if envelope.get(name) is not None]
+    largest_numbers = {"part_index": len(items), "part_count": len(items)}
+    capacity_bytes = max_bytes - len(
+        msgspec.json.encode(envelope | dict.fromkeys(names, ()) | largest_numbers)
+    )
+    parts: list[dict[str, list[object]]] = [{name: [] for name in names}]
+    free_bytes = capacity_bytes
+    for name, item in items:
+        if (item_bytes := len(msgspec.json.encode(item)) + len(",")) > free_bytes:
+            parts.append({name: [] for name in names})
+            free_bytes = capacity_bytes
+        parts[-1][name].append(item)
+        free_bytes -= item_bytes
+    return [
+        msgspec.json.encode(envelope | part | {"part_index": index, "part_count": len(parts)})
+        for index, part in enumerate(parts)
+    ]
 
 
 def _encode_container_header(schema: dict[str, Any]) -> bytes:
