@@ -9,7 +9,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable, Hashable
-from typing import Protocol
+from typing import TYPE_CHECKING, Protocol
 
 from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.encoding import EncodedBatch, StreamFormat
@@ -18,6 +18,9 @@ from polaris_relay.gateway.rounds import Chunk, Round
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
 from polaris_relay.model.sequence import SequenceNumber
+
+if TYPE_CHECKING:
+    from polaris_relay.gateway.group_replay import ReplayJob
 
 
 class Member(Protocol):
@@ -53,13 +56,17 @@ class StreamGroup:
         self.cohort: Cohort | None = None
         self.task: asyncio.Task[None] | None = None
         """Waits for the scheduler to finish the group's encoding."""
-        self.replay_task: asyncio.Task[None] | None = None
+        self.replay_job: ReplayJob | None = None
+        self.replay_owner: Hashable = None
+        """Only groups with equal values share a job. It is None, a token's account or a selector's digest."""
         self.replay_time = 0.0
         """Before this time no replay starts, so that small batches that arrive late accumulate too."""
 
     def create_sibling(self) -> "StreamGroup":
         """Return an equal group without members."""
-        return StreamGroup(self.stream_format, self.selector, self.frame_chunk)
+        sibling = StreamGroup(self.stream_format, self.selector, self.frame_chunk)
+        sibling.replay_owner = self.replay_owner
+        return sibling
 
     def move_member(self, member: Member, destination: "StreamGroup") -> None:
         member.group, destination.members[member] = destination, self.members.pop(member)

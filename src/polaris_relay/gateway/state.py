@@ -2,7 +2,8 @@
 
 import math
 import time
-from typing import Protocol, Self
+from collections.abc import Sequence
+from typing import NamedTuple, Protocol, Self
 
 import msgspec
 
@@ -65,6 +66,13 @@ class ServedBatch(msgspec.Struct, frozen=True):
     @property
     def age_s(self) -> float:
         return time.monotonic() - self.readout_monotonic
+
+
+class Arrival(NamedTuple):
+    sequence: SequenceNumber
+    arrival_monotonic: float
+    deadline_monotonic: float | None
+    """None if the batch arrived late."""
 
 
 class Advertisement(msgspec.Struct, frozen=True):
@@ -144,9 +152,14 @@ def explain_incompleteness(is_current: bool, missing_count: int) -> str | None:
 
 class UpdateReceiver(Protocol):
     async def apply_update(
-        self, state: GatewayState | None, fresh_batches: list[ServedBatch], preview: ServedBatch | None = None
+        self,
+        state: GatewayState | None,
+        fresh_batches: list[ServedBatch],
+        preview: ServedBatch | None = None,
+        arrivals: Sequence[Arrival] = (),
     ) -> dict[str, int]:
         """Adopt `state` (None if unchanged), and return the counter increments since the previous call.
 
         `preview` is a batch that may be committed soon. It can be encoded, and must not be sent.
+        `arrivals` also has the batches that are late, or that did not fit into `fresh_batches`.
         """

@@ -12,6 +12,7 @@ import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig, NodeConfig
 from polaris_relay.custody.senders import filter_senders
+from polaris_relay.gateway.arrival_tracker import ArrivalTracker
 from polaris_relay.gateway.backend import GatewayBackend
 from polaris_relay.gateway.peer_gateways import STATUS_INTERVAL_S
 from polaris_relay.gateway.sky_selections.files import MemoryDirectory
@@ -66,6 +67,7 @@ async def serve_gateway(config: ClusterConfig, node_name: str, fork_server: Fork
                         backend,
                         mesh,
                         supervisors,
+                        ArrivalTracker(config),
                         catch_up_timeout_s,
                         config.max_deadline_s,
                         report_progress,
@@ -115,6 +117,7 @@ async def _replicate_batches(
     backend: GatewayBackend,
     mesh: Mesh,
     supervisors: list[WorkerSupervisor],
+    tracker: ArrivalTracker,
     catch_up_timeout_s: float,
     max_deadline_s: float,
     report_progress: Callable[[], None],
@@ -145,9 +148,9 @@ async def _replicate_batches(
         )
         if state != published:
             _validate_token_keys(key_ids, state.revoked_token_ids)
-            published = state
+            published, arrivals = state, tracker.list_arrivals(state, fresh_batches)
             for supervisor in supervisors:
-                supervisor.publish_state(state, fresh_batches)
+                supervisor.publish_state(state, fresh_batches, arrivals)
         for outgoing in await backend.replica.commit_batches():
             message = outgoing.update_age(time.monotonic(), max_deadline_s)
             mesh.send(outgoing.destination, message, outgoing.priority)

@@ -6,10 +6,12 @@ import logging
 import math
 import socket
 import time
+from collections import deque
 
 from polaris_relay.config.cluster import ClusterConfig
+from polaris_relay.gateway.arrival_log import MAX_LOGGED_BATCHES
 from polaris_relay.gateway.backend import GatewayBackend
-from polaris_relay.gateway.state import UPDATE_INTERVAL_S, GatewayState, ServedBatch, UpdateReceiver
+from polaris_relay.gateway.state import UPDATE_INTERVAL_S, Arrival, GatewayState, ServedBatch, UpdateReceiver
 from polaris_relay.model.errors import RetryableError
 from polaris_relay.runtime.fork_server import ForkServer
 from polaris_relay.runtime.rpc import RpcChannel
@@ -39,6 +41,7 @@ class WorkerSupervisor:
         self._listener = listener
         self._state = GatewayState()
         self._fresh_batches: list[ServedBatch] = []
+        self._arrivals = deque[Arrival](maxlen=MAX_LOGGED_BATCHES)
         self._preview: ServedBatch | None = None
         self._is_update_due = asyncio.Event()
         self._reply_time = -math.inf
@@ -48,8 +51,11 @@ class WorkerSupervisor:
     def is_responsive(self) -> bool:
         return time.monotonic() < self._reply_time + UPDATE_INTERVAL_S + self._config.settings.link_timeout_s
 
-    def publish_state(self, state: GatewayState, fresh_batches: list[ServedBatch]) -> None:
+    def publish_state(
+        self, state: GatewayState, fresh_batches: list[ServedBatch], arrivals: list[Arrival]
+    ) -> None:
         self._state = state
+        self._arrivals += arrivals
         self._fresh_batches += fresh_batches
         excess_bytes = sum(len(batch.data) for batch in self._fresh_batches[:-1]) - _MAX_QUEUED_BYTES
         while excess_bytes > 0:
@@ -90,8 +96,14 @@ class WorkerSupervisor:
             self._is_update_due.clear()
             state, batches, self._fresh_batches = self._state, self._fresh_batches, []
             preview, self._preview = self._preview, None
+            arrivals = list(self._arrivals)
+            self._arrivals.clear()
             update = channel.call_method(
-                UpdateReceiver.apply_update, None if state is sent_state else state, batches, preview
+                UpdateReceiver.apply_update,
+                None if state is sent_state else state,
+                batches,
+                preview,
+                arrivals,
             )
             timeout_s = (
                 _START_TIMEOUT_S if sent_state is None else self._config.settings.watchdog_timeout_s / 3
