@@ -43,7 +43,7 @@ _CLAIM_INTERVAL_S, _AWAITED_CLAIM_INTERVAL_S = 0.25, 0.04
 """The least time between two groups of claims. Cameras wait for those of the source and standby sites."""
 READ_TIMEOUT_S = 600.0
 MIN_READ_BYTES_PER_S = 1e6
-"""A relay has READ_TIMEOUT_S, plus the time for the whole object at this rate, to read its files again."""
+"""A relay has READ_TIMEOUT_S, plus the time for the whole object at this rate, to answer a query."""
 
 
 @dataclass(frozen=True)
@@ -171,8 +171,7 @@ class ShareQueryTracker:
         if processes != self._checked_processes:
             self._checked_processes, self._changed = processes, self._queries.copy()
         for query_id, query in list(self._changed.items()):
-            if query.verify:
-                self._expire_reads(query_id, query, now)
+            self._expire_reads(query_id, query, now)
             if all(self._has_reply(query, relay) for relay in reports):
                 del self._queries[query_id], self._changed[query_id]
                 replies = {relay: query.replies[relay] for relay in reports}
@@ -233,7 +232,7 @@ class ShareQueryTracker:
         return max(now - max(reply_time - send_time, 0.0), answered_send_time) >= send_time + interval_s
 
     def _expire_reads(self, query_id: int, query: _Query, now: float) -> None:
-        """Answer with a fault for each relay that keeps reporting, and whose disk hangs."""
+        """Answer with a fault for each relay that keeps reporting, and never finishes the query."""
         for relay, report in self._holdings.reports.items():
             if (process := (relay, report.incarnation)) not in query.read_deadlines:
                 timeout_s = READ_TIMEOUT_S + query.manifest.total_bytes / MIN_READ_BYTES_PER_S

@@ -13,6 +13,7 @@ import sys
 import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from pathlib import Path
 
 import uvloop
@@ -20,6 +21,7 @@ import uvloop
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.config.file import get_node
 from polaris_relay.model.errors import ConfigError, ConflictError
+from polaris_relay.node.disk_monitor import monitor_disk, probe_disk
 from polaris_relay.node.garbage_collection import start_periodic_collection
 from polaris_relay.node.logs import configure_logging, exit_after_crash, handle_loop_exception
 from polaris_relay.node.watchdog import monitor_event_loop, monitor_progress, start_watchdog
@@ -33,6 +35,8 @@ _LOCK_TIMEOUT_S = 3.0
 
 logger = logging.getLogger(__name__)
 
+_DISK_TIMEOUT_SHARE = 1 / 3
+"""Of `watchdog_timeout_s`. The default leaves an image most of its deadline after a takeover."""
 _SWITCH_INTERVAL_S = 0.001
 """Behind an event loop that is never idle, a thread waits this long after each system call."""
 
@@ -51,9 +55,19 @@ def run_node(config: ClusterConfig, node_name: str, log_level: str = "info") -> 
     run_role = getattr(importlib.import_module(f"polaris_relay.node.{node.role}"), f"run_{node.role}")
     start_periodic_collection()
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
-    with lock_data_directory(Path(node.data_directory)):
+    timeout_s = config.settings.watchdog_timeout_s
+
+    async def run_monitored_role() -> None:
+        probe = partial(probe_disk, lock_descriptor)
+        monitor_task = asyncio.create_task(monitor_disk(probe, _DISK_TIMEOUT_SHARE * timeout_s))
+        try:
+            await run_role(config, node_name)
+        finally:
+            monitor_task.cancel()
+
+    with lock_data_directory(Path(node.data_directory)) as lock_descriptor:
         logger.info("node starting", extra={"pid": os.getpid(), "data_directory": node.data_directory})
-        run_under_watchdog(lambda: run_role(config, node_name), config.settings.watchdog_timeout_s)
+        run_under_watchdog(run_monitored_role, timeout_s)
         logger.info("node stopped")
 
 
@@ -97,8 +111,8 @@ async def _wait_for_role(role_task: Awaitable[None]) -> None:
 
 
 @contextlib.contextmanager
-def lock_data_directory(directory: Path) -> Iterator[None]:
-    """Hold the exclusive lock on `directory`. Raises ConflictError if another process holds it.
+def lock_data_directory(directory: Path) -> Iterator[int]:
+    """Lock `directory`, and yield the lock's descriptor. Raises ConflictError if another process holds it.
 
     Unlike flock, a POSIX record lock is not inherited, so an orphaned worker never blocks a restart.
     """
@@ -115,4 +129,4 @@ def lock_data_directory(directory: Path) -> Iterator[None]:
                         f"another node process is using data_directory={directory}"
                     ) from error
                 time.sleep(0.05)
-        yield
+        yield lock_file.fileno()
