@@ -75,6 +75,22 @@ def test_restarted_ledger_sends_the_age_of_a_batch_that_it_knows_to_be_on_time(
     assert outgoing.message.delivery == Delivery(5, is_on_time=True)
 
 
+async def test_batch_that_was_served_without_its_age_is_served_again_with_it(tmp_path, monkeypatch):
+    """K760: the workers replace their cached batch with each fresh one."""
+    config, batch = plan_cluster(ClusterOptions()).config, store_batch(tmp_path, monkeypatch, 5, True)
+    config.nodes[NAME] = replace(config.nodes[NAME], data_directory=str(tmp_path))
+    replica, sequence = BatchReplica(config, NAME), batch.manifest.sequence
+    await replica.open()
+    assert (await replica.create_served_batch(batch)).age_s >= 60
+    advertisement = BatchAdvertisement(b"", None, b"", False, False, fresh_ages=[(sequence, 5.0)])
+    for expected_count in (1, 0):
+        replica.add_event(Envelope("base-ledger", advertisement, time.monotonic()))
+        state, fresh_batches = await replica.process_events()
+        assert [5 <= item.age_s < 60 for item in fresh_batches] == [True] * expected_count
+        assert sequence in state.fresh
+    await replica.close()
+
+
 def restart_without_ages(cluster, processes):
     """Restart `processes`. A simulated store keeps no ages, like a real one after a reboot."""
     for process in processes:

@@ -10,6 +10,9 @@ before it accepts subscribers. A node that has recovered an age passes it on in 
 **Rejected,** without measurements: the wall clock, which may have stepped (K137); a request for each batch of unknown age, which adds a round trip to each batch of a replay;
 a second copy on disk, which does not survive a reboot either.
 
-**Limit.** If no reachable peer knows the age, or all have release 0.6.0, the batch still counts as late. So does one that a stream worker has cached before a peer became reachable.
+**Limit.** If no reachable peer knows the age, or all have release 0.6.0, the batch still counts as late.
+
+**The workers' cache.** A worker kept a batch that it had loaded before a peer answered, and flagged it late for good. The replica now remembers which batches it has served without an age.
+When an advertisement supplies one, it hands the batch out again as a fresh one, which replaces the cached one. Not caching such batches was rejected: after a reboot every replayed batch is one.
 
 **Test.** `tests/gateway/test_replayed_age.py`.

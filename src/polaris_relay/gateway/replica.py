@@ -17,7 +17,7 @@ from polaris_relay.gateway_api.cursor import MAX_UNSKETCHED_EPOCHS
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Outgoing
-from polaris_relay.protocol.publication_messages import BatchTransfer
+from polaris_relay.protocol.publication_messages import BatchAdvertisement, BatchTransfer
 from polaris_relay.protocol.timers import get_next_period_time
 from polaris_relay.publication.gateway_replication import GatewayReplicator
 from polaris_relay.security.credentials import read_chain_expiry_time
@@ -49,6 +49,8 @@ class BatchReplica:
         self._fresh = EMPTY_SEQUENCES
         self._deadlines: list[tuple[float, SequenceNumber]] = []
         """A heap of the fresh batches, by their deadline on the monotonic clock."""
+        self._without_age = EMPTY_SEQUENCES
+        """The batches that the workers have been given without a known age."""
 
     async def open(self) -> None:
         self._expiry_time = await asyncio.to_thread(read_chain_expiry_time, self._config, self._node_name)
@@ -111,6 +113,7 @@ class BatchReplica:
 
     def _attach_readout(self, batch: CommittedBatch) -> ServedBatch:
         if (readout := self._replicator.get_readout_monotonic(batch.manifest.sequence)) is None:
+            self._without_age = self._without_age.with_number(batch.manifest.sequence)
             # A wall clock may have stepped, so a batch of unknown age counts as past its deadline.
             readout = time.monotonic() - self._config.get_deadline_s(batch.manifest.exposure.instrument)
         return ServedBatch.from_batch(batch, readout, self._config)
@@ -135,7 +138,7 @@ class BatchReplica:
         if not events or now >= self._next_tick_time:
             replicator.handle_tick(now)
             self._next_tick_time = get_next_period_time(now, _TICK_INTERVAL_S)
-        fresh_batches = self._take_fresh_batches(now)
+        fresh_batches = self._take_fresh_batches(self._take_dated_batches(events), now)
         is_busy = now < self._news_time + _NEWS_LIFETIME_S or replicator.has_pending_work
         self._wake_time = get_next_period_time(now, _TICK_INTERVAL_S if is_busy else UPDATE_INTERVAL_S)
         self._needs_commit = self._store.is_commit_due(now)
@@ -171,8 +174,22 @@ class BatchReplica:
                 self._marker_path.touch()
                 self._has_marker = True
 
-    def _take_fresh_batches(self, now: float) -> list[ServedBatch]:
-        batches = [self._attach_readout(new.batch) for new in self._replicator.take_new_batches()]
+    def _take_dated_batches(self, events: list[Envelope | NetworkView]) -> list[CommittedBatch]:
+        """Return those of `_without_age` whose age `events` have supplied. The workers must replace them."""
+        messages = (event.message for event in events if isinstance(event, Envelope) and self._without_age)
+        sequences = SequenceSet.from_numbers(
+            sequence
+            for message in messages
+            if isinstance(message, BatchAdvertisement)
+            for sequence, _ in message.fresh_ages
+            if sequence in self._without_age and self._replicator.get_readout_monotonic(sequence) is not None
+        )
+        self._without_age -= sequences
+        return list(filter(None, map(self._store.get_batch, sequences)))
+
+    def _take_fresh_batches(self, dated: list[CommittedBatch], now: float) -> list[ServedBatch]:
+        new_batches = (new.batch for new in self._replicator.take_new_batches())
+        batches = list(map(self._attach_readout, (*dated, *new_batches)))
         for batch in batches:
             deadline = now + self._config.get_deadline_s(batch.instrument) - batch.age_s
             heapq.heappush(self._deadlines, (deadline, batch.sequence))
