@@ -8,12 +8,14 @@ from polaris_relay.client.operations.report import create_report
 from polaris_relay.config.cluster import InstrumentConfig
 from polaris_relay.ledger.outage_log import OutageLog
 from polaris_relay.model.api import BatchSummary, CopyState, ObjectSummary
+from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.outages import LinkOutage
 from polaris_relay.model.times import format_time, parse_time
+from polaris_relay.model.withdrawals import Withdrawal
 from polaris_relay.protocol.network import LinkEstimate, NetworkView
 from polaris_relay.protocol.publication_messages import AcceptReply, BatchTransfer
 from polaris_relay.storage.catalog import SqliteCatalog
@@ -41,6 +43,15 @@ def test_overdue_image_lowers_the_on_time_share_and_a_fresh_one_does_not(config)
     assert report.on_time_share == pytest.approx(1 / 3)
     assert (report.late_image_ids, report.pending_image_ids) == (["late"], ["overdue", "fresh"])
     assert report.latency_s == {"p50": 2, "p99": 61, "max": 61}
+
+
+def test_withdrawn_alerts_are_counted_apart(config):
+    """K806."""
+    images = [create_summary(image_id, 100, 2) for image_id in ("E1", "E2", "E2+supp1")]
+    outcome = BatchOutcome(1, 1, withdrawal=Withdrawal(("E2",), "bad"))
+    images[-1].batch = replace(images[-1].batch, alert_count=7, outcome=outcome)
+    report = create_report(config, Listing(images, {}), [], since=0, until=1000, wall_time=1000)
+    assert (report.batch_count, report.alert_count, report.timeliness.withdrawn_alert_count) == (2, 17, 10)
 
 
 def test_each_instrument_has_its_own_deadline_and_the_worst_are_printed_first(config, capsys):

@@ -30,7 +30,7 @@ _MAX_PRINTED_INSTRUMENTS = 15
 
 def _print_totals(report: NightReport) -> None:
     publishers = "".join(f", {count:,} from {site}" for site, count in report.batch_counts_by_site.items())
-    size = format_bytes(report.total_bytes)
+    size, withdrawn_count = format_bytes(report.total_bytes), report.timeliness.withdrawn_alert_count
     failovers = (
         f"{count:,} because {describe_failover(reason)}" for reason, count in report.failover_counts.items()
     )
@@ -38,6 +38,7 @@ def _print_totals(report: NightReport) -> None:
         "Readout": f"{format_time(report.since)} to {format_time(report.until)}",
         "Images": f"{report.image_count:,} ({size}), {report.saved_count:,} saved",
         "Batches": f"{report.batch_count:,} with {report.alert_count:,} alerts{publishers}",
+        "Withdrawn": f"{withdrawn_count:,} further alerts" if withdrawn_count else "",
         "Failovers": ", ".join(failovers),
         "On time": describe_timeliness(report.timeliness),
         "Latency": ", ".join(f"{name} {latency_s:.2f} s" for name, latency_s in report.latency_s.items()),

@@ -44,6 +44,7 @@ class ImageHealth(msgspec.Struct):
     """Whether the image counts toward the on-time share."""
     repaired_statuses: tuple[DetectorStatus, ...] = ()
     """The losses of the batch that supplementary images have repaired."""
+    is_withdrawn: bool = False
 
     @property
     def remaining_problems(self) -> tuple[ProblemCount, ...]:
@@ -72,6 +73,8 @@ class Timeliness(msgspec.Struct, kw_only=True):
     """The summit, if none of its ledgers answers. The counts then lack the images that never left it."""
     state_counts: dict[AlertState, int]
     alert_count: int
+    """The alerts that stand."""
+    withdrawn_alert_count: int = 0
     detector_count: int
     detector_problems: tuple[ProblemCount, ...]
     """Without those that have been repaired."""
@@ -83,6 +86,8 @@ def evaluate_images(
     config: ClusterConfig, summaries: Sequence[ObjectSummary], wall_time: float
 ) -> list[ImageHealth]:
     outcomes = {item.object_key.object_id: item.batch.outcome for item in summaries if item.batch}
+    withdrawals = (outcome.withdrawal for outcome in outcomes.values() if outcome and outcome.withdrawal)
+    withdrawn_ids = {image_id for withdrawal in withdrawals for image_id in withdrawal.image_ids}
 
     def evaluate_image(summary: ObjectSummary) -> ImageHealth:
         batch, exposure, image_id = summary.batch, summary.exposure, summary.object_key.object_id
@@ -111,7 +116,9 @@ def evaluate_images(
             elapsed_s > deadline_s or state not in (AlertState.PENDING, AlertState.UNDELIVERED)
         )
         is_available = latency_s is not None and state is not AlertState.UNKNOWN
-        return ImageHealth(summary, state, elapsed_s, is_available, is_due, repaired_statuses)
+        return ImageHealth(
+            summary, state, elapsed_s, is_available, is_due, repaired_statuses, image_id in withdrawn_ids
+        )
 
     return list(map(evaluate_image, summaries))
 
@@ -123,14 +130,21 @@ def compute_timeliness(
     summit = config.get_site(SiteRole.SOURCE)
     silent_source = summit if summit in silent_sites else None
     images = [image for image in images if since <= image.summary.exposure.readout_time < until]
-    supplements = [image.summary.batch for image in images if image.is_supplement and image.summary.batch]
+    alert_counts = Counter[bool]()
+    for image in images:
+        alert_counts[image.is_withdrawn] += image.summary.batch.alert_count if image.summary.batch else 0
+    supplements = [
+        image.summary.batch
+        for image in images
+        if image.is_supplement and image.summary.batch and not image.is_withdrawn
+    ]
     images = [image for image in images if not image.is_supplement]
     state_counts = dict.fromkeys(AlertState, 0) | Counter(image.state for image in images)
     due_count = sum(image.is_due for image in images)
     instruments = {image.summary.exposure.instrument for image in images if image.is_due}
     deadlines_s = set(map(config.get_deadline_s, instruments or [None]))
-    batches = [image.summary.batch for image in reversed(images) if image.summary.batch]
-    outcomes = [batch.outcome for batch in batches if batch.outcome]
+    batches = (image.summary.batch for image in images)
+    outcomes = [batch.outcome for batch in batches if batch and batch.outcome]
     return Timeliness(
         since=since,
         until=until,
@@ -141,7 +155,8 @@ def compute_timeliness(
         else None,
         silent_source=silent_source,
         state_counts=state_counts,
-        alert_count=sum(batch.alert_count for batch in batches + supplements),
+        alert_count=alert_counts[False],
+        withdrawn_alert_count=alert_counts[True],
         detector_count=sum(outcome.detector_count for outcome in outcomes),
         detector_problems=add_problem_counts(
             count for image in reversed(images) for count in image.remaining_problems
