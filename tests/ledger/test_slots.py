@@ -5,7 +5,12 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from polaris_relay.ledger.supplements.comparisons import VersionComparer
-from polaris_relay.ledger.supplements.slots import SlotCoverage, pair_named_files, pair_sealed_files
+from polaris_relay.ledger.supplements.slots import (
+    SlotCoverage,
+    SupplementPlan,
+    pair_named_files,
+    pair_sealed_files,
+)
 from polaris_relay.ledger.supplements.withholding import MergedRulings, list_withheld_files
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorResult, DetectorStatus, Problem
 from polaris_relay.model.file_origin import FileOrigin, WithheldReason
@@ -72,7 +77,8 @@ class KeyedImage:
             superseded_ids=self.superseded_ids,
         )
         self.add_rulings(reused=tuple(self.coverage.reused_digests))
-        self.plan = plan = self.coverage.plan_supplement((), is_retry=is_retry)
+        plans = self.coverage.plan_supplements((), is_retry=is_retry)
+        self.plan = plan = plans[0] if plans else SupplementPlan([], {})
         entries = pair_named_files(plan.entries, self.reference, is_lone_image=plan.is_lone_image)
         manifest = SupplementaryManifest(
             **COMMON | {"object_key": ObjectKey(ObjectKind.IMAGE, f"E1+supp{len(self.batches) + 1}")},

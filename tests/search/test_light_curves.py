@@ -11,9 +11,10 @@ from polaris_relay.gateway.batch_selection import BatchSelection
 from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.model.alert_values import list_alerts
 from polaris_relay.model.batch import Batch, Column, DetectorResult, DetectorStatus, Footprint
+from polaris_relay.model.manifest import SupplementaryManifest
 from polaris_relay.model.sequence import SequenceNumber
 from polaris_relay.search.exposure_coverage import _read_footprints
-from polaris_relay.search.index import AlertIndex
+from polaris_relay.search.index import MIN_BATCHES_PER_FILE, AlertIndex
 from polaris_relay.search.light_curves import LightCurveSearch, parse_light_curve_query
 from polaris_relay.search.sources import SourceReader
 from polaris_relay.storage.batch_store import FileBatchStore
@@ -111,6 +112,32 @@ def test_supplementary_image_with_another_readout_is_another_exposure(tmp_path):
     with contextlib.closing(FileBatchStore(tmp_path)) as store:
         sources = SourceReader(tmp_path, AlertIndex(tmp_path)).list_sources(store.durable)
         assert len({key for source in sources for key in source.images.exposure_keys}) == 2
+
+
+@pytest.mark.parametrize("is_indexed", [False, True])
+def test_released_exposure_with_the_readout_time_of_the_first_has_its_own_point(tmp_path, is_indexed):
+    """K741."""
+    index = AlertIndex(tmp_path)
+    with contextlib.closing(FileBatchStore(tmp_path)) as store:
+        for number in range(MIN_BATCHES_PER_FILE):
+            batch = Batch(image_id=f"image+supp{number}" if number else "image", results=(create_result(),))
+            committed = create_committed_batch(batch, SequenceNumber(1, number), 5)
+            fields = {
+                name: getattr(committed.manifest, name) for name in ("sequence", "object_key", "exposure")
+            }
+            supplement = SupplementaryManifest(
+                **fields, parent_image_id="image", parent_entries=(), exposure_index=number // 3
+            )
+            store.put_batch(replace(committed, manifest=supplement) if number else committed)
+        store.commit()
+        assert not is_indexed or index.update_files(store.durable)
+        query = parse_light_curve_query({"ra": "10", "dec": "20", "radius_arcsec": "1"}, BatchSelection())
+        sources = SourceReader(tmp_path, index)
+        assert len(run_steps(LightCurveSearch(sources, query).find_points(store.durable))[0]) == 3
+    assert [_read_footprints(sources, f"image+supp{number}")[0] for number in (2, 3)] == [
+        "image",
+        "image+supp3",
+    ]
 
 
 @pytest.mark.parametrize(("readout_time", "expected_id"), [(5, "image"), (9, "image+supp1")])

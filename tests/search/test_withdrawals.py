@@ -8,7 +8,9 @@ import pytest
 import pytest_asyncio
 from msgspec.structs import replace
 
+from polaris_relay.client.packet_download import PacketFileState, download_packets
 from polaris_relay.client.subscriber import AsyncSubscriber
+from polaris_relay.gateway.scheduler import run_steps
 from polaris_relay.model.batch import Batch
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
@@ -17,6 +19,7 @@ from polaris_relay.search import withdrawals
 from polaris_relay.storage.batch_store import FileBatchStore
 from polaris_relay.testbed.gateway_batches import create_committed_batch, create_random_batch
 from tests.gateway.conftest import gateway as gateway
+from tests.gateway.test_completeness import partition_gateway
 from tests.polling import wait_until
 from tests.search.test_alert_search import list_index_files
 
@@ -97,15 +100,37 @@ async def test_searches_leave_withdrawn_alerts_out_unless_asked(served):
     assert {alert["imageId"]: alert["withdrawnBy"] for alert in result["alerts"]} == expected
 
 
+@uses_gateway
+@pytest.mark.slow
+async def test_cut_off_gateway_does_not_deny_a_withdrawal(served, tmp_path):
+    """K796."""
+    async with AsyncSubscriber(*served.harness.access) as subscriber:
+
+        async def look_up_image(image_id):
+            batch = await subscriber.fetch_batch(image_id)
+            table = await subscriber.search_alerts(alert_id=batch.alerts[0].alert_id)
+            warnings = [warning.partition(":")[0] for warning in table.meta["warnings"]]
+            return batch.withdrawn_by, batch.may_be_withdrawn, table.meta["is_complete"], warnings
+
+        async with partition_gateway(served):
+            standing, withdrawn, (packets,) = await asyncio.gather(
+                look_up_image("E2"), look_up_image("E1"), download_packets(subscriber, ["E2"], tmp_path)
+            )
+        assert standing == (None, True, False, ["image E2 may be withdrawn"])
+        assert withdrawn == ("E1+supp1", False, True, ["this alert is withdrawn by image E1+supp1"])
+        assert packets.state is PacketFileState.UNAVAILABLE and "may be withdrawn" in packets.problem
+        assert await look_up_image("E2") == (None, False, True, [])
+
+
 @pytest.mark.parametrize("ids_per_lookup", [0, 100])
 def test_withdrawals_are_found_in_any_order_of_arrival(tmp_path, monkeypatch, ids_per_lookup):
     monkeypatch.setattr(withdrawals, "_SCANNED_IDS_PER_LOOKUP", ids_per_lookup)
-    store, withdrawn = FileBatchStore(tmp_path), withdrawals.WithdrawnImages(tmp_path)
+    store, index = FileBatchStore(tmp_path), withdrawals.WithdrawalIndex(tmp_path)
     for counter, batch in reversed(list(enumerate(list_batches()))):
         store.put_batch(create_committed_batch(batch, SequenceNumber(1, counter), 0))
         store.commit()
-        list(withdrawn.read_withdrawals(store.durable))
-        assert set(withdrawn.image_ids) == (
+        withdrawn = run_steps(index.read_withdrawals(store.durable))
+        assert {item.image_id for item in list_batches() if item.image_id in withdrawn} == (
             {"E1"} if batch.image_id == "E1+supp1" else {"E0", "E0+supp1", "E1"}
         )
     store.close()

@@ -10,6 +10,6 @@
 
 **Rejected.** A flag in the index would change its format. An ID without a parent would change the ledgers' supplement chains.
 
-**Cost.** Both rows have the parent's `image_id`. The rule cannot separate two exposures of one key whose readout times are equal to the microsecond.
+**Cost.** Both rows have the parent's `image_id`. Exposures with equal readout times differ by [`exposure_index`](../withdrawals/k797-operations-took-the-whole-id.md).
 
 **Test.** `tests/search/test_light_curves.py::test_supplementary_image_with_another_readout_is_another_exposure`.

@@ -79,7 +79,18 @@ class ImageOptions:
 
 
 def list_exposure_ids(images: list[ImageListing]) -> list[str]:
-    """Return each exposure of `images` once. A supplementary image repeats the files of its parent."""
+    """Return the IDs that store the files of `images`. A supplementary image has those of its parent."""
     image_ids = (image.parent_image_id or image.image_id for image in images)
     # A supplementary image without a batch names no parent. Whatever selects it selects the parent too.
     return [image_id for image_id in dict.fromkeys(image_ids) if not is_supplement_id(image_id)]
+
+
+def list_exposure_images(images: list[ImageListing]) -> list[str]:
+    """Return the first of `images` of each exposure. A released one that reused a key counts by itself."""
+    ordered = sorted(images, key=lambda image: (image.readout_time, len(image.image_id)))
+    first_ids: dict[tuple[str, str, int], str] = {}
+    for image in ordered:
+        # A supplementary image without a batch names no parent.
+        if image.parent_image_id or not is_supplement_id(image.image_id):
+            first_ids.setdefault(image.exposure_key, image.image_id)
+    return list(first_ids.values())

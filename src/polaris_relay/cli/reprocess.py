@@ -2,11 +2,12 @@
 
 import contextlib
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Annotated
 
 import typer
 
-from polaris_relay.cli.image_selection import ImageOptions, list_exposure_ids
+from polaris_relay.cli.image_selection import ImageOptions, list_exposure_images
 from polaris_relay.cli.operator_session import run_operator_query
 from polaris_relay.cli.options import ConfigOption, JsonOption, create_app, expand_option_groups
 from polaris_relay.cli.output import print_json
@@ -94,6 +95,15 @@ def reprocess_images(
             if not (new_ids := [item for item in listed_ids if item not in seen_ids]):
                 return
 
+    def report_result(selected_id: str, result: reprocessing.Reprocessing) -> None:
+        if withheld_action is WithheldAction.DISMISS and not as_json:
+            typer.echo(f"image {selected_id}: its withheld files stay archived without alerts")
+        elif not as_json:
+            _print_result(result)
+        if failures := result.list_failures():
+            typer.echo(f"Still without alerts: {format_problem_counts(failures)}", err=True)
+            failed_ids.append(selected_id)
+
     async def reprocess_in_order(client: AsyncOperatorClient) -> None:
         async for selected_id in iterate_ids(client):
             try:
@@ -105,26 +115,21 @@ def reprocess_images(
                     supersede=supersede,
                     reason=reason,
                     timeout_s=timeout_s,
+                    is_selected=has_selection,
+                    on_result=partial(report_result, selected_id),
                 )
             except (InvalidInputError, NotFoundError, ConflictError) as error:
                 typer.echo(f"Error: {f'image {selected_id}: ' * has_selection}{error}", err=True)
                 failed_ids.append(selected_id)
                 continue
             results.append(result)
-            if withheld_action is WithheldAction.DISMISS and not as_json:
-                typer.echo(f"image {selected_id}: its withheld files stay archived without alerts")
-            elif not as_json:
-                _print_result(result)
-            if failures := result.list_failures():
-                typer.echo(f"Still without alerts: {format_problem_counts(failures)}", err=True)
-                failed_ids.append(selected_id)
 
     with contextlib.ExitStack() as stack:
         if selects_withheld:
             image_ids = []
         elif image_id is None:
             images = stack.enter_context(image_options.list_images(get_operator_access(config)))
-            image_ids = list_exposure_ids(
+            image_ids = list_exposure_images(
                 [
                     image
                     for image in images

@@ -68,7 +68,7 @@ class PacketFileState(enum.StrEnum):
     PARTIAL = "partial"
     """Some cutouts are null, because their pixels are unusable or under embargo."""
     UNAVAILABLE = "unavailable"
-    """The image has no batch yet, or its pixels are unreachable. It has no file."""
+    """The image has no batch yet or may be withdrawn, or its pixels are unreachable. No file is written."""
 
 
 class PacketFile(msgspec.Struct, frozen=True):
@@ -148,6 +148,9 @@ class _PacketDownloader:
             return result
         async with self._request_slots:
             batch = await _retry_request(partial(self._subscriber.fetch_batch, image_id))
+        if batch.may_be_withdrawn:
+            problem = "it may be withdrawn, because no gateway that answers has every batch"
+            return PacketFile(image_id, PacketFileState.UNAVAILABLE, problem=problem)
         result = PacketFile(image_id, PacketFileState.PRESENT, str(path), batch.alert_count)
         try:
             if self._count_stored_alerts(path, batch.batch_digest, batch.alerts_digest) is None:

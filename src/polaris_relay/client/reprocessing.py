@@ -3,6 +3,7 @@
 import abc
 import asyncio
 import time
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 import msgspec
@@ -51,11 +52,14 @@ class Reprocessing(msgspec.Struct, frozen=True):
     """The images that `image_id` supersedes."""
     is_repeat: bool = False
     """Whether an earlier request had superseded them with the same inputs. Every detector has its alerts."""
+    further_results: "tuple[Reprocessing, ...]" = ()
+    """One for each further supplementary image, if several exposures share the image's key."""
 
     def list_failures(self) -> list[ProblemCount]:
         """Return the counts of the detectors that still lack alerts, wholly or in some extension."""
         losses = self.batch.outcome.losses if self.batch and self.batch.outcome and not self.is_repeat else ()
-        return [loss for loss in losses if loss.status in RETRIED_STATUSES]
+        further = (loss for result in self.further_results for loss in result.list_failures())
+        return [*(loss for loss in losses if loss.status in RETRIED_STATUSES), *further]
 
 
 class WithdrawalResult(msgspec.Struct, frozen=True):
@@ -107,6 +111,8 @@ async def reprocess_image(
     supersede: bool = False,
     reason: str | None = None,
     timeout_s: float = DEFAULT_TIMEOUT_S,
+    is_selected: bool = False,
+    on_result: Callable[[Reprocessing], object] = lambda result: None,
 ) -> Reprocessing:
     """Subtract the detectors of the image that have no alerts, and return when their batch is committed.
 
@@ -115,10 +121,19 @@ async def reprocess_image(
     `withheld_action` first releases the image's withheld files, or only dismisses them.
     With `supersede`, the same batch withdraws the image for `reason`, and has new alerts of its detectors.
     That happens once for a reference and pipeline version.
+    `is_selected` states that a selection has matched the image: the call is then for its whole exposure
+    and no other, and `reference_id` must fit it. `on_result` gets each supplementary image at its commit.
     """
-    request = ReprocessRequest(reference_id, withheld_action=withheld_action)
+    request = ReprocessRequest(reference_id, withheld_action=withheld_action, is_selected=is_selected)
     reprocessor = _Reprocessor(client, image_id, request, resolve_reason(reason, supersede, withheld_action))
-    return await reprocessor.complete_request(f"reprocessing image {image_id}", timeout_s)
+    results: list[Reprocessing] = []
+    while not results or reprocessor.has_more:
+        result = await reprocessor.complete_request(f"reprocessing image {image_id}", timeout_s)
+        if result.image_id or not results:
+            results.append(result)
+            on_result(result)
+    first, *others = results
+    return msgspec.structs.replace(first, further_results=tuple(others))
 
 
 async def withdraw_image(
@@ -248,6 +263,9 @@ class _Reprocessor(_SupplementRequester[Reprocessing]):
         super().__init__(client, image_id)
         self._request, self._reason = request, reason
         self._created: ReprocessReply | None = None
+        self._reported_ids: set[str] = set()
+        self.has_more = False
+        """Whether `complete_request` must be called again, for another exposure."""
 
     async def _prepare_request(self, image: ObjectStatus, active_pipeline_id: str | None) -> None:
         client = self._client
@@ -264,31 +282,24 @@ class _Reprocessor(_SupplementRequester[Reprocessing]):
     async def _advance_request(self, ledger: str) -> Reprocessing | None:
         body = self._request if self._reason is None else WithdrawalRequest(self._reason, self._request)
         reply = self._created or await self._send_request(ledger, body)
-        if reply.state is ReprocessState.COMPLETE and self._reason is None:
-            return Reprocessing(reply.image_id)
         self._created = reply if reply.state is ReprocessState.CREATED else None
+        # The processing sites also publish released files by themselves.
+        if unreported_ids := [item for item in reply.committed_ids if item not in self._reported_ids]:
+            if earlier := await self._fetch_result(ledger, unreported_ids[0]):
+                self._reported_ids.add(unreported_ids[0])
+            return earlier
+        if reply.state is ReprocessState.COMPLETE and self._reason is None:
+            self.has_more = False
+            return Reprocessing(reply.image_id)
         try:
-            status = await self._fetch_status(ledger, reply.image_id)
+            outcome = await self._fetch_result(ledger, reply.image_id)
         except RetryableError as error:
             if isinstance(error.__cause__, NotFoundError):
                 self._created = None
             raise
-        if reply.state is ReprocessState.PENDING or status.summary.batch is None:
+        if reply.state is ReprocessState.PENDING or outcome is None:
             return None
         self._created = None
-        committed = next((m for m in status.manifests if m.sequence == status.committed_sequence), None)
-        if not isinstance(committed, SupplementaryManifest):
-            return None
-        withdrawal = committed.withdrawal or None
-        outcome = Reprocessing(
-            get_supplemented_id(committed) or committed.object_id,
-            reply.image_id,
-            committed.reference_id,
-            sorted(entry.detector for entry in committed.parent_entries if entry.detector),
-            status.summary.batch,
-            withdrawal.image_ids if withdrawal else (),
-            is_repeat=reply.state is ReprocessState.COMPLETE,
-        )
         # If another ledger's manifest has won the register, the request is repeated for what remains.
         is_satisfied = (
             self._request.reference_id in (None, outcome.reference_id)
@@ -296,4 +307,24 @@ class _Reprocessor(_SupplementRequester[Reprocessing]):
             and set(reply.withdrawal.image_ids if reply.withdrawal else ())
             <= set(outcome.withdrawn_image_ids)
         )
-        return outcome if is_satisfied else None
+        if not is_satisfied:
+            return None
+        self.has_more, first_id = reply.has_more, self._request.first_image_id or reply.image_id
+        self._request = msgspec.structs.replace(self._request, first_image_id=first_id)
+        self._reported_ids.add(reply.image_id)
+        return msgspec.structs.replace(outcome, is_repeat=reply.state is ReprocessState.COMPLETE)
+
+    async def _fetch_result(self, ledger: str, image_id: str) -> Reprocessing | None:
+        """Return None while the ledger lacks the batch of the supplementary image, or its manifest."""
+        status = await self._fetch_status(ledger, image_id)
+        committed = next((m for m in status.manifests if m.sequence == status.committed_sequence), None)
+        if status.summary.batch is None or not isinstance(committed, SupplementaryManifest):
+            return None
+        return Reprocessing(
+            get_supplemented_id(committed) or committed.object_id,
+            image_id,
+            committed.reference_id,
+            sorted(entry.detector for entry in committed.parent_entries if entry.detector),
+            status.summary.batch,
+            committed.withdrawal.image_ids if committed.withdrawal else (),
+        )

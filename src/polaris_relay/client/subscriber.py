@@ -301,11 +301,14 @@ class AsyncSubscriber(AsyncClient):
         clock = GatewayClock()
         clock.add_sample(0.0)
         path = stream.BATCH_PATH.format(image_id=image_id)
-        body, headers = await self._gateways.fetch_reply(path, self.batch_query)
+        body, is_complete, _, headers = await self._gateways.fetch_query_result(path, self.batch_query)
         for event in StreamDecoder().decode_events(body):
             if isinstance(event, BatchDelivery):
                 batch = AlertBatch.from_delivery(clock.update_late_flag(event))
-                return msgspec.structs.replace(batch, withdrawn_by=headers.get(stream.WITHDRAWN_BY_HEADER))
+                withdrawing_id = headers.get(stream.WITHDRAWN_BY_HEADER)
+                return msgspec.structs.replace(
+                    batch, withdrawn_by=withdrawing_id, may_be_withdrawn=not is_complete
+                )
         raise ProtocolError(f"the gateway's reply holds no batch: image_id={image_id} size={len(body)}")
 
     async def fetch_cutout(
@@ -449,7 +452,8 @@ class AsyncSubscriber(AsyncClient):
         if include_withdrawn:
             query[INCLUDE_WITHDRAWN] = "true"
         result = await self._gateways.fetch_query_result(path, query)
-        if not (result.is_complete or allow_partial):  # A gateway of release 0.6.0 only marks the reply.
+        # A gateway of release 0.6.0 only marks the reply. An incomplete lookup has its alert and a warning.
+        if not (result.is_complete or allow_partial or alert_id):
             raise RetryableError(f"the result would be incomplete: {'; '.join(result.warnings)}")
         return result
 
@@ -524,19 +528,13 @@ class AsyncSubscriber(AsyncClient):
         time_range = format_time(max(first_time - 0.001, 0)), format_time(last_time + 0.001)
         listed = await self.list_images(*time_range, None, selection, allow_partial=allow_partial)
         images = {image.image_id: msgspec.structs.asdict(image) for image in listed}
+        first_ids: dict[tuple[str, str, int], str] = {}
         for image in sorted(listed, key=lambda image: (len(image.image_id), image.image_id)):
-            parent_id, is_standing = (
-                image.parent_image_id,
-                not (image.withdrawn_by or image.is_plain_withdrawal),
-            )
-            if parent_id not in images or images[parent_id]["readout_time"] != image.readout_time:
-                continue  # Released files that have reused the parent's key are another exposure.
-            if is_standing and images[parent_id]["withdrawn_by"]:
-                images[parent_id] = images[image.image_id] | {
-                    "image_id": parent_id,
-                    "parent_image_id": None,
-                    "superseded_by": image.image_id,
-                }
+            first = images[first_ids.setdefault(image.exposure_key, image.image_id)]
+            has_detectors = image.outcome is not None and image.outcome.detector_count > 0
+            if first["withdrawn_by"] and has_detectors and not image.withdrawn_by:
+                names = {name: first[name] for name in ("image_id", "parent_image_id")}
+                images[first["image_id"]] = images[image.image_id] | names | {"superseded_by": image.image_id}
         exposures = [exposure for exposure in exposures if exposure.image_id in images]
         shares = await asyncio.to_thread(compute_coverage, region, credible_level, exposures)
         return [

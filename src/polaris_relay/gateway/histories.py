@@ -44,6 +44,7 @@ class HistoryRequest(NamedTuple):
     key: HistoryKey
     image_id: str
     readout_time: float
+    exposure_index: int
     positions: AlertPositions
     held: SequenceSet
     is_fresh: bool
@@ -100,6 +101,7 @@ class HistoryClient:
             key,
             batch.batch.image_id,
             batch.served.readout_time,
+            batch.served.exposure_index,
             positions,
             state.held,
             key.sequence in state.fresh,

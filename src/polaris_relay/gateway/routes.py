@@ -26,11 +26,18 @@ from polaris_relay.gateway.packets import fetch_alert_cutouts
 from polaris_relay.gateway.page import add_page_routes
 from polaris_relay.gateway.scheduler import Account
 from polaris_relay.gateway.sky_selections.selector import AlertSelector
+from polaris_relay.gateway.state import explain_incompleteness
 from polaris_relay.gateway.stream_socket import StreamSocket
 from polaris_relay.gateway.subscription import Subscription, get_transport
 from polaris_relay.gateway.worker_state import WorkerState
 from polaris_relay.gateway_api import stream
-from polaris_relay.gateway_api.alert_search import ALERT_PATH, ALERTS_PATH, CONE_SEARCH_PATH
+from polaris_relay.gateway_api.alert_search import (
+    ALERT_PATH,
+    ALERTS_PATH,
+    COMPLETE_HEADER,
+    CONE_SEARCH_PATH,
+    WARNING_HEADER,
+)
 from polaris_relay.gateway_api.cursor import MAX_CURSOR_LENGTH, Cursor
 from polaris_relay.gateway_api.cutout_groups import CUTOUT_GROUP_PATH, encode_cutout_group, parse_indexes
 from polaris_relay.gateway_api.instruments import parse_instruments
@@ -50,6 +57,7 @@ from polaris_relay.model.errors import (
 from polaris_relay.model.extra_fields import parse_field_names
 from polaris_relay.model.http_errors import get_error_status
 from polaris_relay.model.times import parse_time
+from polaris_relay.model.withdrawals import explain_possible_withdrawal
 from polaris_relay.pipeline.cutout_format import render_png
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS
 from polaris_relay.runtime.http import create_error_middleware, create_json_response
@@ -277,6 +285,17 @@ async def _run_subscription(
             await worker.backend.call_method(GatewayBackend.close_stream, os.getpid(), id(request))
 
 
+async def _describe_withdrawal(worker: WorkerState, image_id: str) -> dict[str, str]:
+    """Return the headers of a batch. Only a gateway that has every batch can deny a withdrawal."""
+    known, is_current = await worker.wait_for_catch_up()
+    reason = explain_incompleteness(is_current, len(known - worker.state.held))
+    if withdrawing_id := await worker.backend.call_method(GatewayBackend.find_withdrawing_id, image_id):
+        return {stream.WITHDRAWN_BY_HEADER: withdrawing_id}
+    if reason is None:
+        return {}
+    return {COMPLETE_HEADER: "false", WARNING_HEADER: explain_possible_withdrawal(image_id, reason)}
+
+
 @_routes.get(stream.BATCH_PATH)
 async def _handle_batch(request: web.Request) -> web.Response:
     request_time = time.monotonic()
@@ -287,8 +306,7 @@ async def _handle_batch(request: web.Request) -> web.Response:
             "format=record is the whole committed batch and takes no filter, selection or extras"
         )
     sequence = await worker.find_sequence(image_id := request.match_info["image_id"], claims.principal)
-    withdrawing_id = await worker.backend.call_method(GatewayBackend.find_withdrawing_id, image_id)
-    headers = {stream.WITHDRAWN_BY_HEADER: withdrawing_id} if withdrawing_id else {}
+    headers = await _describe_withdrawal(worker, image_id)
     async with worker.histories.bulk_slots if selector.needs_history else account.acquire_bulk_slot():
         batch = await worker.get_batch(sequence)
         if query["format"] == "record":

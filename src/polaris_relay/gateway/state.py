@@ -9,7 +9,7 @@ import msgspec
 
 from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.model.batch import CommittedBatch
-from polaris_relay.model.manifest import Exposure
+from polaris_relay.model.manifest import Exposure, get_exposure_index
 from polaris_relay.model.programs import PRIVATE_REFERENCE_ID
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.protocol.batch_listing import get_batch_inputs
@@ -41,6 +41,7 @@ class ServedBatch(msgspec.Struct, frozen=True):
     exposure: Exposure
     reference_exposure: Exposure | None
     """None unless the reference has a program."""
+    exposure_index: int = 0
 
     @classmethod
     def from_batch(
@@ -54,7 +55,7 @@ class ServedBatch(msgspec.Struct, frozen=True):
         is_named = is_reference_visible(config, PUBLIC, manifest.exposure, reference)
         reference_id = inputs.reference_id if is_named else inputs.reference_id and PRIVATE_REFERENCE_ID
         origin = reference_id, inputs.pipeline_id, *labels, batch.processing_site
-        exposures = manifest.exposure, reference
+        exposures = manifest.exposure, reference, get_exposure_index(manifest)
         return cls(manifest.sequence, batch.data, batch.digest, *origin, *times, time.monotonic(), *exposures)
 
     @property

@@ -289,6 +289,12 @@ class ImageListing(msgspec.Struct, frozen=True):
     """The supplementary image that has withdrawn this one. Its `outcome.withdrawal` has the reason."""
 
     @property
+    def exposure_key(self) -> tuple[str, str, int]:
+        """Equal for an image and the supplementary images of the same exposure."""
+        exposure_index = (self.outcome.exposure_index or 0) if self.outcome else 0
+        return self.parent_image_id or self.image_id, self.readout_time, exposure_index
+
+    @property
     def is_plain_withdrawal(self) -> bool:
         """Whether this image only retracts others, and has no detector of its own."""
         return bool(self.outcome and self.outcome.withdrawal and not self.outcome.detector_count)

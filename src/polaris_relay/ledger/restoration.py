@@ -17,7 +17,7 @@ from blake3 import blake3
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.holdings import SiteHoldings
 from polaris_relay.ledger.manifest_index import ManifestIndex
-from polaris_relay.ledger.references.resolution import PinResolver
+from polaris_relay.ledger.references.resolution import PinResolver, cancel_empty_supersession
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.identifiers import NodeRole
@@ -117,6 +117,8 @@ class BatchRestorer:
             needs_confirmation = inputs is None and manifest.reference_selection is not None
             if manifest := self._pins.restore_inputs(manifest, inputs) if inputs else manifest:
                 manifest = self._pins.record_reference_program(manifest, manifest.reference_id)
+                if summary and summary.outcome and not summary.outcome.withdrawal:
+                    manifest = cancel_empty_supersession(manifest)
                 results = ImageResults(now)
                 self._window[sequence] = _Restoration(header, manifest, results, needs_confirmation)
                 if header.summary.processing_site == self._context.site and not needs_confirmation:

@@ -6,7 +6,13 @@ import msgspec
 
 from polaris_relay.model.batch import Batch, DetectorStatus, Problem
 from polaris_relay.model.file_origin import WithheldReason
-from polaris_relay.model.manifest import BatchManifest, FileEntry, Manifest, SupplementaryManifest
+from polaris_relay.model.manifest import (
+    BatchManifest,
+    FileEntry,
+    Manifest,
+    SupplementaryManifest,
+    get_exposure_index,
+)
 from polaris_relay.model.supplements import RETRIED_STATUSES
 from polaris_relay.model.unnamed_files import fit_placeholders
 from polaris_relay.model.withdrawals import Withdrawal
@@ -55,6 +61,8 @@ class BatchOutcome(msgspec.Struct, frozen=True):
     """Of a keyed image with losses, or a supplementary one: the name and the detector of each own file."""
     withheld_files: tuple[str, ...] | msgspec.UnsetType = msgspec.UNSET
     """Those of `file_detectors` that the batch withholds."""
+    exposure_index: int | msgspec.UnsetType = msgspec.UNSET
+    """That of a SupplementaryManifest."""
 
     @property
     def is_failure(self) -> bool:
@@ -141,6 +149,7 @@ def summarize_outcome(manifest: BatchManifest, batch: Batch) -> BatchOutcome:
         missing_files=_list_missing_files(manifest),
         completed_files=tuple(completed),
         withdrawal=batch.withdrawal,
+        exposure_index=get_exposure_index(manifest) or msgspec.UNSET,
     )
     is_keyed = manifest.exposure.key is not None
     return _add_keyed_files(outcome, manifest) if is_keyed and (completed or outcome.losses) else outcome

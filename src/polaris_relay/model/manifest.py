@@ -272,6 +272,8 @@ class SupplementaryManifest(_BaseBatchManifest, frozen=True, kw_only=True, tag="
     """Of a rival image: the declared files that had not arrived."""
     withdrawal: Withdrawal | msgspec.UnsetType = msgspec.UNSET
     """With `parent_entries`, this image supersedes the withdrawn ones. Without any, it only retracts them."""
+    exposure_index: int | msgspec.UnsetType = msgspec.UNSET
+    """Counts the exposures that share the parent's key and this readout time. The first has none."""
 
     @property
     def batch_entries(self) -> tuple[FileEntry, ...]:
@@ -310,6 +312,10 @@ def get_withdrawal(manifest: Manifest) -> Withdrawal | None:
     return (manifest.withdrawal or None) if isinstance(manifest, SupplementaryManifest) else None
 
 
+def get_exposure_index(manifest: Manifest) -> int:
+    return (manifest.exposure_index or 0) if isinstance(manifest, SupplementaryManifest) else 0
+
+
 class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Reads a manifest of any kind and release. Before release 0.5 they had no tag, and these fields."""
 
@@ -338,6 +344,7 @@ class ManifestRecord(msgspec.Struct, frozen=True, kw_only=True):
     replaced_sequences: tuple[SequenceNumber, ...] | msgspec.UnsetType = msgspec.UNSET
     rulings: Rulings | msgspec.UnsetType = msgspec.UNSET
     withdrawal: Withdrawal | msgspec.UnsetType = msgspec.UNSET
+    exposure_index: int | msgspec.UnsetType = msgspec.UNSET
 
 
 def convert_record(record: ManifestRecord | Manifest) -> Manifest:

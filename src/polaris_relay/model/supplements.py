@@ -77,6 +77,10 @@ class ReprocessRequest(msgspec.Struct, frozen=True):
     active_pipeline_id: str | None = None
     """The summit's active version, which the ledger may not know yet."""
     withheld_action: WithheldAction | None = None
+    is_selected: bool = False
+    """A selection has matched the image. The request is then for the whole of its exposure, and no other."""
+    first_image_id: str | None = None
+    """The first supplementary image that this request has created. No file is attempted twice from it on."""
 
 
 class WithdrawalRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -104,6 +108,10 @@ class ReprocessReply(msgspec.Struct, frozen=True):
     """That of `image_id`, if it was created or satisfies a plain withdrawal."""
     superseding_id: str | None = None
     """With a COMPLETE plain withdrawal: the image whose alerts have replaced the withdrawn ones, if any."""
+    has_more: bool = False
+    """Whether the request needs further images after the created one. Repeat it with `first_image_id`."""
+    committed_ids: list[str] = []
+    """The supplementary images with a batch, from the request's `first_image_id` on."""
 
 
 def may_lack_detector_name(first: ImageManifest, file_name: str) -> bool:

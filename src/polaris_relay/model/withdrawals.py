@@ -24,6 +24,11 @@ class Withdrawal(msgspec.Struct, frozen=True):
         return f"withdraws {', '.join(self.image_ids)}: {self.reason}"
 
 
+def explain_possible_withdrawal(image_id: str, incompleteness: str) -> str:
+    """Return the warning of a gateway that knows no withdrawal of the image, and may lack batches."""
+    return f"image {image_id} may be withdrawn: {incompleteness}"
+
+
 def validate_reason(reason: str) -> str:
     """Return `reason` without surrounding whitespace. Raises InvalidInputError."""
     if not 0 < len(reason := reason.strip()) <= MAX_REASON_LENGTH:

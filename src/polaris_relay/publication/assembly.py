@@ -40,6 +40,8 @@ def _get_empty_reason(manifest: BatchManifest, has_tasks: bool) -> str | None:
         return None
     if (withdrawal := get_withdrawal(manifest)) and not manifest.batch_entries:
         return str(withdrawal)
+    if isinstance(manifest, SupplementaryManifest) and not manifest.batch_entries:
+        return manifest.reference_problem  # Why a supersession is cancelled.
     if manifest.exposure.is_calibration:
         return "calibration frame"
     if manifest.exposure.is_archive_only:

@@ -1,7 +1,6 @@
 """Lists the footprints of the exposures that overlap a region."""
 
 import contextlib
-from collections import defaultdict
 
 import msgspec
 import numpy as np
@@ -39,45 +38,53 @@ def find_coverage(
     """Return the exposures, oldest first, and the warnings."""
     yield from selected_region.verify_segments()
     region = cover_region(selected_region.segments)
-    yield from sources.withdrawn.read_withdrawals(stored)
-    near_images: list[tuple[float, str]] = []
+    view = yield from sources.open_view(stored)
+    near_images: list[tuple[float, int, str, int]] = []
     unlocated_count = 0
     for source in sources.list_sources(stored, *time_range):
         yield
         images = source.images
-        is_selected, radii = images.flag_selected(selection, *time_range), images.circles[:, 2]
+        is_selected, radii = view.flag_selected(source, selection, *time_range), images.circles[:, 2]
         unlocated_count += int((is_selected & (radii == WHOLE_SKY_DEGREES)).sum())
         indexes = np.flatnonzero(is_selected & (radii < WHOLE_SKY_DEGREES))
         indexes = indexes[flag_near_circles([region], *images.circles[indexes].T)]
-        near_images += zip(images.readout_times[indexes], images.ids.take(indexes).to_pylist(), strict=True)
-    footprints_by_exposure: defaultdict[tuple[str, str], list[DetectorFootprint]] = defaultdict(list)
+        for index, image_id in zip(indexes.tolist(), images.ids.take(indexes).to_pylist(), strict=True):
+            near_images.append(
+                (images.readout_times[index], len(image_id), image_id, images.get_exposure_key(index))
+            )
+    exposures_by_key: dict[int, ExposureCoverage] = {}
     exposures, footprint_count = [], 0
-    for readout_time, image_id in sorted(near_images):
+    for readout_time, _, image_id, key in sorted(near_images):
         yield
         exposure_id, footprints = _read_footprints(sources, image_id)
-        footprints_by_exposure[exposure_id, format_time(readout_time)] += footprints
+        if image_id in view.withdrawn:
+            footprints = [msgspec.structs.replace(item, status=DetectorStatus.FAILED) for item in footprints]
+        exposure = exposures_by_key.setdefault(
+            key, ExposureCoverage(exposure_id, format_time(readout_time), [])
+        )
+        exposure.footprints.extend(footprints)
         if (footprint_count := footprint_count + len(footprints)) > MAX_COVERAGE_FOOTPRINTS:
             raise InvalidInputError(
                 f"more than {MAX_COVERAGE_FOOTPRINTS:,} detectors are near the region: narrow the time range"
             )
-    for key, footprints in footprints_by_exposure.items():
-        if (yield from _overlaps_region(footprints, region)):
-            exposures.append(ExposureCoverage(*key, footprints))
+    for exposure in exposures_by_key.values():
+        if (yield from _overlaps_region(exposure.footprints, region)):
+            exposures.append(exposure)
     warning = f"images without known corners are not listed: omitted_count={unlocated_count}"
     return exposures, [warning] * (unlocated_count > 0)
 
 
 def _read_footprints(sources: SourceReader, image_id: str) -> tuple[str, list[DetectorFootprint]]:
     with contextlib.closing(BatchReader(sources.directory)) as batches:
-        header, exposure_id = batches.find_header(image_id), find_exposure_id(batches, image_id)
+        header, exposure_id = batches.find_listed_header(image_id), find_exposure_id(batches, image_id)
         parent = header if exposure_id == image_id else batches.find_header(exposure_id)
     if header is None:
         raise RetryableError(f"this gateway has lost the header of image {image_id}")
-    if parent and parent.readout_time != header.readout_time:
+    outcome = header.summary.outcome
+    if (parent and parent.readout_time != header.readout_time) or (outcome and outcome.exposure_index):
         exposure_id = image_id  # Its files have reused the parent's key.
     footprints = list_footprints(read_batch(sources.directory, header.sequence).decode_batch().results)
-    changes = {"status": DetectorStatus.FAILED} if image_id in sources.withdrawn else {}
-    return exposure_id, [msgspec.structs.replace(item, **changes) for item in footprints if item.corners]
+    return exposure_id, [item for item in footprints if item.corners]
 
 
 def _overlaps_region(footprints: list[DetectorFootprint], region: Coverage) -> Steps[bool]:

@@ -20,7 +20,7 @@ from polaris_relay.gateway.sky_selections.sky_index import ORDERS, Integers, Sky
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.search.history_files import EMPTY_BLOCK, HistoryFiles
-from polaris_relay.search.sources import Source, SourceReader
+from polaris_relay.search.sources import Source, SourceReader, StoreView
 
 _USE_INTERVAL_S = 3 * 86_400
 """History files are written for this long after the last use, which covers a day and a cloudy night."""
@@ -70,7 +70,6 @@ class HistoryFinder:
     def __init__(self, sources: SourceReader) -> None:
         self.directory = sources.directory
         self._sources = sources
-        self._withdrawn = sources.withdrawn
         self._files = HistoryFiles(sources.directory, sources.index)
         self._use_time = -math.inf
 
@@ -90,9 +89,9 @@ class HistoryFinder:
 
     def load_sources(self, stored: SequenceSet) -> Steps[None]:
         """Read the withdrawals and the images of each source, and convert the batches outside the index."""
-        yield from self._withdrawn.read_withdrawals(stored)
+        view = yield from self._sources.open_view(stored)
         for source in self._sources.list_sources(stored):
-            self._describe_images(source, BatchSelection())
+            self._describe_images(view, source, BatchSelection())
             if source.file is None:
                 next(self._files.read_blocks(source, [0]))
             yield
@@ -116,14 +115,14 @@ class HistoryFinder:
         alerts["first_mjd"], previous["mjd"], previous["magnitude"] = np.inf, -np.inf, np.nan
         cells, indexes = _list_near_cells(positions)
         block_numbers = itertools.count(1)
-        yield from self._withdrawn.read_withdrawals(stored)
+        view = yield from self._sources.open_view(stored)
         for source in self._sources.list_sources(stored) if len(cells) else ():
             yield
             shift = 2 * (MAX_ORDER - _COARSE_ORDER)
             starts = cells.searchsorted(source.first_cells >> shift)
             stops = cells.searchsorted(source.last_cells >> shift, "right")
             if groups := np.flatnonzero(starts < stops).tolist():
-                images = self._describe_images(source, selection)
+                images = self._describe_images(view, source, selection)
                 for group, block in zip(groups, self._files.read_blocks(source, groups), strict=True):
                     near_indexes = indexes[starts[group] : stops[group]]
                     match_block(block, images, alerts, previous, near_indexes, next(block_numbers))
@@ -136,9 +135,9 @@ class HistoryFinder:
             counts, first_mjds, magnitudes, band_magnitudes, alerts["readout_time"] <= earliest_pending_time
         )
 
-    def _describe_images(self, source: Source, selection: BatchSelection) -> Any:
+    def _describe_images(self, view: StoreView, source: Source, selection: BatchSelection) -> Any:
         table = source.images
         images = np.empty(len(table.ids), _IMAGE)
         images["readout_time"], images["exposure_key"] = table.readout_times, table.exposure_keys
-        images["is_counted"] = table.flag_selected(selection) & ~table.flag_withdrawn(self._withdrawn)
+        images["is_counted"] = view.flag_standing(source, selection)
         return images

@@ -67,7 +67,7 @@ class HistoryService:
             stored = await self._wait_for_store(request.held.without_number(sequence))
             stored = stored.without_number(sequence)
             find_history = await self.create_lookup(stored, principal)
-            key = compute_exposure_key(request.image_id, request.readout_time)
+            key = compute_exposure_key(request.image_id, request.readout_time, request.exposure_index)
             computation = Computation(find_history(request.positions, request.readout_time, key))
             while not computation.is_done:
                 await asyncio.sleep(0)

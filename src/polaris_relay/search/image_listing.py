@@ -15,7 +15,7 @@ from polaris_relay.config.cluster import ClusterConfig
 from polaris_relay.gateway.scheduler import Account, Steps
 from polaris_relay.gateway.state import StoreSnapshot
 from polaris_relay.gateway_api.image_selection import ImageSelection
-from polaris_relay.gateway_api.stream import BatchState, FrameType, ImageListing
+from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES, BatchState, FrameType, ImageListing
 from polaris_relay.model.api import BatchInputs, ObjectSummary
 from polaris_relay.model.batch_outcome import BatchOutcome
 from polaris_relay.model.errors import InvalidInputError, RetryableError
@@ -30,7 +30,7 @@ from polaris_relay.protocol.batch_listing import (
     withhold_reference,
 )
 from polaris_relay.protocol.publication_messages import BatchHeader
-from polaris_relay.search.withdrawals import WithdrawnImages
+from polaris_relay.search.withdrawals import WithdrawalIndex, WithdrawnImages
 from polaris_relay.security.access import Principal, Resource, is_reference_visible, is_visible
 from polaris_relay.security.credentials import create_client_context
 from polaris_relay.storage.readers import BatchReader, read_batch
@@ -39,16 +39,48 @@ _LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=30.0)
 """A ledger's query process can be slow on a busy host, and its handshakes are not."""
 _MAX_LEDGER_REQUESTS = 2
 _PAGE_SIZE = 1000
-_MAX_PAGE_COUNT = 100
+_MAX_EXAMINED_IMAGES = 100_000
 _MAX_CACHED_HEADERS = 20_000
 _TIME_RESOLUTION_S = 0.001
 _SUMMARY_DECODER = msgspec.json.Decoder(list[ObjectSummary])
 
 
+class _HeaderView:
+    """The listed headers of the batches of `snapshot`. A batch that is stored later counts as pending."""
+
+    def __init__(self, directory: Path, snapshot: StoreSnapshot, withdrawn: WithdrawnImages) -> None:
+        self._directory = directory
+        self._durable = snapshot.durable
+        self._unstored = {header.image_id: header for header in snapshot.unstored_headers}
+        self.withdrawn = withdrawn
+
+    def list_headers(self, since: float, until: float, limit: int) -> list[BatchHeader]:
+        row_count = limit
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+            while True:
+                rows = batches.list_headers(since, until, row_count)
+                headers = [header for header in rows if header.sequence in self._durable]
+                if len(rows) < row_count or len(headers) >= limit:
+                    break
+                row_count *= 2
+        headers += [header for header in self._unstored.values() if since <= header.readout_time < until]
+        return sorted(headers, key=lambda header: -header.readout_time)[:limit]
+
+    def find_header(self, image_id: str) -> BatchHeader | None:
+        if image_id in self._unstored:
+            return self._unstored[image_id]
+        with contextlib.closing(BatchReader(self._directory)) as batches:
+            header = batches.find_listed_header(image_id)
+        return header if header and header.sequence in self._durable else None
+
+    def find_outcome(self, image_id: str) -> BatchOutcome | None:
+        return header.summary.outcome if (header := self.find_header(image_id)) else None
+
+
 class ImageLister:
-    def __init__(self, config: ClusterConfig, node_name: str, withdrawn: WithdrawnImages) -> None:
+    def __init__(self, config: ClusterConfig, node_name: str, withdrawals: WithdrawalIndex) -> None:
         self._config = config
-        self._withdrawn = withdrawn
+        self._withdrawals = withdrawals
         self._directory = Path(config.nodes[node_name].data_directory)
         self._context = create_client_context(config, node_name)
         ledgers = (config.nodes[name] for name in config.list_ledgers(config.nodes[node_name].site))
@@ -67,57 +99,57 @@ class ImageLister:
         principal: Principal,
     ) -> tuple[list[ImageListing], bool]:
         """Return the newest `limit` selected images, and whether a ledger supplied all pending ones."""
-        await account.run_steps(self._withdrawn.read_withdrawals(snapshot.durable))
-        for header in snapshot.unstored_headers:
-            self._withdrawn.add_header(header)
+        steps = self._withdrawals.read_withdrawals(snapshot.durable, snapshot.unstored_headers)
+        view = _HeaderView(self._directory, snapshot, await account.run_steps(steps))
         if selection == ImageSelection():
             page, hidden_ids, has_pending = await self._list_page(
-                account, snapshot, since, until, limit, principal
+                account, view, since, until, limit, principal
             )
             if not hidden_ids:
                 return page, has_pending
         selected: dict[str, ImageListing] = {}
-        has_pending = True
-        for _ in range(_MAX_PAGE_COUNT):
+        examined_ids, has_pending, page_size = set[str](), True, _PAGE_SIZE
+        while len(examined_ids) < _MAX_EXAMINED_IMAGES:
             if selection.needs_batch:
-                until = await account.run_steps(self._skip_unselected(snapshot, since, until, selection))
+                until = await account.run_steps(self._skip_unselected(view, since, until, selection))
             page, hidden_ids, has_answer = await self._list_page(
-                account, snapshot, since, until, _PAGE_SIZE, principal
+                account, view, since, until, page_size, principal
             )
             visible = (image for image in page if image.image_id not in hidden_ids)
             selected |= {image.image_id: image for image in visible if selection.matches(image)}
+            examined_ids.update(image.image_id for image in page)
             has_pending &= has_answer
-            if len(selected) >= limit or len(page) < _PAGE_SIZE:
+            if len(selected) >= limit or len(page) < page_size:
                 return list(selected.values())[:limit], has_pending
             # Listed times are rounded and can be equal, so the pages overlap.
-            until = decode_time(page[-1].readout_time) + _TIME_RESOLUTION_S
+            if (next_until := decode_time(page[-1].readout_time) + _TIME_RESOLUTION_S) < until:
+                until, page_size = next_until, _PAGE_SIZE
+            elif page_size < MAX_LISTED_IMAGES:
+                page_size = min(2 * page_size, MAX_LISTED_IMAGES)
+            else:
+                raise InvalidInputError(
+                    f"a listing supports fewer than {MAX_LISTED_IMAGES:,} images with one readout time: "
+                    f"use a time range without {page[-1].readout_time}"
+                )
         raise InvalidInputError(
-            f"a selection examines at most {_MAX_PAGE_COUNT * _PAGE_SIZE:,} images: narrow the time range"
+            f"a selection examines at most {_MAX_EXAMINED_IMAGES:,} images: narrow the time range"
         )
 
     def _skip_unselected(
-        self, snapshot: StoreSnapshot, since: float, until: float, selection: ImageSelection
+        self, view: _HeaderView, since: float, until: float, selection: ImageSelection
     ) -> Steps[float]:
         """Return an earlier `until` after which no published image is selected. It needs no ledger."""
-        while len(headers := self._list_headers(snapshot, since, until, _PAGE_SIZE)) == _PAGE_SIZE:
+        while len(headers := view.list_headers(since, until, _PAGE_SIZE)) == _PAGE_SIZE:
             for header in headers:
                 yield
                 if header.summary.exposure is None:
                     header = self._add_details(header)
-                if selection.matches(self._add_repairs(snapshot, _describe_published(header, None))):
+                if selection.matches(self._add_repairs(view, _describe_published(header, None))):
                     return until
             previous_until, until = until, math.nextafter(headers[-1].readout_time, math.inf)
             if until == previous_until:
                 break
         return until
-
-    def _list_headers(
-        self, snapshot: StoreSnapshot, since: float, until: float, limit: int
-    ) -> list[BatchHeader]:
-        with contextlib.closing(BatchReader(self._directory)) as batches:
-            headers = batches.list_headers(since, until, limit)
-        headers += [header for header in snapshot.unstored_headers if since <= header.readout_time < until]
-        return sorted(headers, key=lambda header: -header.readout_time)[:limit]
 
     def _add_details(self, header: BatchHeader) -> BatchHeader:
         """Read the batch if an earlier release indexed it, which recorded fewer fields."""
@@ -135,24 +167,17 @@ class ImageLister:
             self._detailed_headers[header.sequence] = msgspec.structs.replace(header, summary=summary)
         return self._detailed_headers[header.sequence]
 
-    def _add_repairs(self, snapshot: StoreSnapshot, listing: ImageListing) -> ImageListing:
+    def _add_repairs(self, view: _HeaderView, listing: ImageListing) -> ImageListing:
         """Supplementary images are looked up by ID, because a page can end between them and their parent."""
-        if withdrawing_id := self._withdrawn.get_withdrawing_id(listing.image_id):
+        if withdrawing_id := view.withdrawn.get_withdrawing_id(listing.image_id):
             return msgspec.structs.replace(listing, withdrawn_by=withdrawing_id)
-
-        def get_outcome(image_id: str) -> BatchOutcome | None:
-            unstored = (header for header in snapshot.unstored_headers if header.image_id == image_id)
-            with contextlib.closing(BatchReader(self._directory)) as batches:
-                header = next(unstored, None) or batches.find_listed_header(image_id)
-            return header.summary.outcome if header else None
-
-        statuses = find_repaired_statuses(listing.image_id, listing.outcome, get_outcome)
+        statuses = find_repaired_statuses(listing.image_id, listing.outcome, view.find_outcome)
         return msgspec.structs.replace(listing, repaired_statuses=statuses) if statuses else listing
 
     async def _list_page(
         self,
         account: Account,
-        snapshot: StoreSnapshot,
+        view: _HeaderView,
         since: float,
         until: float,
         limit: int,
@@ -162,8 +187,8 @@ class ImageLister:
         async with self._ledger_requests:  # It also bounds the memory of the pages in progress.
             query = {"since": since, "until": until, "limit": limit}
             summaries, is_complete = await self._fetch_summaries(account, query)
-            headers = await account.run_call(partial(self._list_headers, snapshot, since, until, limit))
-            listings = await account.run_steps(self._merge_listings(snapshot, summaries, headers, principal))
+            headers = await account.run_call(partial(view.list_headers, since, until, limit))
+            listings = await account.run_steps(self._merge_listings(view, summaries, headers, principal))
         exposures = [(summary.object_key.object_id, summary.exposure) for summary in summaries]
         exposures += [(header.image_id, get_exposure(header)) for header in headers]
         hidden_ids = {
@@ -175,7 +200,7 @@ class ImageLister:
 
     def _merge_listings(
         self,
-        snapshot: StoreSnapshot,
+        view: _HeaderView,
         summaries: list[ObjectSummary],
         headers: list[BatchHeader],
         principal: Principal,
@@ -185,7 +210,11 @@ class ImageLister:
         listings = []
         for image_id in summaries_by_id | headers_by_id:
             yield
-            summary, header = summaries_by_id.get(image_id), headers_by_id.get(image_id)
+            # The two pages can end at different images of one readout time.
+            summary, header = (
+                summaries_by_id.get(image_id),
+                headers_by_id.get(image_id) or view.find_header(image_id),
+            )
             if header is None:
                 listing = _describe_pending(summaries_by_id[image_id])
             else:
@@ -200,7 +229,7 @@ class ImageLister:
             if summary is not None:
                 counts = {"partial": summary.partial, "missing_file_count": summary.missing_file_count}
                 listing = _add_exposure(msgspec.structs.replace(listing, **counts), summary.exposure)
-            listings.append(self._add_repairs(snapshot, listing))
+            listings.append(self._add_repairs(view, listing))
         return sorted(listings, key=lambda listing: listing.readout_time, reverse=True)
 
     async def _fetch_summaries(

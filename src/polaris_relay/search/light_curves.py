@@ -41,7 +41,7 @@ from polaris_relay.search.alert_query import parse_number, parse_time_range
 from polaris_relay.search.coverage import cover_circle
 from polaris_relay.search.gaps import WHOLE_SKY_DEGREES
 from polaris_relay.search.records import FootprintRecord, list_footprint_cells
-from polaris_relay.search.sources import ImageTable, Source, SourceReader, compute_exposure_key
+from polaris_relay.search.sources import ImageTable, Source, SourceReader
 from polaris_relay.search.tables import IMAGE_ID, INDEX, RADIUS, RECORD
 from polaris_relay.storage.readers import BatchReader
 
@@ -98,16 +98,15 @@ class LightCurveSearch:
         starts, stops = cover_circle(query.ra, query.dec, query.radius_arcsec / 3600)
         footprint_cells = np.sort(list_footprint_cells(query.ra, query.dec))
         alert_names = [IMAGE_ID, "ra", "dec", INDEX, *_ALERT_COLUMNS.values()]
-        yield from self._sources.withdrawn.read_withdrawals(stored)
+        view = yield from self._sources.open_view(stored)
         for source in self._sources.list_sources(stored, query.since, query.until):
             yield
             images = source.images
-            is_selected = images.flag_selected(query.selection, query.since, query.until)
-            is_withdrawn = images.flag_withdrawn(self._sources.withdrawn)
+            is_selected = view.flag_selected(source, query.selection, query.since, query.until)
+            is_withdrawn = images.flag_withdrawn(view.withdrawn)
             is_valid = is_selected & ~is_withdrawn
             is_unlocated = is_valid & (images.circles[:, 2] == WHOLE_SKY_DEGREES)
-            unlocated_ids = images.ids.filter(is_unlocated).to_pylist()
-            unlocated.update(map(compute_exposure_key, unlocated_ids, images.readout_times[is_unlocated]))
+            unlocated.update(map(images.get_exposure_key, np.flatnonzero(is_unlocated).tolist()))
             for rows in source.read_rows(starts, stops - 1, alert_names):
                 self._add_candidates(images, self._list_detections(source, rows, is_valid))
                 yield
@@ -187,7 +186,7 @@ class LightCurveSearch:
     def _add_candidates(self, images: ImageTable, candidates: Iterator[_Candidate]) -> None:
         for rank, index, fields in candidates:
             image_id, readout_time = images.ids[index].as_py(), format_time(images.readout_times[index])
-            exposure_key = compute_exposure_key(image_id, images.readout_times[index])
+            exposure_key = images.get_exposure_key(index)
             key = exposure_key, fields["status"] is PointStatus.DETECTED
             total_rank = rank, image_id, fields["detector"]  # The layout of the index decides no tie.
             if key not in self._points or total_rank > self._points[key][0]:

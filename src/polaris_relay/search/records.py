@@ -2,7 +2,7 @@
 
 | Cell | Rows | Record |
 | GAP_CELL | One for each Gap | The Gap |
-| IMAGE_CELL | One for each batch | Its Exposure, with only the fields that select it |
+| IMAGE_CELL | One for each batch | An ImageRecord |
 | Lower | One for each footprint, sorted by size and position | A FootprintRecord |
 """
 
@@ -19,7 +19,7 @@ from polaris_relay.gateway_api.geometry import Circle, enclose_polygons
 from polaris_relay.gateway_api.sky_selections import MAX_ORDER
 from polaris_relay.gateway_api.stream import list_footprints
 from polaris_relay.model.batch import Batch, Corners, DetectorStatus
-from polaris_relay.model.manifest import BatchManifest
+from polaris_relay.model.manifest import BatchManifest, Exposure, get_exposure_index
 from polaris_relay.search.coverage import find_cone_order
 from polaris_relay.search.gaps import WHOLE_SKY_DEGREES, enclose_points, list_gaps
 
@@ -27,6 +27,12 @@ GAP_CELL = -2
 IMAGE_CELL = -3
 _FIRST_FOOTPRINT_CELL = -(2**62)
 _ORDER_SHIFT = 40
+
+
+class ImageRecord(Exposure, frozen=True, omit_defaults=True):
+    """Has only the fields that select the image."""
+
+    exposure_index: int = 0
 
 
 class FootprintRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -91,8 +97,15 @@ def list_record_rows(manifest: BatchManifest, batch: Batch) -> Iterator[RecordRo
             yield RecordRow(None, circle, encode(item))
     # Images with equal labels share one check. The visibility of alerts does not depend on `start_time`.
     terms = exposure.program_terms and msgspec.structs.replace(exposure.program_terms, start_time=math.inf)
-    labels = msgspec.structs.replace(
-        exposure, readout_time=0.0, field=None, band=None, key=None, program_terms=terms
+    omitted: dict[str, Any] = {
+        "readout_time": 0.0,
+        "field": None,
+        "band": None,
+        "key": None,
+        "program_terms": terms,
+    }
+    labels = ImageRecord(
+        **msgspec.structs.asdict(exposure) | omitted, exposure_index=get_exposure_index(manifest)
     )
     yield RecordRow(IMAGE_CELL, image_circle, encode(labels))
 

@@ -34,7 +34,7 @@ from polaris_relay.search.histories import HistoryLookup
 from polaris_relay.search.index_files import IndexFile
 from polaris_relay.search.records import GAP_CELL
 from polaris_relay.search.results import WITHDRAWN_BY, ResultSet
-from polaris_relay.search.sources import ImageTable, Source, SourceReader
+from polaris_relay.search.sources import Source, SourceReader, StoreView
 from polaris_relay.search.tables import CELL, IMAGE_ID, INDEX, RADIUS, READOUT_TIME, RECORD, TableColumns
 from polaris_relay.storage.readers import BatchReader
 
@@ -51,6 +51,11 @@ class _Rows(NamedTuple):
 class _Input(NamedTuple):
     latest_time: float
     list_rows: Callable[[], Iterator[_Rows]]
+
+
+def _flag_included(view: StoreView, source: Source, query: AlertQuery) -> NDArray[np.bool_]:
+    flag_images = view.flag_selected if query.includes_withdrawn else view.flag_standing
+    return flag_images(source, query.selection)
 
 
 class AlertScanner:
@@ -74,17 +79,15 @@ class AlertScanner:
         alert_filter = compile_filter(query.filter)
         selector = AlertSelector(alert_filter, watchlist, region, query.extra_names)
         yield from selector.verify_selections()
-        yield from self._sources.withdrawn.read_withdrawals(stored)
+        view = yield from self._sources.open_view(stored)
         if query.includes_withdrawn:
             results.add_text_column(WITHDRAWN_BY)
         if query.alert_id is not None:
-            rows = self._find_alert(query.alert_id, query.selection)
-            if withdrawing_id := self._sources.withdrawn.get_withdrawing_id(
-                parse_alert_id(query.alert_id)[0]
-            ):
+            rows = self._find_alert(query.alert_id, query.selection, stored)
+            if withdrawing_id := view.withdrawn.get_withdrawing_id(parse_alert_id(query.alert_id)[0]):
                 results.add_warnings([f"this alert is withdrawn by image {withdrawing_id}"])
                 query = dataclasses.replace(query, includes_withdrawn=True)
-            yield from self._select_rows(rows, query, selector, [], results)
+            yield from self._select_rows(view, rows, query, selector, [], results)
             return
         coverages = []
         if watchlist is not None:
@@ -105,51 +108,45 @@ class AlertScanner:
             if item.latest_time < max(query.since, results.earliest_time):
                 break
             for rows in item.list_rows():
-                yield from self._select_rows(rows, query, selector, coverages, results, find_history)
+                yield from self._select_rows(view, rows, query, selector, coverages, results, find_history)
                 if rows.may_have_records:
-                    self._collect_gaps(rows, query, gaps)
+                    self._collect_gaps(view, rows, query, gaps)
             results.discard_surplus()
         with contextlib.closing(BatchReader(self._directory)) as batches:
 
             def get_outcome(image_id: str) -> BatchOutcome | None:
-                header = batches.find_listed_header(image_id)
+                header = view.find_header(batches, image_id)
                 return header.summary.outcome if header else None
 
             results.warnings += yield from gaps.list_warnings(results.earliest_time, get_outcome)
 
-    def _collect_gaps(self, rows: _Rows, query: AlertQuery, gaps: GapCollector) -> None:
+    def _collect_gaps(self, view: StoreView, rows: _Rows, query: AlertQuery, gaps: GapCollector) -> None:
         keys = rows.read_columns([READOUT_TIME, CELL])
         times = keys[READOUT_TIME].to_numpy()
         is_gap = (keys[CELL].to_numpy() == GAP_CELL) & (times >= query.since) & (times < query.until)
         if is_gap.any() and gaps.coverages:
             table = rows.read_columns(GAP_SCHEMA.names).filter(is_gap).cast(GAP_SCHEMA)
             table = gaps.select_near_rows(table)
-            images = rows.source.images
-            gaps.add_rows(
-                table.filter(self._flag_included(images, query)[images.find_indexes(table[IMAGE_ID])])
-            )
-
-    def _flag_included(self, images: ImageTable, query: AlertQuery) -> NDArray[np.bool_]:
-        is_selected = images.flag_selected(query.selection)
-        return (
-            is_selected
-            if query.includes_withdrawn
-            else is_selected & ~images.flag_withdrawn(self._sources.withdrawn)
-        )
+            indexes = rows.source.images.find_indexes(table[IMAGE_ID])
+            gaps.add_rows(table.filter(_flag_included(view, rows.source, query)[indexes]))
 
     def _list_batch(self, sequence: SequenceNumber) -> Iterator[_Rows]:
         table, source = self._sources.get_batch(sequence)
         yield _Rows(source, table.column_names, table.select)
 
-    def find_alert_sequence(self, alert_id: str, selection: BatchSelection) -> SequenceNumber | None:
-        """Return the stored batch of the image that `alert_id` names, unless `selection` excludes it."""
+    def find_alert_sequence(
+        self, alert_id: str, selection: BatchSelection, stored: SequenceSet
+    ) -> SequenceNumber | None:
+        """Return the batch in `stored` of the image that `alert_id` names, unless `selection` excludes it."""
         with contextlib.closing(BatchReader(self._directory)) as batches:
             header = batches.find_listed_header(parse_alert_id(alert_id)[0])
-        return header.sequence if header and selection.matches(get_exposure(header)) else None
+        if header is None or header.sequence not in stored:
+            return None
+        return header.sequence if selection.matches(get_exposure(header)) else None
 
-    def _find_alert(self, alert_id: str, selection: BatchSelection) -> _Rows:
+    def _find_alert(self, alert_id: str, selection: BatchSelection, stored: SequenceSet) -> _Rows:
         _, detector, index = parse_alert_id(alert_id)
-        if (sequence := self.find_alert_sequence(alert_id, selection)) is not None:
+        if (sequence := self.find_alert_sequence(alert_id, selection, stored)) is not None:
             table, source = self._sources.get_batch(sequence)
             if table := table.filter(
                 pc.and_(pc.equal(table["detector"], detector), pc.equal(table[INDEX], index))
@@ -171,6 +168,7 @@ class AlertScanner:
 
     def _select_rows(
         self,
+        view: StoreView,
         rows: _Rows,
         query: AlertQuery,
         selector: AlertSelector,
@@ -189,7 +187,7 @@ class AlertScanner:
         for part in coverages:
             is_candidate &= part.intersects(cells := keys[CELL].to_numpy(), cells)
         images = rows.source.images
-        if is_candidate.any() and not (is_included := self._flag_included(images, query)).all():
+        if is_candidate.any() and not (is_included := _flag_included(view, rows.source, query)).all():
             is_candidate &= is_included[images.find_indexes(rows.read_columns([IMAGE_ID])[IMAGE_ID])]
         if not len(candidates := np.flatnonzero(is_candidate)):
             return
@@ -219,8 +217,6 @@ class AlertScanner:
             ]
             table = rows.read_columns(names).take(candidates[selected.indexes])
             if query.includes_withdrawn:
-                withdrawing_ids = self._sources.withdrawn.map_withdrawing_ids(
-                    table[IMAGE_ID].combine_chunks()
-                )
+                withdrawing_ids = view.withdrawn.map_withdrawing_ids(table[IMAGE_ID].combine_chunks())
                 table = table.append_column(WITHDRAWN_BY, withdrawing_ids)
             results.add_rows(table, selected.matches)

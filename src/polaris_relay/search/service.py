@@ -39,7 +39,9 @@ from polaris_relay.gateway_api.image_selection import parse_selection
 from polaris_relay.gateway_api.instruments import parse_instruments
 from polaris_relay.gateway_api.sky_selections import SelectionKind
 from polaris_relay.gateway_api.stream import MAX_LISTED_IMAGES
+from polaris_relay.model.alerts import parse_alert_id
 from polaris_relay.model.errors import InvalidInputError, LimitExceededError, PolarisError, RetryableError
+from polaris_relay.model.withdrawals import explain_possible_withdrawal
 from polaris_relay.runtime.http import create_json_response
 from polaris_relay.runtime.tasks import TaskSet
 from polaris_relay.search.alert_query import convert_cone_search, parse_alert_query, parse_time_range
@@ -78,7 +80,7 @@ class QueryService:
         self._index = AlertIndex(self._directory)
         self._sources = SourceReader(self._directory, self._index)
         self._scanner = AlertScanner(self._sources)
-        self._lister = ImageLister(config, node_name, self._sources.withdrawn)
+        self._lister = ImageLister(config, node_name, self._sources.withdrawals)
         self._history_finder = HistoryFinder(self._sources)
         self._histories = HistoryService(config, node_name, self._history_finder)
         self._is_index_loaded = asyncio.Event()
@@ -127,15 +129,20 @@ class QueryService:
         query = parse_alert_query(parameters, selection)
         warning = explain_incompleteness(snapshot.is_current, snapshot.missing_count)
         if warning and query.alert_id is not None:
-            if self._scanner.find_alert_sequence(query.alert_id, selection) is None:
+            if self._scanner.find_alert_sequence(query.alert_id, selection, snapshot.durable) is None:
                 raise RetryableError(f"cannot tell whether alert {query.alert_id[:350]!r} exists: {warning}")
-            warning = None
         elif warning and not query.allows_partial:
             raise RetryableError(f"the result would be incomplete: {warning}")
         await self._is_index_loaded.wait()
         async with self._acquire_account(claims) as account:
             watchlist, region = await self._selections.open_selections(claims, parameters)
             results = ResultSet(query.limit, watchlist is not None, self._open_results)
+            if warning and query.alert_id is not None:
+                view = await account.run_steps(self._sources.open_view(snapshot.durable))
+                image_id = parse_alert_id(query.alert_id)[0]
+                warning = (
+                    None if image_id in view.withdrawn else explain_possible_withdrawal(image_id, warning)
+                )
             if warning:
                 results.add_warnings([warning])
             self._open_results.add(results)

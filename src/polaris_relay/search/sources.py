@@ -16,18 +16,18 @@ from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
 from polaris_relay.gateway.batch_selection import BatchSelection
+from polaris_relay.gateway.scheduler import Steps
 from polaris_relay.gateway.sky_selections.sky_index import Integers
 from polaris_relay.model.errors import RetryableError
-from polaris_relay.model.manifest import Exposure
-from polaris_relay.model.sequence import SequenceNumber, SequenceSet
+from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
 from polaris_relay.model.shares import join_sequences
 from polaris_relay.model.supplements import get_supplement_prefix
 from polaris_relay.protocol.publication_messages import BatchHeader
 from polaris_relay.search.index import AlertIndex
 from polaris_relay.search.index_files import IndexFile, detect_corruption
-from polaris_relay.search.records import IMAGE_CELL
+from polaris_relay.search.records import IMAGE_CELL, ImageRecord
 from polaris_relay.search.tables import CELL, IMAGE_ID, RADIUS, READOUT_TIME, RECORD, create_table
-from polaris_relay.search.withdrawals import WithdrawnImages
+from polaris_relay.search.withdrawals import WithdrawalIndex, WithdrawnImages
 from polaris_relay.storage.readers import BatchReader
 
 MAX_UNINDEXED_BATCHES = 2000
@@ -38,12 +38,13 @@ GroupReader = Callable[[int, list[str]], pa.Table]
 """Takes the index of a row group, and the names of the columns."""
 
 
-def compute_exposure_key(image_id: str, readout_time: float) -> int:
-    """Return a number that an image shares only with its supplementary images of the same readout.
+def compute_exposure_key(image_id: str, readout_time: float, exposure_index: int) -> int:
+    """Return a number that an image shares only with the supplementary images of its exposure.
 
-    One with another `readout_time` has the released files of an exposure that has reused the key.
+    One with another `readout_time` or `exposure_index` has released files that have reused the key.
     """
-    return xxh3_64_intdigest(f"{get_supplement_prefix(image_id)} {readout_time:.6f}".encode()) >> 1
+    text = f"{get_supplement_prefix(image_id)} {readout_time:.6f} {exposure_index}"
+    return xxh3_64_intdigest(text.encode()) >> 1
 
 
 class ImageTable:
@@ -55,16 +56,21 @@ class ImageTable:
         self.circles = np.column_stack([rows[name].to_numpy() for name in ("ra", "dec", RADIUS)])
         records = rows[RECORD].combine_chunks().dictionary_encode()
         self._labels = [
-            msgspec.msgpack.decode(item, type=Exposure) for item in records.dictionary.to_pylist()
+            msgspec.msgpack.decode(item, type=ImageRecord) for item in records.dictionary.to_pylist()
         ]
         self._label_codes = records.indices.to_numpy()
-        self._withdrawn_count, self._withdrawn_flags = 0, np.zeros(len(rows), np.bool_)
+        self._withdrawals, self._withdrawn_flags = EMPTY_SEQUENCES, np.zeros(len(rows), np.bool_)
 
     @cached_property
     def exposure_keys(self) -> Integers:
-        return np.array(
-            list(map(compute_exposure_key, self.ids.to_pylist(), self.readout_times.tolist())), np.int64
-        )
+        indexes = (self._labels[code].exposure_index for code in self._label_codes.tolist())
+        keys = map(compute_exposure_key, self.ids.to_pylist(), self.readout_times.tolist(), indexes)
+        return np.array(list(keys), np.int64)
+
+    def get_exposure_key(self, index: int) -> int:
+        """Return one item of `exposure_keys`, without computing the others."""
+        exposure_index = self._labels[int(self._label_codes[index])].exposure_index
+        return compute_exposure_key(self.ids[index].as_py(), self.readout_times[index], exposure_index)
 
     def get_instrument(self, index: int) -> str | None:
         return self._labels[int(self._label_codes[index])].instrument
@@ -83,8 +89,8 @@ class ImageTable:
         return np.asarray(is_selected & (self.readout_times >= since) & (self.readout_times < until))
 
     def flag_withdrawn(self, withdrawn: WithdrawnImages) -> NDArray[np.bool_]:
-        if (count := len(withdrawn.image_ids)) != self._withdrawn_count:  # It only grows.
-            self._withdrawn_count, self._withdrawn_flags = count, withdrawn.flag_withdrawn(self.ids)
+        if withdrawn.sequences != self._withdrawals:
+            self._withdrawals, self._withdrawn_flags = withdrawn.sequences, withdrawn.flag_withdrawn(self.ids)
         return self._withdrawn_flags
 
 
@@ -118,12 +124,15 @@ class SourceReader:
     def __init__(self, data_directory: Path, index: AlertIndex) -> None:
         self.directory = data_directory
         self.index = index
-        self.withdrawn = WithdrawnImages(data_directory)
+        self.withdrawals = WithdrawalIndex(data_directory)
         self._batches = LRUCache[SequenceNumber, tuple[pa.Table, Source]](
             _TABLE_CACHE_BYTES, lambda item: min(max(item[0].nbytes, 16_384), _TABLE_CACHE_BYTES)
         )
         self._readers = LRUCache[IndexFile, pq.ParquetFile](MAX_OPEN_FILES)
         self._files: dict[IndexFile, Source] = {}
+
+    def open_view(self, stored: SequenceSet) -> Steps["StoreView"]:
+        return StoreView(self.directory, stored, (yield from self.withdrawals.read_withdrawals(stored)))
 
     def list_inputs(
         self, stored: SequenceSet, since: float, until: float
@@ -184,3 +193,45 @@ class SourceReader:
         self._files = {file: self._files[file] for file in files if file in self._files}
         for file in self._readers.keys() - set(files):
             del self._readers[file]
+
+
+class StoreView:
+    """The batches `stored`, as one query sees them.
+
+    Invariant: a batch that is stored or indexed during the query affects neither its alerts, nor its
+    withdrawals, nor its repairs.
+    """
+
+    def __init__(self, directory: Path, stored: SequenceSet, withdrawn: WithdrawnImages) -> None:
+        self._directory = directory
+        self.stored = stored
+        self.withdrawn = withdrawn
+        self._later_ids: dict[IndexFile, list[str]] = {}
+
+    def flag_selected(
+        self, source: Source, selection: BatchSelection, since: float = -np.inf, until: float = np.inf
+    ) -> NDArray[np.bool_]:
+        """Return, for each image of `source`, whether it is in this view and is selected."""
+        is_selected = source.images.flag_selected(selection, since, until)
+        if source.file is not None and (later_ids := self._list_later_ids(source.file)):
+            is_later = pc.is_in(source.images.ids, pa.array(later_ids, pa.string()))
+            is_selected &= ~is_later.to_numpy(zero_copy_only=False)
+        return is_selected
+
+    def flag_standing(self, source: Source, selection: BatchSelection) -> NDArray[np.bool_]:
+        return self.flag_selected(source, selection) & ~source.images.flag_withdrawn(self.withdrawn)
+
+    def find_header(self, batches: BatchReader, image_id: str) -> BatchHeader | None:
+        """Return the listed form."""
+        header = batches.find_listed_header(image_id)
+        return header if header and header.sequence in self.stored else None
+
+    def _list_later_ids(self, file: IndexFile) -> list[str]:
+        if file not in self._later_ids:
+            image_ids = []
+            if sequences := file.sequences - self.stored:
+                with contextlib.closing(BatchReader(self._directory)) as batches:
+                    headers = filter(None, map(batches.get_listed_header, sequences))
+                    image_ids = [header.image_id for header in headers]
+            self._later_ids[file] = image_ids
+        return self._later_ids[file]

@@ -40,6 +40,8 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
     is_columnar: bool = False
     withdrawn_by: str | None = None
     """The image that has withdrawn a batch of `fetch_batch`. A stream delivers that image's batch instead."""
+    may_be_withdrawn: bool = False
+    """Whether `fetch_batch` has reached only gateways that may lack a withdrawal of this batch."""
 
     @classmethod
     def from_delivery(cls, delivery: BatchDelivery) -> Self:
@@ -114,7 +116,8 @@ class AlertBatch(BatchEnvelope, frozen=True, dict=True, kw_only=True):
 
     def get_envelope(self) -> dict[str, object]:
         envelope = {name: getattr(self, name) for name in BatchEnvelope.__struct_fields__}
-        return envelope | {"withdrawn_by": self.withdrawn_by} if self.withdrawn_by else envelope
+        withdrawal = {"withdrawn_by": self.withdrawn_by, "may_be_withdrawn": self.may_be_withdrawn}
+        return envelope | {name: value for name, value in withdrawal.items() if value}
 
     def to_avro_metadata(self) -> dict[str, str]:
         """Return the metadata of an Avro file with this batch: its envelope as JSON."""

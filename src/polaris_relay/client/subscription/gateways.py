@@ -35,6 +35,7 @@ from polaris_relay.gateway_api.alert_search import COMPLETE_HEADER, WARNING_HEAD
 from polaris_relay.gateway_api.sky_selections import SkySelection
 from polaris_relay.gateway_api.socket_messages import ACTIVE_PARAMETER
 from polaris_relay.gateway_api.stream import (
+    BATCH_PATH,
     DEFAULT_STREAM_VERSION,
     IMAGES_PATH,
     SCHEMA_VERSION_HEADER,
@@ -146,6 +147,7 @@ class QueryResult(NamedTuple):
     body: bytes
     is_complete: bool
     warnings: list[str]
+    headers: Mapping[str, str]
 
 
 class FileToken(str):
@@ -216,13 +218,8 @@ class GatewayPool:
         _, body = await self._race_with_discovery(lambda url: self._read_body(url, path, query))
         return body
 
-    async def fetch_reply(self, path: str, query: Mapping[str, str]) -> tuple[bytes, Mapping[str, str]]:
-        """Return the body and the headers."""
-        _, reply = await self._race_with_discovery(lambda url: self._read_reply(url, path, query))
-        return reply
-
     async def fetch_query_result(self, path: str, query: Mapping[str, str]) -> QueryResult:
-        """Return a search or a listing, and log its warnings. It is incomplete only if every reply is."""
+        """Return a search, a listing or a batch, and log its warnings. A complete reply is preferred."""
         incomplete_replies: list[tuple[str, aiohttp.ClientResponse, bytes]] = []
 
         async def read_response(url: str, response: aiohttp.ClientResponse) -> bytes:
@@ -238,12 +235,13 @@ class GatewayPool:
                 raise RetryableError(f"{url}: the reply is incomplete")
             return response
 
-        stagger_s = _REQUEST_STAGGER_S if path == IMAGES_PATH else _QUERY_STAGGER_S
+        is_cheap = path == IMAGES_PATH or path.endswith(BATCH_PATH.rpartition("}")[2])
+        stagger_s = _REQUEST_STAGGER_S if is_cheap else _QUERY_STAGGER_S
         try:
             url, response = await self._race_with_discovery(
                 open_response, aiohttp.ClientResponse.close, stagger_s
             )
-        except RetryableError:
+        except (RetryableError, NotFoundError):
             if not incomplete_replies:
                 raise
             url, response, body = incomplete_replies[0]
@@ -252,7 +250,7 @@ class GatewayPool:
         warnings = response.headers.getall(WARNING_HEADER, [])
         for warning in warnings:
             logger.warning("%s: %s", url, warning)
-        return QueryResult(body, response.headers.get(COMPLETE_HEADER) != "false", warnings)
+        return QueryResult(body, response.headers.get(COMPLETE_HEADER) != "false", warnings, response.headers)
 
     async def fetch_status(self, url: str) -> Heartbeat:
         try:
@@ -429,15 +427,10 @@ class GatewayPool:
                 await response.read()
 
     async def _read_body(self, url: str, path: str, query: Mapping[str, str]) -> bytes:
-        return (await self._read_reply(url, path, query))[0]
-
-    async def _read_reply(
-        self, url: str, path: str, query: Mapping[str, str]
-    ) -> tuple[bytes, Mapping[str, str]]:
         timeout = _NO_TIMEOUT if path == STATUS_PATH else _TIMEOUT
         with self.convert_errors(url):
             async with await self._open_response(url, path, query, {}, timeout) as response:
-                return await response.read(), response.headers
+                return await response.read()
 
     async def _open_response(
         self,

@@ -64,6 +64,19 @@ def _check_band(manifest: BatchManifest, reference: ReferenceManifest | None) ->
     return _add_warning(manifest, problem)
 
 
+def cancel_empty_supersession(manifest: BatchManifest) -> BatchManifest:
+    """A superseding image that has nothing to subtract is committed without its withdrawal and its files."""
+    if not (isinstance(manifest, SupplementaryManifest) and manifest.withdrawal and manifest.parent_entries):
+        return manifest
+    if any(entry.reference for entry in manifest.parent_entries):
+        return manifest
+    problem = manifest.reference_problem or "no file pairs with a reference"
+    problem += f", so image {manifest.withdrawal.image_id} is not superseded"
+    return replace(
+        manifest, withdrawal=UNSET, parent_entries=(), retried_extensions={}, reference_problem=problem
+    )
+
+
 def _name_absent_detectors(
     manifest: BatchManifest, reference: ReferenceManifest | None, config: ClusterConfig
 ) -> BatchManifest:
@@ -119,6 +132,7 @@ class PinResolver:
             return None
         try:
             resolved = self._select_inputs(self._withhold_published_files(image.manifest))
+            resolved = cancel_empty_supersession(resolved)
         except RetryableError as error:
             image.waiting_reason = str(error)
             return None

@@ -35,6 +35,7 @@ from polaris_relay.ledger.sequences import SequenceAllocator
 from polaris_relay.ledger.supplements.chain import SupplementChain
 from polaris_relay.ledger.supplements.comparisons import FilePair, VersionComparer
 from polaris_relay.ledger.supplements.coverage import Coverage
+from polaris_relay.ledger.supplements.exposures import check_reference_labels
 from polaris_relay.ledger.supplements.rivals import (
     convert_to_image,
     create_rival_manifest,
@@ -44,10 +45,12 @@ from polaris_relay.ledger.supplements.terms import apply_file_terms, select_rele
 from polaris_relay.ledger.supplements.withholding import (
     MergedRulings,
     correct_sealed_entries,
+    find_reason,
     list_withheld_files,
 )
 from polaris_relay.model.batch import CommittedBatch, DetectorStatus
-from polaris_relay.model.errors import ConflictError, NotFoundError, RetryableError
+from polaris_relay.model.errors import ConflictError, NotFoundError, PolarisError, RetryableError
+from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.identifiers import FileKey, ObjectKey, ObjectKind, validate_identifier
 from polaris_relay.model.manifest import (
     FileEntry,
@@ -103,15 +106,18 @@ def _name_unpaired_entry(entry: FileEntry, request: ReprocessRequest) -> FileEnt
     return add_detector_card(entry, keyword, value) if keyword and is_renamed else entry
 
 
-def _describe_exposure(chain: SupplementChain, plan: SupplementPlan) -> ImageManifest:
-    """Return the chain's parent, with the labels of the exposure of `plan` if that reuses the key."""
-    parent, origin = chain.parent, plan.reused_origin
-    if origin is None:
-        return parent
-    readout_time = origin.readout_time or parent.exposure.readout_time
-    exposure = replace(parent.exposure, field=origin.field, band=origin.band, readout_time=readout_time)
-    is_named = parent.reference_selection is ReferenceSelection.NAMED
-    return replace(parent, exposure=exposure, reference_id=parent.reference_id if is_named else None)
+def _select_planned_exposure(chain: SupplementChain, plan: SupplementPlan) -> SupplementChain:
+    if plan.reused_origin is not None and plan.released_key is None:
+        return chain.select_new_exposure(plan.reused_origin)
+    return chain.select_exposure(plan.released_key)
+
+
+def _create_withdrawn_error(chain: SupplementChain) -> ConflictError:
+    image_id = chain.exposure_id
+    return ConflictError(
+        f"image {image_id} is withdrawn by {chain.withdrawing_images[image_id].object_id}: to "
+        "publish new alerts, use `polaris reprocess --supersede`"
+    )
 
 
 def _describe_creation(manifest: SupplementaryManifest) -> ReprocessReply:
@@ -196,7 +202,10 @@ class SupplementSealer:
                 self._examine_manifest(sequence)
 
     def reprocess_image(self, image_id: str, request: ReprocessRequest) -> ReprocessReply:
-        """Seal a supplementary image for every detector of the image that has no alerts yet."""
+        """Seal a supplementary image for the detectors of one exposure that have no alerts yet.
+
+        A release applies to every exposure of the ID. So does a request that names only the first image.
+        """
         parent_id = self._find_parent_id(image_id)
         if request.withheld_action:
             self._rule_on_withheld_files(parent_id, request)
@@ -205,19 +214,23 @@ class SupplementSealer:
         chain = self._load_chain(parent_id)
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
+        chain = chain.select_image(image_id)
         _check_science(chain.parent)
-        if chain.is_withdrawn:
-            raise ConflictError(
-                f"image {parent_id} is withdrawn by {chain.withdrawing_images[parent_id].object_id}: to "
-                "publish new alerts, use `polaris reprocess --supersede`"
-            )
-        return self._reprocess_chain(chain, request)
+        has_all_exposures = request.withheld_action is not None or (
+            image_id == parent_id and not (request.is_selected or request.reference_id)
+        )
+        reply = self._reprocess_chain(chain, request, has_all_exposures=has_all_exposures)
+        is_continued = request.withheld_action or request.first_image_id
+        if reply.state is ReprocessState.COMPLETE and chain.is_withdrawn and not is_continued:
+            raise _create_withdrawn_error(chain)
+        committed_ids = [item.object_id for item in chain.list_manifests_from(request.first_image_id)]
+        return replace(reply, committed_ids=committed_ids)
 
     def withdraw_image(self, image_id: str, request: WithdrawalRequest) -> ReprocessReply:
         """Seal a supplementary image that withdraws or supersedes the image, unless a committed one does."""
         reason, chain = validate_reason(request.reason), self._load_chain(self._find_parent_id(image_id))
         if request.replacement is None and (manifest := chain.withdrawing_images.get(image_id)):
-            current = chain.find_superseding_image(image_id)
+            current = chain.select_image(image_id).find_superseding_image(image_id)
             return ReprocessReply(
                 ReprocessState.COMPLETE,
                 manifest.object_id,
@@ -226,30 +239,53 @@ class SupplementSealer:
             )
         if chain.is_pending:
             return ReprocessReply(ReprocessState.PENDING, chain.next_key.object_id)
-        if all(batch.manifest.object_id != image_id for batch in chain.batches):
-            raise RetryableError(f"this ledger lacks the batch of {chain.next_key}")
+        chain = chain.select_image(image_id)
         _check_science(parent := chain.parent)
         if request.replacement is not None:
-            return self._supersede_image(chain, image_id, reason, request.replacement)
+            target_id = chain.exposure_id if request.replacement.is_selected else image_id
+            return self._supersede_image(chain, target_id, reason, request.replacement)
         manifest = self._create_manifest(chain, parent, withdrawal=chain.plan_withdrawal(image_id, reason))
         return _describe_creation(self._add_supplement(manifest))
 
     def _supersede_image(
         self, chain: SupplementChain, image_id: str, reason: str, request: ReprocessRequest
     ) -> ReprocessReply:
-        """A request with the inputs of the current superseding image only retries what that one lacks."""
+        """A request with the inputs of the current superseding image publishes only what that one lacks."""
         self._check_preconditions()
         planned = chain.plan_supersession(image_id, reason)
-        reference, pipeline_id = self._select_requested_inputs(planned.parent, request)
+        reference, pipeline_id = self._select_requested_inputs(planned, request, must_fit=True)
         current = chain.find_superseding_image(image_id)
         if current and (current.reference_id, current.pipeline_id) == (reference.object_id, pipeline_id):
-            reply = self._reprocess_chain(chain, request)
-            is_complete = reply.state is ReprocessState.COMPLETE
-            return replace(reply, image_id=current.object_id) if is_complete else reply
+            if (withdrawn_id := chain.find_unreplaced_image()) is None:
+                reply = self._reprocess_chain(chain, request)
+                is_complete = reply.state is ReprocessState.COMPLETE
+                return replace(
+                    reply, image_id=current.object_id if is_complete else reply.image_id, has_more=False
+                )
+            planned = chain.plan_supersession(withdrawn_id, reason)
         reply = self._reprocess_chain(planned, request)
         if reply.state is ReprocessState.COMPLETE:
             raise ConflictError(f"image {image_id} has no stored science file to subtract again")
-        return reply
+        return replace(reply, has_more=False)
+
+    def _repeat_lost_withdrawal(self, manifest: Manifest) -> bool:
+        """Seal the withdrawal of `manifest` again if another image has its ID. Return whether it waits."""
+        committed = self._batches.find_sequence(manifest.object_id)
+        if (withdrawal := get_withdrawal(manifest)) is None or committed in (None, manifest.sequence):
+            return False
+        assert isinstance(manifest, SupplementaryManifest)
+        chain = self._load_chain(get_supplemented_id(manifest) or manifest.object_id)
+        later = filter(None, map(get_withdrawal, chain.list_manifests_from(manifest.object_id)))
+        if any(withdrawal.image_id in item.image_ids for item in later):
+            return False
+        is_named = manifest.reference_selection is ReferenceSelection.NAMED
+        replacement = ReprocessRequest(manifest.reference_id if is_named else None, manifest.pipeline_id)
+        request = WithdrawalRequest(withdrawal.reason, replacement if manifest.parent_entries else None)
+        try:
+            return self.withdraw_image(withdrawal.image_id, request).state is not ReprocessState.COMPLETE
+        except (ConflictError, NotFoundError) as error:
+            logger.error("dropped the queued %s: %s", manifest.object_key, error)
+            return False
 
     def _find_parent_id(self, image_id: str) -> str:
         """One ledger cannot deny an image: it may lag, or have lost its catalog or disk."""
@@ -257,9 +293,13 @@ class SupplementSealer:
             raise RetryableError(f"this ledger has no manifest of image {image_id!r} yet")
         return get_supplemented_id(manifests[0]) or image_id
 
-    def _reprocess_chain(self, chain: SupplementChain, request: ReprocessRequest) -> ReprocessReply:
+    def _reprocess_chain(
+        self, chain: SupplementChain, request: ReprocessRequest, *, has_all_exposures: bool = False
+    ) -> ReprocessReply:
         if (parent := chain.parent).exposure.key:
-            return self._reprocess_slots(chain, request)
+            return self._reprocess_slots(chain, request, has_all_exposures)
+        if chain.is_withdrawn:
+            raise _create_withdrawn_error(chain)
         coverage = Coverage(chain.batches, chain.superseded_ids)
         entries = [
             *coverage.attempted.values(),
@@ -274,24 +314,32 @@ class SupplementSealer:
         if not entries:
             return ReprocessReply(ReprocessState.COMPLETE, parent.object_id)
         self._check_preconditions()
-        reference, pipeline_id = self._select_requested_inputs(parent, request)
+        reference, pipeline_id = self._select_requested_inputs(chain, request, must_fit=request.is_selected)
         manifest = self._seal_files(chain, coverage, entries, reference, pipeline_id, request.reference_id)
         return _describe_creation(manifest)
 
     def _select_requested_inputs(
-        self, parent: ImageManifest, request: ReprocessRequest
+        self, chain: SupplementChain, request: ReprocessRequest, *, must_fit: bool
     ) -> tuple[ReferenceManifest, str]:
+        """Without `must_fit`, the operator has named both the exposure and any reference."""
+        parent = chain.parent
         pipeline_id = request.pipeline_id or self._pipelines.get_active_pipeline(
             parent.exposure.instrument, request.active_pipeline_id
         )
-        if pipeline_id not in self._inventories.get_inventory(self._context.site).pipeline_ids:
+        if not (installed_ids := self._inventories.get_inventory(self._context.site).pipeline_ids):
+            raise RetryableError(f"no relay of site {self._context.site} answers")
+        if pipeline_id not in installed_ids:
             raise ConflictError(f"not every relay of site {self._context.site} has pipeline {pipeline_id!r}")
         if (reference := self._select_reference(parent, request.reference_id)) is None:
             raise NotFoundError(
                 f"no reference matches field={parent.exposure.field!r} band={parent.exposure.band!r} "
-                f"instrument={parent.exposure.instrument!r} of image {parent.object_id}: add one, or name "
+                f"instrument={parent.exposure.instrument!r} of image {chain.exposure_id}: add one, or name "
                 "one with `polaris reprocess --reference-id`"
             )
+        if must_fit and request.reference_id:
+            first_id = next((item.reference_id for item in chain.manifests), None)
+            first = [item.exposure for item in self._references.list_manifests(first_id)] if first_id else []
+            check_reference_labels(f"image {chain.exposure_id}", parent.exposure, reference, first)
         return reference, pipeline_id
 
     def pair_supplement(
@@ -351,7 +399,8 @@ class SupplementSealer:
         """Mark the manifest as examined only when the committed batches cover all of its science files."""
         if (manifest := self._manifests.get_manifest(sequence)) is not None:
             with contextlib.suppress(RetryableError):
-                self._publish_owed_files(sequence, get_supplemented_id(manifest) or manifest.object_id)
+                if not self._repeat_lost_withdrawal(manifest):
+                    self._publish_owed_files(sequence, get_supplemented_id(manifest) or manifest.object_id)
 
     def _publish_owed_files(self, sequence: SequenceNumber, image_id: str) -> None:
         """Seal a supplementary image if one is needed, or else record what `sequence` still waits for."""
@@ -367,7 +416,7 @@ class SupplementSealer:
             lost_files = coverage.lost_files.values()
         if self._seal_rival_images(chain, awaited_pairs):
             return
-        if chain.parent.exposure.key and chain.parent.exposure.is_science and not chain.is_withdrawn:
+        if chain.parent.exposure.key and chain.parent.exposure.is_science:
             if (slots := self._seal_owed_slots(chain)) is None:
                 return
             awaited_pairs, lost_files = awaited_pairs | slots.awaited_pairs, slots.lost_files.values()
@@ -383,20 +432,40 @@ class SupplementSealer:
         else:
             self._mark_examined(sequence)
 
-    def _reprocess_slots(self, chain: SupplementChain, request: ReprocessRequest) -> ReprocessReply:
+    def _reprocess_slots(
+        self, chain: SupplementChain, request: ReprocessRequest, has_all_exposures: bool
+    ) -> ReprocessReply:
+        """An exposure without a usable reference fails the request only when the others have their alerts."""
         self._check_preconditions()
-        coverage = self._cover_slots(
-            chain, self._select_reference(chain.parent, request.reference_id), request
-        )
-        if (plan := coverage.plan_supplement((), is_retry=True)).entries:
-            inputs = self._select_requested_inputs(_describe_exposure(chain, plan), request)
-            return _describe_creation(self._seal_plan(chain, plan, *inputs, request.reference_id))
+        own = chain.select_exposure(None)
+        reference = self._select_reference(own.parent, request.reference_id)
+        coverage = self._cover_slots(own, reference or self._select_reference(chain.parent, None), request)
+        attempts = chain.list_manifests_from(request.first_image_id)
+        attempted_files = {entry.file for item in attempts for entry in item.batch_entries}
+        plans = [
+            (planned, plan)
+            for plan in coverage.plan_supplements((), is_retry=True, attempted_files=attempted_files)
+            if not (planned := _select_planned_exposure(chain, plan)).is_withdrawn
+            and (has_all_exposures or planned.released_key == chain.released_key)
+        ]
+        errors: list[PolarisError] = []
+        for planned, plan in plans:
+            must_fit = request.is_selected or planned.released_key != chain.released_key
+            try:
+                inputs = self._select_requested_inputs(planned, request, must_fit=must_fit)
+            except (ConflictError, NotFoundError) as error:
+                errors.append(error)
+                continue
+            reply = _describe_creation(self._seal_plan(planned, plan, *inputs, request.reference_id))
+            return replace(reply, has_more=len(plans) > 1 or bool(coverage.awaited_pairs))
+        if errors:
+            raise errors[0]
         if coverage.awaited_pairs:
             self.comparer.request_comparisons(sorted(coverage.awaited_pairs))
             raise RetryableError(
                 f"{len(coverage.awaited_pairs)} versions are being compared with their originals"
             )
-        return ReprocessReply(ReprocessState.COMPLETE, chain.parent.object_id)
+        return ReprocessReply(ReprocessState.COMPLETE, chain.exposure_id)
 
     def _cover_slots(
         self, chain: SupplementChain, reference: ReferenceManifest | None, request: ReprocessRequest
@@ -443,10 +512,33 @@ class SupplementSealer:
             image = self._contents.get_contents(ObjectKey(ObjectKind.IMAGE, image_id)).manifests or manifests
             files = select_releasable_files(self._context.config, manifests, image[0], files)
         if digests := tuple(sorted({file.digest for file in files})):
-            self._find_requested_reference(request.reference_id)  # A mistyped ID must release nothing.
+            reference = self._find_requested_reference(request.reference_id)
+            if is_release:
+                self._check_release(image_id, manifests, files, reference)
             self._seal_rulings(
                 manifests[0], Rulings(released=digests) if is_release else Rulings(dismissed=digests)
             )
+
+    def _check_release(
+        self,
+        image_id: str,
+        manifests: list[Manifest],
+        files: Collection[FileKey],
+        reference: ReferenceManifest | None,
+    ) -> None:
+        """A release cannot be undone, so one that would give no alerts, or wrong ones, is refused first."""
+        rulings, chain = MergedRulings(manifests), self._load_chain(image_id)
+        exposure = chain.parent.exposure if chain.batches else manifests[0].exposure
+        # The remedy, `--supersede`, needs a file that is not withheld.
+        has_alerts = any(entry.detector for batch in chain.batches for entry in batch.manifest.batch_entries)
+        for entry in (entry for item in manifests for entry in item.entries if entry.file in files):
+            labels = exposure
+            if entry.origin and find_reason(entry, rulings) is WithheldReason.KEY_REUSED:
+                labels = replace(exposure, field=entry.origin.field, band=entry.origin.band)
+            elif has_alerts and chain.is_withdrawn:
+                raise _create_withdrawn_error(chain)
+            if reference is not None:
+                check_reference_labels(f"the withheld file {entry.file.name}", labels, reference)
 
     def _seal_rulings(self, image: Manifest, rulings: Rulings) -> None:
         sequence = self._sequences.create_sequence(image.exposure, needs_batch=False)
@@ -470,7 +562,7 @@ class SupplementSealer:
         requested_id: str | None = None,
     ) -> SupplementaryManifest:
         paired = pair_named_files(plan.entries, reference, is_lone_image=plan.is_lone_image)
-        parent = _describe_exposure(chain, plan)
+        parent = chain.parent
         if plan.reused_origin:
             manifests = self._list_storing_manifests(parent.object_id)
             parent = apply_file_terms(self._context.config, manifests, parent, [e.file for e in paired])
@@ -511,10 +603,10 @@ class SupplementSealer:
 
     def _seal_rival_supplement(self, chain: SupplementChain, awaited_pairs: set[FilePair]) -> bool:
         """Seal a supplementary image of the rival image of `chain`. Return whether it is owed one."""
-        if chain.is_withdrawn:
-            return False
         if not (chain.parent.exposure.key and chain.parent.exposure.is_science):
-            return self._seal_owed_files(chain, Coverage(chain.batches, chain.superseded_ids))
+            return not chain.is_withdrawn and self._seal_owed_files(
+                chain, Coverage(chain.batches, chain.superseded_ids)
+            )
         if coverage := self._seal_owed_slots(chain):
             awaited_pairs |= coverage.awaited_pairs
         return coverage is None
@@ -522,11 +614,12 @@ class SupplementSealer:
     def _seal_owed_slots(self, chain: SupplementChain) -> SlotCoverage | None:
         """Seal the supplementary image that a keyed image is owed, or else return its coverage."""
         coverage = self._cover_slots(chain, self._select_default_inputs(chain.parent)[0], ReprocessRequest())
-        plan = coverage.plan_supplement(self._find_stored_files(coverage.lost_files.values()), is_retry=False)
-        if not plan.entries:
-            return coverage
-        self._seal_plan(chain, plan, *self._select_default_inputs(_describe_exposure(chain, plan)))
-        return None
+        recovered_files = self._find_stored_files(coverage.lost_files.values())
+        for plan in coverage.plan_supplements(recovered_files, is_retry=False):
+            if not (planned := _select_planned_exposure(chain, plan)).is_withdrawn:
+                self._seal_plan(planned, plan, *self._select_default_inputs(planned.parent))
+                return None
+        return coverage
 
     def _seal_owed_files(self, chain: SupplementChain, coverage: Coverage) -> bool:
         """Seal a supplementary image for the late and the recovered files. Return whether there are any."""
@@ -673,6 +766,7 @@ class SupplementSealer:
             partner=parent.partner,  # That of the committed manifest, which is the same at every ledger.
             incarnations=parent.incarnations,
             withdrawal=withdrawal or UNSET,
+            exposure_index=(chain.released_key and chain.released_key.exposure_index) or UNSET,
         )
 
     def _add_supplement(self, manifest: SupplementaryManifest) -> SupplementaryManifest:

@@ -22,6 +22,7 @@ from polaris_relay.ledger.supplements.coverage import (
     find_failed_extensions,
     find_lost_input,
 )
+from polaris_relay.ledger.supplements.exposures import ExposureKey, get_exposure_key
 from polaris_relay.ledger.supplements.withholding import MergedRulings, find_reason
 from polaris_relay.model.batch import CommittedBatch, DetectorResult, DetectorStatus
 from polaris_relay.model.file_origin import (
@@ -93,6 +94,10 @@ class _Slot:
     covered_extensions: set[str] = dataclasses.field(default_factory=set)
     failed_extensions: set[str] = dataclasses.field(default_factory=set)
 
+    @property
+    def files(self) -> list[FileKey]:
+        return [self.holder.file, *(entry.file for entry, _ in self.versions)]
+
 
 @dataclasses.dataclass
 class SupplementPlan:
@@ -102,6 +107,8 @@ class SupplementPlan:
     """By detector, the only extensions that may be published."""
     reused_origin: FileOrigin | None = None
     """Describes the exposure, if that is not the image's own."""
+    released_key: ExposureKey | None = None
+    """Identifies that exposure, if it already has a batch."""
     is_lone_image: bool = False
 
 
@@ -134,6 +141,8 @@ class SlotCoverage:
         self.reused_digests: set[bytes] = set()
         """The files that differ from their slot's, and that no ruling withholds yet."""
         self.awaited_pairs: set[FilePair] = set()
+        self._released_keys: dict[FileKey, ExposureKey] = {}
+        """The exposure of the last batch that was computed from each file which reuses the key."""
         unpublished = self._add_batches(batches, superseded_ids)
         stored = {
             e.file: e for e in entries if e.file not in self._results and (e.detector or e.archived_detector)
@@ -151,6 +160,8 @@ class SlotCoverage:
             selections = manifest.retried_extensions if isinstance(manifest, SupplementaryManifest) else {}
             for entry in (entry for entry in manifest.batch_entries if entry.detector):
                 result = results.get(entry.detector or "")
+                if _get_origin(entry).withheld is WithheldReason.KEY_REUSED:
+                    self._released_keys[entry.file] = get_exposure_key(manifest)
                 self.lost_files.pop(entry.file, None)
                 if result and (lost_input := find_lost_input(entry, result)):
                     self.lost_files[entry.file] = lost_input
@@ -272,19 +283,32 @@ class SlotCoverage:
                 )
         return max(choices, key=lambda choice: choice[0])[1:] if choices else None
 
-    def plan_supplement(self, recovered_files: Collection[FileKey], *, is_retry: bool) -> SupplementPlan:
-        """Without `is_retry`, plan no file that has had an attempt, unless its lost input is recovered."""
-        plan, planned_slots = SupplementPlan([], {}), list[_Slot]()
+    def plan_supplements(
+        self,
+        recovered_files: Collection[FileKey],
+        *,
+        is_retry: bool,
+        attempted_files: Collection[FileKey] = (),
+    ) -> list[SupplementPlan]:
+        """Return what each exposure is owed, the image's own first, except for slots of `attempted_files`.
+
+        Without `is_retry`, plan no file that has had an attempt, unless its lost input is recovered.
+        """
+        plans: list[tuple[_Slot, SupplementPlan]] = []
         own_times = {_get_origin(slot.holder).header_time_s for slot in self._slots if not slot.is_reused}
         for slot in sorted(self._slots, key=lambda slot: slot.is_reused):
-            if (choice := self._choose_file(slot, recovered_files, is_retry)) is None:
+            choice = self._choose_file(slot, recovered_files, is_retry)
+            if choice is None or any(file in attempted_files for file in slot.files):
                 continue
-            entry, extensions = choice
-            if planned_slots and not _is_one_exposure(planned_slots[0], slot, own_times):
-                continue
+            (entry, extensions), key = choice, self._find_released_key(slot, own_times)
             detector = slot.holder.detector if slot.is_published else entry.detector
-            if any(item.detector == detector for item in plan.entries):
-                continue  # The next supplementary image has it.
+            for first, plan in plans:
+                is_equal = key == plan.released_key and (key or _is_one_exposure(first, slot, own_times))
+                if is_equal and all(item.detector != detector for item in plan.entries):
+                    break
+            else:
+                plan = SupplementPlan([], {}, _get_origin(slot.holder) if slot.is_reused else None, key)
+                plans.append((slot, plan))
             origin = (
                 replace(_get_origin(entry), withheld=WithheldReason.KEY_REUSED)
                 if slot.is_reused
@@ -292,11 +316,22 @@ class SlotCoverage:
             )
             plan.entries.append(replace(entry, detector=detector, origin=origin))
             plan.extensions |= {detector: tuple(sorted(extensions))} if detector and extensions else {}
-            planned_slots.append(slot)
-        if planned_slots and planned_slots[0].is_reused:
-            plan.reused_origin = planned_slots[0].holder.origin
-        plan.is_lone_image = len(plan.entries) == 1 and sum(not slot.is_reused for slot in self._slots) <= 1
-        return plan
+        has_lone_slot = sum(not slot.is_reused for slot in self._slots) <= 1
+        for _, plan in plans:
+            plan.is_lone_image = len(plan.entries) == 1 and has_lone_slot
+        return [plan for _, plan in plans]
+
+    def _get_attempted_key(self, slot: _Slot) -> ExposureKey | None:
+        return next(filter(None, map(self._released_keys.get, slot.files)), None) if slot.is_reused else None
+
+    def _find_released_key(self, slot: _Slot, own_times: Collection[float | None]) -> ExposureKey | None:
+        """Return the released exposure that has a batch of `slot`, or else one that lacks its detector."""
+        if (key := self._get_attempted_key(slot)) or not slot.is_reused:
+            return key
+        siblings = [item for item in self._slots if _is_one_exposure(item, slot, own_times)]
+        peers = (item for item in siblings if self._has_detector(slot.holder, item))
+        excluded_keys = {None, *map(self._get_attempted_key, peers)}
+        return next((key for key in map(self._get_attempted_key, siblings) if key not in excluded_keys), None)
 
 
 def _is_one_exposure(slot: _Slot, other: _Slot, own_times: Collection[float | None]) -> bool:

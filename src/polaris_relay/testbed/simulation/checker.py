@@ -21,7 +21,14 @@ from polaris_relay.ledger.ingest.published_files import withhold_entries
 from polaris_relay.model.batch import Batch, CommittedBatch, DetectorStatus
 from polaris_relay.model.file_origin import WithheldReason
 from polaris_relay.model.identifiers import FileKey
-from polaris_relay.model.manifest import BatchManifest, DetectorTask, ImageManifest, Manifest
+from polaris_relay.model.manifest import (
+    BatchManifest,
+    DetectorTask,
+    ImageManifest,
+    Manifest,
+    SupplementaryManifest,
+    get_withdrawal,
+)
 from polaris_relay.model.ranges import EMPTY_RANGES, RangeSet
 from polaris_relay.model.rival_ids import get_supplemented_id
 from polaris_relay.model.sequence import SequenceNumber
@@ -42,10 +49,13 @@ class PromiseViolationError(Exception):
 def _remove_pin(manifest: Manifest, other: Manifest) -> Manifest:
     """A science file that only one of the two manifests pairs may have another detector name in it.
 
-    The proposer may also withhold a file that has alerts under another ID.
+    The proposer may also withhold a file that has alerts under another ID, and cancel a supersession.
     """
     if not isinstance(manifest, BatchManifest):
         return manifest
+    is_cancelled = manifest.batch_entries and not (get_withdrawal(other) or other.batch_entries)
+    if is_cancelled and isinstance(manifest, SupplementaryManifest) and manifest.withdrawal:
+        manifest = replace(manifest, withdrawal=UNSET, parent_entries=(), retried_extensions={})
     if isinstance(manifest, ImageManifest):
         reasons = {
             entry.file.digest: entry.origin.withheld
@@ -210,6 +220,10 @@ class SafetyChecker:
             )
         results = (content := batch.decode_batch()).results
         if is_first and content.withdrawal:
+            if batch.manifest.batch_entries and not batch.manifest.list_tasks():
+                raise PromiseViolationError(
+                    f"P3: {header.image_id} supersedes an image and subtracts nothing"
+                )
             self._record_withdrawal(header.image_id, content)
         statuses = {result.detector: result.status for result in results}
         deferred_detectors = {result.detector for result in results if result.reason == LOST_REFERENCE_REASON}
