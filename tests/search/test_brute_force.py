@@ -1,7 +1,6 @@
 """Histories and light curves at a real gateway equal a brute-force search."""
 
 import asyncio
-import contextlib
 import os
 import signal
 from collections import Counter, defaultdict
@@ -53,20 +52,6 @@ def find_query_pid(gateway):
     return pid
 
 
-async def restore_query_priority(gateway):
-    """At nice 19, the query process gets 1.5% of a busy core, and these tests need seconds of its CPU time.
-
-    Without CAP_SYS_NICE the priority stays, and the tests need idle CPU time.
-    """
-    await gateway.wait_for_status(200, "/v1/alerts", limit=1)  # The process has lowered its priority.
-    directory = Path(f"/proc/{find_query_pid(gateway)}")
-    with contextlib.suppress(PermissionError, FileNotFoundError):
-        for thread in (directory / "task").iterdir():
-            with contextlib.suppress(ProcessLookupError):
-                os.setpriority(os.PRIO_PROCESS, int(thread.name), 0)
-        (directory / "autogroup").write_text("0")
-
-
 async def commit_visits(gateway, visits):
     for visit in visits:
         gateway.harness.commit_batch(visit.committed, None)
@@ -81,7 +66,6 @@ async def commit_visits(gateway, visits):
 @pytest_asyncio.fixture(scope="module", loop_scope="module")
 async def visits(gateway):
     """They commit in a random order, as after an outage. The last five are outside the index."""
-    await restore_query_priority(gateway)
     visits = create_visits()
     shuffled = [visits[index] for index in np.random.default_rng(2).permutation(len(visits))]
     for part in shuffled[:20], shuffled[20:-5]:

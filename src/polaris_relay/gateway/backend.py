@@ -138,7 +138,9 @@ class GatewayBackend:
         async with self._limiter.acquire_query_slot(claims):
             return await self.replica.find_sequences_before(readout_time)
 
-    async def get_query_address(self) -> QueryAddress:
+    async def get_history_address(self) -> QueryAddress:
+        """Streams wait for histories, and those for the index, so neither may wait for an idle core."""
+        self.queries.raise_priority()
         return self.queries.get_address()
 
     async def prepare_query(self, known: SequenceSet, is_current: bool) -> tuple[QueryAddress, StoreSnapshot]:

@@ -48,6 +48,8 @@ class HistoryRequest(NamedTuple):
     positions: AlertPositions
     held: SequenceSet
     is_fresh: bool
+    is_overloaded: bool
+    """Whether the worker delays its streams. Searches beyond their budget then yield."""
 
 
 def get_history_size(history: History) -> int:
@@ -73,7 +75,7 @@ class HistoryClient:
 
     async def _prepare_histories(self) -> None:
         with contextlib.suppress(PolarisError):  # The first history reports it.
-            address = await self._worker.backend.call_method(GatewayBackend.get_query_address)
+            address = await self._worker.backend.call_method(GatewayBackend.get_history_address)
             async with send_query(address, "prepare_histories"):
                 pass
 
@@ -105,9 +107,10 @@ class HistoryClient:
             positions,
             state.held,
             key.sequence in state.fresh,
+            self._worker.is_overloaded,
         )
         try:
-            address = await self._worker.backend.call_method(GatewayBackend.get_query_address)
+            address = await self._worker.backend.call_method(GatewayBackend.get_history_address)
             async with asyncio.timeout(_TIMEOUT_S), send_query(address, "find_history", request) as reply:
                 history: History = pickle.loads(await reply.read())
         except (RetryableError, TimeoutError) as error:  # A stream would retry silently at this gateway.

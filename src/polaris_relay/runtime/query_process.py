@@ -1,6 +1,7 @@
 """A child process that answers a node's queries at the lowest CPU priority.
 
 Queries therefore share neither an interpreter lock nor a fair share of a core with commits and live batches.
+A child on which live batches depend has the normal priority instead (QueryProcess.raise_priority).
 The child serves HTTP on the loopback interface, which gives each query flow control and cancellation. Only
 the node knows the secret of that server, and both ends run the same code, so arguments are pickled.
 """
@@ -59,6 +60,7 @@ class QueryProcess:
         self._arguments = arguments
         self._process: subprocess.Popen[bytes] | None = None
         self._address: QueryAddress
+        self._has_low_priority = True
 
     def get_address(self) -> QueryAddress:
         """Connections wait in the listener's backlog until the process has started."""
@@ -69,6 +71,18 @@ class QueryProcess:
             except OSError as error:
                 raise RetryableError(f"cannot start the query process: {error}") from error
         return self._address
+
+    def raise_priority(self) -> None:
+        """From now on, the child has the node's priority. Only root could change that of a running one.
+
+        The present child is therefore replaced, and its queries fail with a RetryableError.
+        """
+        if not self._has_low_priority:
+            return
+        self._has_low_priority, process, self._process = False, self._process, None
+        if process is not None:
+            process.kill()  # On a busy host, it takes seconds to exit.
+            threading.Thread(target=process.communicate, daemon=True).start()
 
     def close(self) -> None:
         if (process := self._process) is not None:
@@ -87,7 +101,8 @@ class QueryProcess:
                 command, stdin=subprocess.PIPE, pass_fds=[listener.fileno()], env=environment
             )
             assert self._process.stdin is not None
-            settings = listener.fileno(), self._address.secret, (log_level, *self._arguments)
+            arguments = log_level, *self._arguments
+            settings = listener.fileno(), self._address.secret, self._has_low_priority, arguments
             self._process.stdin.write(pickle.dumps(settings))
             self._process.stdin.flush()
 
@@ -135,10 +150,11 @@ def serve_queries(create_target: Callable[..., object]) -> None:
     A method takes the request and the query's arguments, and returns the response.
     """
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # A terminal sends it to the parent too.
-    descriptor, secret, arguments = pickle.load(sys.stdin.buffer)
+    descriptor, secret, has_low_priority, arguments = pickle.load(sys.stdin.buffer)
     # The thread below can wait long for a core, and a restarted node must find this process gone.
     end_with_parent()
-    lower_cpu_priority()  # After the imports, which would take minutes at this priority on a busy host.
+    if has_low_priority:  # After the imports, which would take minutes at this priority on a busy host.
+        lower_cpu_priority()
     gc.freeze()
     gc.set_threshold(_COLLECTION_THRESHOLD)
     threading.Thread(target=_exit_with_parent, daemon=True).start()

@@ -194,6 +194,8 @@ class QueryService:
         return response
 
     async def find_history(self, request: web.Request, history_request: HistoryRequest) -> web.Response:
+        if history_request.is_overloaded:
+            self._scheduler.pause_deferrable_work()
         await self._is_index_loaded.wait()
         return web.Response(body=pickle.dumps(await self._histories.get_history(history_request)))
 
