@@ -239,3 +239,10 @@ async def test_gateway_reloads_in_every_worker_and_serves_both_kinds_of_client(t
         )
         assert json.loads((await process.communicate())[0])["image_id"] == "after-reload"
         assert not any("Traceback" in gateway.log_path.read_text() for gateway in harness.gateways.values())
+
+
+@pytest.mark.parametrize("has_key", [False, True])
+def test_chain_may_end_with_a_comment_or_its_key(tmp_path, has_key):
+    pair = create_pair()
+    pair = pair._replace(chain=pair.chain + (pair.key if has_key else b"# Renewed on 2027-01-08\n"))
+    assert read_state(install_pair(tmp_path, pair), None, NOW) == (pair, None)

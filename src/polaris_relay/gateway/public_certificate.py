@@ -6,6 +6,7 @@ are invalid serves the same certificate as the others.
 
 import asyncio
 import logging
+import re
 from collections.abc import Awaitable, Callable
 from datetime import UTC, datetime
 from pathlib import Path
@@ -26,6 +27,9 @@ from polaris_relay.model.times import format_time
 _POLL_INTERVAL_S = 1.0
 _WARNING_LIFETIME_FRACTION = 1 / 6
 """certbot renews with a third of the lifetime left, so by then the renewal has failed repeatedly."""
+_PEM_BLOCK = re.compile(rb"-----BEGIN [A-Z ]+-----[^-]*-----END [A-Z ]+-----")
+_TRUNCATED_BLOCK = re.compile(rb"^-", re.MULTILINE)
+"""Outside the complete blocks, any other text is a comment (RFC 7468, section 2)."""
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +61,7 @@ def _create_context(pair: PemPair) -> SSL.Context:
         public_key = leaf.public_key()
     except (UnsupportedAlgorithm, ValueError, x509.InvalidVersion):
         raise ConfigError("chain_file is incomplete or not PEM") from None
-    if not issuers or not pair.chain.rstrip().endswith(b"-----END CERTIFICATE-----"):
+    if not issuers or _TRUNCATED_BLOCK.search(_PEM_BLOCK.sub(b"", pair.chain)):
         raise ConfigError(
             "chain_file is incomplete: expected the certificate and its issuers (fullchain.pem)"
         )

@@ -31,7 +31,7 @@ def create_error_middleware(default_status: int) -> Middleware:
         except PolarisError as error:
             status, message = get_error_status(error, default_status), str(error)
         except ConnectionResetError as error:
-            if request.transport is not None:
+            if request.transport is not None and not request.transport.is_closing():
                 raise
             status, message = default_status, str(error)  # The client has disconnected.
         except web.HTTPError as error:
