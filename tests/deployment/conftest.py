@@ -3,12 +3,22 @@ import pytest
 from polaris_relay.config.file import load_config
 from polaris_relay.deployment.certificates import create_credentials
 from tests.deployment.loopback import write_loopback_config
-from tests.deployment.releases import RELEASE_0_5_COMMIT, RELEASE_0_6_COMMIT, extract_release
+from tests.deployment.releases import (
+    RELEASE_0_5_COMMIT,
+    RELEASE_0_6_COMMIT,
+    RELEASE_0_7_COMMIT,
+    extract_release,
+)
 
 
 @pytest.fixture(scope="session")
 def old_environment(tmp_path_factory):
-    """The environment variables of a process that runs release 0.6.0, from which upgrades start."""
+    """The environment variables of a process that runs release 0.7.0, from which upgrades start."""
+    return extract_release(RELEASE_0_7_COMMIT, tmp_path_factory.mktemp("release-0.7.0"))
+
+
+@pytest.fixture(scope="session")
+def release_0_6_environment(tmp_path_factory):
     return extract_release(RELEASE_0_6_COMMIT, tmp_path_factory.mktemp("release-0.6.0"))
 
 

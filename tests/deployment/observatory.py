@@ -14,22 +14,12 @@ from tests.deployment.loopback import TIMEOUT_S, run_deployment
 CADENCE_S = 1.0
 _WARNED_DETECTORS = {"image-105": "D000", "image-113": "D000", "image-279": "D001", "image-397": "D001"}
 """The warnings that the pipeline gives, also outside a cluster, for the first 400 exposures of seed 1."""
-_WARNED_DETECTORS_OF_0_6 = {
-    "image-022": "D002",
-    "image-042": "D000",
-    "image-220": "D002",
-    "image-320": "D000",
-    "image-328": "D002",
-}
 
 
-def assert_expected_problems(batch, *, may_be_from_release_0_6=False):
-    """During an upgrade, the timing decides which release processes an image."""
+def assert_expected_problems(batch):
     problems = [(problem.detector, problem.status) for problem in batch.detector_problems]
-    tables = [_WARNED_DETECTORS, *[_WARNED_DETECTORS_OF_0_6] * may_be_from_release_0_6]
-    detectors = [table.get(batch.image_id) for table in tables]
-    expected = [[(detector, DetectorStatus.OK)] if detector else [] for detector in detectors]
-    assert problems in expected, (batch.image_id, batch.detector_problems)
+    detector = _WARNED_DETECTORS.get(batch.image_id)
+    assert problems == ([(detector, DetectorStatus.OK)] if detector else []), batch.detector_problems
 
 
 class Observatory:

@@ -14,6 +14,7 @@ import pytest
 RELEASE_0_4_COMMIT = "b6d7635"
 RELEASE_0_5_COMMIT = "a69b347"
 RELEASE_0_6_COMMIT = "4434a9d"
+RELEASE_0_7_COMMIT = "0e567c66"
 _REPOSITORY = Path(__file__).parents[2]
 
 

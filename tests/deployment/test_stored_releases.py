@@ -8,11 +8,16 @@ from polaris_relay.client.subscriber import AsyncSubscriber, get_gateway_access
 from polaris_relay.config.file import load_config
 from polaris_relay.testbed.sky import PROFILES, SyntheticSky
 from tests.deployment.loopback import run_deployment, write_loopback_config
-from tests.deployment.releases import RELEASE_0_5_COMMIT, RELEASE_0_6_COMMIT, extract_release
+from tests.deployment.releases import (
+    RELEASE_0_5_COMMIT,
+    RELEASE_0_6_COMMIT,
+    RELEASE_0_7_COMMIT,
+    extract_release,
+)
 from tests.references.survey import list_sources, poll_until
 
 
-@pytest.mark.parametrize("commit", [RELEASE_0_5_COMMIT, RELEASE_0_6_COMMIT])
+@pytest.mark.parametrize("commit", [RELEASE_0_5_COMMIT, RELEASE_0_6_COMMIT, RELEASE_0_7_COMMIT])
 async def test_stored_data_opens_and_open_images_are_published(tmp_path, commit):
     sky = SyntheticSky(PROFILES["tiny"], seed=1)
     image_ids = ["published", "unpublished", "new"]

@@ -1,4 +1,4 @@
-"""A cluster of release 0.6.0 is upgraded while the clients of that release use it."""
+"""A cluster of release 0.7.0 is upgraded while the clients of that release use it."""
 
 import asyncio
 import contextlib
@@ -223,7 +223,7 @@ async def test_upgrade_loses_nothing(tmp_path, old_environment, upgrade_cluster,
         assert sorted(batch.image_id for batch in batches) == list(camera.paths_by_image)
         assert [batch.image_id for batch in batches if not batch.alert_count] == []
         for batch in batches:
-            assert_expected_problems(batch, may_be_from_release_0_6=True)
+            assert_expected_problems(batch)
         expected_deliveries = Counter(
             (batch.image_id, batch.batch_digest, batch.alert_count) for batch in batches
         )

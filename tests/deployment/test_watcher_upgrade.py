@@ -45,8 +45,8 @@ def write_exposure(deployment, name, index):
     return paths[0].parent.rename(deployment.directory / "camera" / name)
 
 
-async def test_renamed_files_of_release_0_6_are_not_published_again(tmp_path, old_environment):
-    async with run_deployment(write_loopback_config(tmp_path), old_environment) as deployment:
+async def test_renamed_files_of_release_0_6_are_not_published_again(tmp_path, release_0_6_environment):
+    async with run_deployment(write_loopback_config(tmp_path), release_0_6_environment) as deployment:
         paths = SKY.write_reference(deployment.directory / "reference")
         await deployment.run_command("reference", "add", *paths, "--reference-id=reference")
         (deployment.directory / "camera").mkdir()
