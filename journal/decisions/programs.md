@@ -76,3 +76,8 @@ derive from the reference's pixels: whoever pairs a public image with it publish
 It stops at a sibling's record of a submission with a program, which is built not to decode there. Heartbeats now have `protocol_version` 3. A ledger refuses
 a new submission with a program while a live sibling has 2, and sends such a record only to siblings with 3. The error is retryable, so the camera keeps its files. An old ledger that is started later can still get
 the record from a relay, and stops until it is upgraded. That is safer than sealing the image as public.
+
+## Later changes
+
+The start and end of an embargo now use [all sites' clocks](embargo-clock.md). Late manifests of a keyed image have [terms of their own](../bugs/access/k772-k773-k783-terms-of-a-file.md),
+and a private reference of another program [must be named](../bugs/access/k779-k680-private-references-and-rivals.md).

@@ -39,7 +39,9 @@ def expect_failure(is_complete, message):
 def summit_status(config, monkeypatch):
     """By default, the summit has read every site's manifests an hour ago."""
     status = Mock(manifest_merge_ages_s=dict.fromkeys(config.sites, 3600.0))
-    monkeypatch.setattr(AsyncOperatorClient, "get_site_status", AsyncMock(return_value=status))
+    monkeypatch.setattr(
+        AsyncOperatorClient, "get_merge_ages", AsyncMock(return_value=status.manifest_merge_ages_s)
+    )
     return status
 
 

@@ -303,7 +303,7 @@ async def test_replay_continues_past_a_batch_that_waits_for_cutouts(worker):
 
 async def test_cutout_requests_wait_only_once_for_silent_relays(monkeypatch):
     monkeypatch.setattr(cutouts, "_SILENCE_EXPIRY_S", 1000, raising=False)
-    fetcher = cutouts.CutoutFetcher(plan_cluster(ClusterOptions()).config, "main-gateway-0", Mock())
+    fetcher = cutouts.CutoutFetcher(plan_cluster(ClusterOptions()).config, "main-gateway-0", Mock(), Mock())
     for timeout_s in (0.01, 1000):
         monkeypatch.setattr(cutouts, "_LOCATE_TIMEOUT_S", timeout_s)
         with pytest.raises(RetryableError, match="no reachable relay"):

@@ -16,7 +16,7 @@ _HANDLERS_BY_POLICY = {
     Policy.NO_IMAGE_DATA: {
         "gateway": "_handle_status _handle_schema _handle_openapi _handle_ticket _handle_upload "
         "_handle_revocation _get_page _get_static_file",
-        "node": "handle_liveness handle_readiness",
+        "node": "_get_merge_ages handle_liveness handle_readiness",
     },
     Policy.TRUSTED: {
         "node": "_announce_field _predict_reference _abandon_files _list_objects _get_status _list_outages "

@@ -2,24 +2,32 @@ import math
 import subprocess
 import sys
 import time
+from pathlib import Path, PurePath
+from unittest.mock import AsyncMock, MagicMock, Mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
 from polaris_relay.client.declaration import complete_declaration
+from polaris_relay.client.watch.assignment import assign_attachment
 from polaris_relay.client.watch.delivery import add_program
-from polaris_relay.client.watch.inspection import WatchOptions
+from polaris_relay.client.watch.inspection import Inspection, WatchOptions
+from polaris_relay.client.watch.scanner import WatchedFile
 from polaris_relay.config.cluster import ClusterConfig, InstrumentConfig, ProgramConfig
 from polaris_relay.config.file import format_config, load_config
+from polaris_relay.gateway_api.stream import BatchState, ImageListing
 from polaris_relay.ledger.ingest.submission import Submission
 from polaris_relay.model.api import Declaration, DeclaredFile
 from polaris_relay.model.errors import ConfigError, InvalidInputError
+from polaris_relay.model.file_origin import FileOrigin
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure, ImageManifest, decode_manifest
 from polaris_relay.model.programs import ProgramTerms, parse_program_names
 from polaris_relay.model.records import encode_record
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.times import decode_time, format_time
+from polaris_relay.search import image_listing
 from polaris_relay.security.access import PUBLIC, UNRESTRICTED, Principal, Resource, is_visible
 from tests.deployment.releases import RELEASE_0_6_COMMIT, extract_release
 from tests.simulation.test_sealing import create_cluster
@@ -57,7 +65,10 @@ def test_visibility(at_ingest, at_node, age_hours, has_alerts, has_pixels):
     config = ClusterConfig({}, {}, {}, programs={"own": at_node} if at_node else {})
 
     def list_results(principal):
-        return [is_visible(config, principal, exposure, item) for item in (Resource.ALERTS, Resource.PIXELS)]
+        return [
+            is_visible(config, principal, exposure, item, time.time())
+            for item in (Resource.ALERTS, Resource.PIXELS)
+        ]
 
     assert list_results(PUBLIC) == list_results(Principal(frozenset(["other"]))) == [has_alerts, has_pixels]
     assert list_results(UNRESTRICTED) == list_results(Principal(frozenset(["other", "own"]))) == [True, True]
@@ -129,3 +140,36 @@ def test_release_0_6_decodes_only_records_without_a_program(tmp_path):
     assert (
         subprocess.check_output(command, env=environment, text=True).split() == ["True"] * 2 + ["False"] * 2
     )
+
+
+def test_attachment_has_the_instrument_of_its_header():
+    """K783"""
+    file = WatchedFile(Path("/night/bias.fits"), PurePath("bias.fits"), b"", 1.0, 0.0, 1, 0)
+    declared = DeclaredFile("bias.fits", digest=bytes(32))
+    inspections = [
+        Inspection(declared, FileOrigin(), Exposure(1.0, instrument=name), None, None)
+        for name in ("north", None)
+    ]
+    named, unnamed = (assign_attachment(file, item) for item in inspections)
+    assert (named.exposure.instrument, unnamed.exposure.instrument) == ("north", None)
+    assert named.image_id != unnamed.image_id
+
+
+async def test_hidden_images_do_not_count_toward_the_listing_limit(monkeypatch):
+    """K927"""
+    monkeypatch.setattr(image_listing, "_PAGE_SIZE", 10)
+    monkeypatch.setattr(image_listing, "_MAX_EXAMINED_IMAGES", 20)
+    images = [ImageListing(f"image-{n}", format_time(n), BatchState.PENDING) for n in reversed(range(100))]
+
+    async def list_page(*arguments):
+        until, limit = [item for item in arguments if isinstance(item, int | float)][1:]
+        page = [image for image in images if decode_time(image.readout_time) < until][:limit]
+        return page, {image.image_id for image in page} - {"image-0"}, True
+
+    monkeypatch.setattr(image_listing, "create_client_context", Mock())
+    lister = image_listing.ImageLister(create_cluster().config, "main-ledger", MagicMock())
+    monkeypatch.setattr(lister, "_list_page", list_page)
+    listed, _ = await lister.list_images(
+        AsyncMock(), MagicMock(), 0.0, 1e9, 5, image_listing.ImageSelection(), PUBLIC
+    )
+    assert listed == images[-1:]

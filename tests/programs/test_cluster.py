@@ -5,26 +5,35 @@ import contextlib
 import json
 import ssl
 import subprocess
+import time
 from pathlib import Path
 from urllib.parse import quote
 
 import aiohttp
 import pytest
+from astropy.io import fits
 from blake3 import blake3
 
+from polaris_relay.client.operator import AsyncOperatorClient
 from polaris_relay.client.subscriber import AsyncSubscriber
 from polaris_relay.config.file import load_config
 from polaris_relay.gateway_api.cursor import decode_cursor
 from polaris_relay.model.sequence import EMPTY_SEQUENCES
+from polaris_relay.node.request_pacing import MAX_PENDING_REQUESTS
 from polaris_relay.security.credentials import create_client_context
 from tests.end_to_end.cli_cluster import POLARIS, CliCluster, read_files
+from tests.expected_failures import parametrize_trigger
 from tests.polling import block_until
-from tests.programs.routes import GATEWAY_PROBES
+from tests.programs.routes import GATEWAY_PROBES, Policy
+from tests.programs.test_routes import list_served_routes
 
 TOPOLOGY = """
 [cluster]
 deadline_s = 3600
 [sites.asia]
+role = "edge"
+programs = ["secret", "survey", "other"]
+[sites.foreign]
 role = "edge"
 [programs.secret]
 private_alerts = true
@@ -70,6 +79,7 @@ def cli(tmp_path_factory):
             cli.read_output("ingest", cli.write_exposure(index), *options)
         cli.tokens = {
             "outsider": cli.read_output("token", "issue", "outsider", "--broker", "--programs", "other"),
+            "public": cli.read_output("token", "issue", "public", "--broker"),
             "member": cli.read_output("token", "issue", "member", "--broker", "--programs", "secret,survey"),
         }
         cli.read_output("certificates", "add-reader", "outsider")
@@ -255,6 +265,131 @@ async def test_only_a_member_learns_the_name_of_a_private_reference(cli):
         assert ("sky-secret" in listing) == (b"secret" in body) == (holder == "member")
 
 
+async def read_reply(session, method, path):
+    """A stream is read until it pauses."""
+    async with session.request(
+        method, path, json={"start": "earliest"} if method != "GET" else None
+    ) as response:
+        body = b""
+        with contextlib.suppress(TimeoutError):
+            timeout_s = 0.5 if path.endswith("start=earliest") else 60
+            while data := await asyncio.wait_for(response.content.readany(), timeout_s):
+                body += data
+        return response.status, body
+
+
+@pytest.mark.parametrize(
+    ("policy", "method", "template"), sorted(list_served_routes(), key=lambda item: item[1:])
+)
+async def test_no_route_of_any_role_discloses_a_private_image(cli, policy, method, template):
+    """It fails for a route with an unknown handler or path parameter."""
+    alert, content = (
+        await get_first_alert(cli, "image-secret"),
+        (cli.frames_directory / "6/D000.fits.fz").read_bytes(),
+    )
+    is_cutout, is_file = "cutouts" in template, template.startswith("/v1/files/")
+    path = template.format(
+        kind="science" if is_cutout else "image",
+        id="image-secret",
+        image_id="image-secret",
+        alert_id=quote(alert["alertId"]),
+        name="D000.fits.fz" if is_file else "style.css" if "static" in template else "alert",
+    )
+    if is_file:
+        path += f"?size={len(content)}&digest={blake3(content).hexdigest()}"
+    elif path.endswith("/stream"):
+        path += "?start=earliest"
+    context = create_client_context(load_config(get_reader_config(cli, "outsider")), "reader")
+    headers, statuses = {"Authorization": f"Bearer {cli.tokens['outsider'].strip()}"}, set()
+    for node in (node for node in cli.config.nodes.values() if node.site in ("summit", "main", "asia")):
+        async with aiohttp.ClientSession(
+            node.url, headers=headers, connector=aiohttp.TCPConnector(ssl=context)
+        ) as session:
+            status, body = await read_reply(session, method, path)
+            if "secret" in path:
+                absent_reply = await read_reply(session, method, path.replace("secret", "absent"))
+                assert (status, body.replace(b"secret", b"absent")) == absent_reply
+            else:
+                assert b"secret" not in body and b"private-camera" not in body
+        if node.role != "gateway" or policy is not Policy.TRUSTED:
+            statuses |= set() if b"404: Not Found" in body or status == 405 else {status}
+    assert statuses and 500 not in statuses
+    assert policy is not Policy.TRUSTED or statuses == {403}
+
+
+async def test_edge_site_gets_only_the_programs_that_it_serves(cli):
+    gateway = "foreign-gateway-0"
+    async with create_subscriber(cli, "member") as subscriber, asyncio.timeout(120):
+        assert len(await subscriber.list_images()) > len(PUBLIC_IDS)
+        while (
+            b'"is_current":true'
+            not in (await request_gateway(cli, "public", "/v1/status", gateway))[1].encode()
+        ):
+            await asyncio.sleep(0.2)
+    text = (await request_gateway(cli, "public", "/v1/batches/stream?start=earliest", gateway))[1]
+    assert all(image_id in text for image_id in PUBLIC_IDS)
+    path = f"/v1/alerts/{quote((await get_first_alert(cli, 'image-public'))['alertId'])}/cutouts/science"
+    assert (await request_gateway(cli, "public", path, gateway))[0] == 200
+    status, text = await request_gateway(cli, "member", "/v1/images/image-secret/batch", gateway)
+    assert status == 503 and "sites.foreign.programs" in text
+
+    def has_private_batch(name):
+        paths = Path(cli.config.nodes[name].data_directory).rglob("*")
+        return any(b"image-secret" in path.read_bytes() for path in paths if path.is_file())
+
+    assert has_private_batch("asia-gateway-0") and not has_private_batch(gateway)
+
+
+async def test_camera_gets_nothing_about_private_alerts(cli):
+    context = create_client_context(cli.config, "ingest")
+    async with aiohttp.ClientSession(cli.config.nodes["summit-ledger"].url) as session:
+        for image_id, is_public in [("image-survey", True), ("image-secret", False)]:
+            async with session.get(f"/v1/objects/image/{image_id}", ssl=context) as response:
+                status = await response.json()
+            assert status["manifests"] and (status["summary"]["batch"] is not None) == is_public
+
+
+@parametrize_trigger("image_id", "image-absent", "image-secret", "K925: all cameras share one certificate")
+async def test_camera_does_not_learn_of_another_cameras_private_image(cli, image_id):
+    async with (
+        aiohttp.ClientSession(cli.config.nodes["summit-ledger"].url) as session,
+        session.get(
+            f"/v1/objects/image/{image_id}", ssl=create_client_context(cli.config, "ingest")
+        ) as response,
+    ):
+        assert response.status == 404
+
+
+async def test_waits_of_readers_are_limited(cli):
+    """K780"""
+    query = "?wait=saved&compares_digests=1&timeout_s=60"
+    async with asyncio.timeout(30):
+        assert (await request_node(cli, "outsider", "main-ledger", f"/v1/objects/image/image-survey{query}"))[
+            0
+        ] == 403
+    assert (await request_node(cli, "outsider", "main-ledger", f"/v1/objects/image/image-public{query}"))[
+        0
+    ] == 200
+    context = create_client_context(load_config(get_reader_config(cli, "outsider")), "reader")
+    connector = aiohttp.TCPConnector(ssl=context, limit=0)
+    async with aiohttp.ClientSession(cli.config.nodes["main-ledger"].url, connector=connector) as session:
+        path = f"/v1/objects/image/image-secret{query}"
+        waits = [
+            asyncio.create_task(read_reply(session, "GET", path)) for _ in range(MAX_PENDING_REQUESTS + 1)
+        ]
+        (refused,), pending = await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        assert refused.result()[0] == 503
+        assert (await read_reply(session, "GET", "/v1/objects/image/image-public"))[0] == 200
+        for task in pending:
+            task.cancel()
+
+
+async def test_reader_learns_which_sites_the_summit_has_read(cli):
+    """K805"""
+    async with AsyncOperatorClient(load_config(get_reader_config(cli, "outsider"))) as client:
+        assert await client.explain_incomplete_replies(["archive"], time.monotonic()) is None
+
+
 def test_fetch_with_a_reader_bundle(cli, tmp_path):
     def fetch_image(reader, image_id, *options):
         options = options or ("--output", tmp_path / reader / image_id)
@@ -316,7 +451,7 @@ def test_arrivals_feed_withholds_embargoed_images_without_passing_them(cli, tmp_
 
 
 async def test_live_streams_with_one_cursor_and_filter_share_no_private_data(cli):
-    """It adds images, so it comes last. The public one repeats the detections of the private one."""
+    """It follows the tests that count images. The public one repeats the detections of the private one."""
 
     async def read_batches(response):
         batches = []
@@ -360,3 +495,16 @@ async def test_live_streams_with_one_cursor_and_filter_share_no_private_data(cli
     assert outsider_unfiltered == {"live-public": unfiltered["live-public"]}
     assert member_new["live-public"] == 0 and outsider_new.keys() == {"live-public"}
     assert outsider_new["live-public"] > 0
+
+
+@parametrize_trigger("has_instrument", True, False, "K921: ledgers have no FITS headers")
+async def test_stored_image_gets_the_program_of_the_instrument_in_its_headers(cli, has_instrument):
+    """An empty `--instrument` yields the manifest that release 0.7.0 stored for a bare declaration."""
+    directory, image_id = cli.write_exposure(20 + has_instrument), f"stored-{has_instrument}"
+    for path in directory.glob("*.fz"):
+        with fits.open(path, mode="update", disable_image_compression=True) as hdus:
+            hdus[0].header["INSTRUME"] = "private-camera"
+    cli.read_output(
+        "ingest", directory, "--image-id", image_id, *(() if has_instrument else ("--instrument", ""))
+    )
+    assert (await request_node(cli, "outsider", "summit-ledger", f"/v1/objects/image/{image_id}"))[0] == 404

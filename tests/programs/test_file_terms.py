@@ -11,7 +11,6 @@ from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.supplements import ReprocessRequest, WithheldAction
 from polaris_relay.node.object_access import restrict_status
-from polaris_relay.security import access
 from polaris_relay.security.access import PUBLIC, Principal
 from polaris_relay.testbed.simulation.cluster import MAIN, SUMMIT
 from tests.programs.test_declarations import create_client
@@ -51,10 +50,9 @@ def list_visible_files(cluster, image, principal=PUBLIC, ledger=MAIN):
 
 
 @pytest.fixture
-def create_first_exposure(monkeypatch):
+def create_first_exposure():
     def create_first_exposure(program):
         cluster, image = create_image(instrument="north")
-        monkeypatch.setattr(access.time, "time", cluster.ledgers[MAIN].get_wall_time)
         define_programs(cluster, north=program)
         files = {image.deliver_file(name, header_time_s=100.0) for name in NAMES}
         wait_for_batch(cluster, image)

@@ -1,6 +1,8 @@
 """Finds the routes in the source, so that no server and no conditional route is missed."""
 
 import ast
+import importlib
+import re
 from pathlib import Path
 
 import polaris_relay
@@ -39,6 +41,30 @@ def list_product_routes():
         if "testbed" not in path.relative_to(root).parts
         for name, expression in find_routes(path.read_text())
     ]
+
+
+def list_served_routes():
+    """Yield the policy, the method and the path template of each route of a ledger, relay or gateway."""
+    root = Path(polaris_relay.__file__).parent
+    for path in [*root.glob("node/*.py"), *root.glob("gateway/*.py")]:
+        tree = ast.parse(path.read_text())
+        calls = [
+            (node, next(find_routes(ast.unparse(node)))[0])
+            for node in ast.walk(tree)
+            if is_registration(node)
+        ]
+        calls += [
+            (decorator, node.name)
+            for node in ast.walk(tree)
+            if isinstance(node, ast.AsyncFunctionDef)
+            for decorator in node.decorator_list
+            if isinstance(decorator, ast.Call) and getattr(decorator.func, "attr", None) in METHODS
+        ]
+        for call, handler in calls:
+            names = vars(importlib.import_module(f"polaris_relay.{path.parent.name}.{path.stem}"))
+            template = eval(ast.unparse(call.args[0]), names | {"objects_path": "/v1/objects/{kind}"})
+            method = call.func.attr.removeprefix("add_").upper()
+            yield POLICIES[path.parent.name, handler], method, re.sub(r"\{(\w+):[^}]*\}", r"{\1}", template)
 
 
 def test_scan_finds_each_form_of_registration():

@@ -15,9 +15,9 @@ from polaris_relay.model.errors import InvalidInputError
 from polaris_relay.model.identifiers import ObjectKind
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.sequence import SequenceNumber
+from polaris_relay.model.site_clocks import SiteClocks
 from polaris_relay.model.times import format_time
 from polaris_relay.protocol.custody_messages import ProcessResults
-from polaris_relay.security import access
 from polaris_relay.security.access import PUBLIC, Principal
 from polaris_relay.testbed.simulation.cluster import Scope, SimulationOptions
 from polaris_relay.testbed.simulation.scripted_cluster import ScriptedCluster
@@ -228,7 +228,7 @@ def clock(cluster, monkeypatch):
     """Defines program p1 with an embargo of an hour, and returns the clock by which that ends."""
     cluster.config.programs["p1"] = ProgramConfig(embargo_hours=1)
     clock = SimpleNamespace(now=cluster.ledgers["summit-ledger"].get_wall_time())
-    monkeypatch.setattr(access, "time", SimpleNamespace(time=lambda: clock.now))
+    monkeypatch.setattr(SiteClocks, "get_confirmed_time", lambda clocks, now: clock.now)
     return clock
 
 
@@ -266,6 +266,19 @@ def test_latest_passes_released_images_and_lists_embargoed_ones_at_their_release
     embargoed_ids, consumer = submit_images(cluster, 2, program="p1"), Consumer(cluster, "latest")
     assert consumer.read_ids() == []
     clock.now += 3600
+    assert consumer.read_ids() == embargoed_ids
+
+
+def test_latest_lists_an_embargoed_image_that_precedes_a_released_one(cluster, clock):
+    """K784"""
+    embargoed_ids = submit_images(cluster, 1, program="p1")
+    with pytest.MonkeyPatch.context() as patch:  # As if it had been declared an hour before its sealing.
+        create_terms = ProgramConfig.create_terms
+        patch.setattr(ProgramConfig, "create_terms", lambda table, time: create_terms(table, time - 3700))
+        submit_images(cluster, 2, program="p1")
+    consumer = Consumer(cluster, "latest")
+    assert consumer.read_ids() == []
+    clock.now += 7200
     assert consumer.read_ids() == embargoed_ids
 
 

@@ -15,6 +15,7 @@ from polaris_relay.client.racing import race_requests
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.config.toml_tables import suggest_choice
 from polaris_relay.model.api import (
+    MANIFEST_MERGES_PATH,
     Milestone,
     ObjectStatus,
     ObjectSummary,
@@ -115,13 +116,21 @@ class AsyncOperatorClient(AsyncClient):
         if summit in unreachable_sites or set(config.processing_sites) <= set(unreachable_sites):
             return reason
         try:
-            ages_s = (await self.get_site_status(summit)).manifest_merge_ages_s
+            ages_s = await self.get_merge_ages()
         except PolarisError as error:
             return f"{reason}, and the summit's status is unknown: {error}"
         elapsed_s = time.monotonic() - start_monotonic
         if sites := ", ".join(site for site in unreachable_sites if ages_s.get(site, 0.0) <= elapsed_s):
             return f"{reason}, and the summit has not read the manifests of {sites} since its start"
         return None
+
+    async def get_merge_ages(self) -> dict[str, float]:
+        """Return `SiteStatus.manifest_merge_ages_s` of the summit, which a reader may ask for too."""
+        request = Request("GET", MANIFEST_MERGES_PATH, timeout_s=self.config.settings.link_timeout_s)
+        return await self.call_ledger(
+            self.config.get_site(SiteRole.SOURCE),
+            lambda ledger: self.connections.request_json(ledger, request, dict[str, float]),
+        )
 
     async def get_ledger_status(self, ledger: str) -> SiteStatus:
         request = Request("GET", "/v1/status", timeout_s=self.config.settings.link_timeout_s)

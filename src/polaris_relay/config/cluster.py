@@ -10,7 +10,7 @@ import msgspec
 from polaris_relay.fits.keywords import COMMON_KEYWORDS, KeywordMap
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.model.pipeline_tables import PipelineTable
-from polaris_relay.model.programs import MAX_EMBARGO_HOURS, ProgramTerms
+from polaris_relay.model.programs import MAX_EMBARGO_HOURS, ProgramName, ProgramTerms
 
 CA_NAME = "ca"
 CLIENT_NAMES = ("admin", "ingest", "monitor", "reader")
@@ -90,6 +90,8 @@ class ObjectStoreConfig(_Table, frozen=True):
 class SiteConfig(_Table, frozen=True):
     role: SiteRole
     object_store: ObjectStoreConfig | None = None
+    programs: tuple[ProgramName, ...] = ()
+    """The programs whose private alerts and embargoed cutouts an edge site gets."""
 
 
 class PublicCertificateConfig(_Table, frozen=True):

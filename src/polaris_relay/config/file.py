@@ -136,6 +136,8 @@ def validate_config(config: ClusterConfig) -> None:
         _validate_node(config, node_name)
         _validate_link_addresses(config, node_name)
     _validate_sites(config)
+    for site in (name for name, table in config.sites.items() if table.programs):
+        raise ConfigError(f"sites.{site}.programs: only an edge site is limited to programs; remove the key")
     for site in config.edge_sites:
         _validate_edge_site(config, site)
     _validate_object_stores(config)

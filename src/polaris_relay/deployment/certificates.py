@@ -71,7 +71,7 @@ def create_credentials(config: ClusterConfig) -> None:
         _issue_certificate(config, _get_identity(config, name))
     if not get_credential_path(config, SUBSCRIBER_TOKEN_FILE).exists():
         issue_operator_token(config)
-    if config.programs and not get_credential_path(config, OPERATOR_TOKEN_FILE).exists():
+    if not get_credential_path(config, OPERATOR_TOKEN_FILE).exists():
         issue_operator_token(config, OPERATOR_TOKEN_FILE)
 
 
@@ -160,8 +160,7 @@ def revoke_reader(config: ClusterConfig, reader_name: str) -> str:
 
 def issue_bundled_tokens(config: ClusterConfig) -> None:
     issue_operator_token(config)
-    if get_credential_path(config, OPERATOR_TOKEN_FILE).exists():
-        issue_operator_token(config, OPERATOR_TOKEN_FILE)
+    issue_operator_token(config, OPERATOR_TOKEN_FILE)
     for name in list_reader_names(config):
         issue_reader_token(config, name, read_holder_programs(config, name))
 

@@ -6,6 +6,7 @@ from collections import Counter
 from collections.abc import Callable
 from functools import partial
 
+from cachetools import LRUCache
 from prometheus_client.core import Metric
 
 from polaris_relay.config.cluster import ClusterConfig
@@ -18,7 +19,7 @@ from polaris_relay.gateway.replica import BatchReplica
 from polaris_relay.gateway.state import Advertisement, ServedBatch, StoreSnapshot
 from polaris_relay.model.batch import CommittedBatch
 from polaris_relay.model.errors import NotFoundError, RetryableError
-from polaris_relay.model.manifest import DetectorTask
+from polaris_relay.model.manifest import DetectorTask, Exposure
 from polaris_relay.model.repairs import find_withdrawal
 from polaris_relay.model.sequence import SequenceNumber, SequenceSet
 from polaris_relay.protocol.batch_listing import get_exposure
@@ -27,10 +28,12 @@ from polaris_relay.protocol.network import Envelope, Message, NetworkView, Prior
 from polaris_relay.protocol.publication_messages import ResultPreview
 from polaris_relay.protocol.revocations import RevocationSet
 from polaris_relay.runtime.query_process import QueryAddress, QueryProcess, send_query
-from polaris_relay.security.access import Principal, Resource, is_visible
+from polaris_relay.security.access import Principal, Resource, get_edge_principal, is_visible
+from polaris_relay.security.file_terms import get_cutout_exposure
 from polaris_relay.security.tokens import TokenClaims
 from polaris_relay.storage.batch_store import FileBatchStore
 
+_MAX_EDGE_BATCHES = 32
 COUNTER_NAMES = (
     *(
         "requests",
@@ -59,11 +62,14 @@ class GatewayBackend:
         self.advertisement = Advertisement()
         self.counters: Counter[str] = Counter(dict.fromkeys(COUNTER_NAMES, 0))
         self.processes = ProcessTotals()
-        self.cutouts = CutoutFetcher(config, node_name, send)
+        self.cutouts = CutoutFetcher(config, node_name, send, self._may_send_cutouts)
         self.queries = QueryProcess("polaris_relay.node.gateway_queries", config, node_name)
         self.certificate = CertificateWatcher(config.nodes[node_name].public_certificate)
         self.on_preview: Callable[[ServedBatch], None] = lambda preview: None
         self._limiter = TokenLimiter()
+        self._edge_inputs = LRUCache[SequenceNumber, tuple[set[DetectorTask], list[Exposure]]](
+            _MAX_EDGE_BATCHES
+        )
         self._streams: dict[tuple[int, int], TokenClaims] = {}
         """By worker process ID and stream ID."""
 
@@ -111,6 +117,9 @@ class GatewayBackend:
 
     async def get_certificate_state(self) -> CertificateState:
         return self.certificate.state
+
+    async def get_confirmed_time(self) -> float:
+        return self.replica.get_confirmed_time()
 
     async def get_counters(self) -> dict[str, int]:
         return dict(self.counters) | await self.replica.query_store(lambda store: dict(store.counters))
@@ -166,6 +175,23 @@ class GatewayBackend:
         self, task: DetectorTask, positions: tuple[AlertPosition, ...]
     ) -> list[CutoutSpans]:
         return await self.cutouts.locate_cutouts(task, positions)
+
+    async def _may_send_cutouts(self, gateway: str, task: DetectorTask) -> bool:
+        """The edge gateway states `task`, so only the stored batch shows which terms apply to it."""
+        principal = get_edge_principal(self._config, self._config.nodes[gateway].site)
+        sequence = await self.replica.query_store(lambda store: store.find_sequence(task.image_key.object_id))
+        if sequence is None:
+            return False
+        if (inputs := self._edge_inputs.get(sequence)) is None:
+            batch = await self._read_batch(sequence)
+            manifest, is_supplement = batch.manifest, task.supplement_key is not None
+            exposure = get_cutout_exposure(manifest.exposure, is_supplement, batch.publication_time)
+            exposures = [exposure, *filter(None, [manifest.reference_exposure or None])]
+            inputs = self._edge_inputs[sequence] = set(manifest.list_tasks()), exposures
+        confirmed_time = self.replica.get_confirmed_time()
+        return task in inputs[0] and all(
+            is_visible(self._config, principal, item, Resource.PIXELS, confirmed_time) for item in inputs[1]
+        )
 
     async def _read_batch(self, sequence: SequenceNumber) -> CommittedBatch:
         batch = await self.replica.query_store(lambda store: store.get_batch(sequence))

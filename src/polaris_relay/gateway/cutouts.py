@@ -5,7 +5,7 @@ The cache is a SharedRing, so the main process handles each byte once however ma
 
 import asyncio
 import secrets
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 from cachetools import TTLCache
@@ -36,8 +36,14 @@ CutoutSpans = list[RingSpan]
 
 class CutoutFetcher:
     def __init__(
-        self, config: ClusterConfig, node_name: str, send: Callable[[str, Message, Priority], None]
+        self,
+        config: ClusterConfig,
+        node_name: str,
+        send: Callable[[str, Message, Priority], None],
+        may_send_cutouts: Callable[[str, DetectorTask], Awaitable[bool]],
     ) -> None:
+        """`may_send_cutouts` decides the request of an edge gateway."""
+        self._may_send_cutouts = may_send_cutouts
         sites = sorted(config.processing_sites, key=lambda site: site != config.nodes[node_name].site)
         self._relays_by_site = [config.list_nodes(site, NodeRole.RELAY) for site in sites]
         """This gateway's site first. An edge gateway asks the gateways that it follows instead."""
@@ -68,6 +74,8 @@ class CutoutFetcher:
     async def _answer_edge_gateway(self, gateway: str, request: CutoutRequest) -> None:
         read = self.ring.read_value
         try:
+            if not await self._may_send_cutouts(gateway, request.task):
+                raise RetryableError(f"{gateway} may not get the cutouts of {request.task.image_key}")
             alerts = await self.locate_cutouts(request.task, request.positions) if request.positions else []
             cutouts = [(read(first), read(second), read(third)) for first, second, third in alerts]
             reply = CutoutReply(request.request_id, cutouts)
@@ -95,7 +103,7 @@ class CutoutFetcher:
                 _, cutouts = await self._request_cutouts([holder], task, positions)
                 if len(cutouts) == len(positions):
                     return [list(map(self.ring.append_value, files)) for files in cutouts]
-        raise RetryableError(f"no reachable relay holds both {task.science} and {task.reference}")
+        raise RetryableError(f"no reachable relay holds both {task.science} and its reference file")
 
     async def _request_cutouts(
         self, relays: list[str], task: DetectorTask, positions: tuple[AlertPosition, ...]

@@ -22,7 +22,7 @@ from polaris_relay.model.batch import DetectorResult
 from polaris_relay.model.errors import EmbargoError, NotFoundError, PolarisError, RetryableError
 from polaris_relay.protocol.gateway_messages import CUTOUT_KINDS, AlertPosition
 from polaris_relay.security.access import Principal, Resource, describe_embargo, is_visible
-from polaris_relay.security.file_terms import delay_embargo
+from polaris_relay.security.file_terms import get_cutout_exposure
 
 _REQUESTS_IN_FLIGHT = 8
 CUTOUT_TIMEOUT_S = 60.0
@@ -41,14 +41,21 @@ def _list_positions(result: DetectorResult, indexes: list[int]) -> tuple[AlertPo
     )
 
 
-def _find_embargo(worker: WorkerState, batch: EncodedBatch, principal: Principal) -> EmbargoError | None:
-    exposure, reference = batch.served.exposure, batch.served.reference_exposure
-    if exposure.key and batch.batch.parent_image_id:
-        # Release 0.7.0 gave the supplementary image of a reused key the first exposure's embargo start.
-        exposure = delay_embargo(exposure, min(exposure.readout_time, batch.served.publication_time))
-    if not is_visible(worker.config, principal, exposure, Resource.PIXELS):
-        return EmbargoError(describe_embargo(worker.config, exposure))
-    if reference and not is_visible(worker.config, principal, reference, Resource.PIXELS):
+async def _find_embargo(
+    worker: WorkerState, batch: EncodedBatch, principal: Principal
+) -> EmbargoError | None:
+    config, served, reference = worker.config, batch.served, batch.served.reference_exposure
+    if all(
+        is_visible(config, principal, item, Resource.PIXELS) for item in (served.exposure, reference) if item
+    ):
+        return None
+    exposure = get_cutout_exposure(
+        served.exposure, bool(batch.batch.parent_image_id), served.publication_time
+    )
+    confirmed_time = await worker.backend.call_method(GatewayBackend.get_confirmed_time)
+    if not is_visible(config, principal, exposure, Resource.PIXELS, confirmed_time):
+        return EmbargoError(describe_embargo(config, exposure))
+    if reference and not is_visible(config, principal, reference, Resource.PIXELS, confirmed_time):
         return EmbargoError("the pixels of the image's reference are under embargo")
     return None
 
@@ -65,7 +72,7 @@ async def fetch_alert_cutouts(
     sequence = await worker.find_sequence(image_id, principal)
     async with account.acquire_bulk_slot():
         batch = await worker.get_batch(sequence)
-        if embargo := _find_embargo(worker, batch, principal):
+        if embargo := await _find_embargo(worker, batch, principal):
             raise embargo
         task = (await worker.backend.call_method(GatewayBackend.get_tasks, sequence)).get(detector)
     result = next((result for result in batch.batch.results if result.detector == detector), None)
@@ -144,7 +151,7 @@ async def generate_packets(
 
     Raises RetryableError while cutouts are unavailable, and omits them after CUTOUT_TIMEOUT_S.
     """
-    if embargo := _find_embargo(worker, batch, principal):
+    if embargo := await _find_embargo(worker, batch, principal):
         for record in records[progress.sent_count :]:
             yield record, [None] * len(CUTOUT_KINDS), embargo
         return

@@ -67,6 +67,9 @@ class BatchReplica:
         await self.query_store(FileBatchStore.close)
         self._executor.shutdown()
 
+    def get_confirmed_time(self) -> float:
+        return self._replicator.site_clocks.get_confirmed_time(time.monotonic())
+
     def add_event(self, event: Envelope | NetworkView) -> None:
         self._events.append(event)
         self._has_events.set()

@@ -16,6 +16,7 @@ from urllib.parse import quote
 from cachetools import LRUCache
 
 from polaris_relay.ledger.core import LedgerCore
+from polaris_relay.ledger.ingest.open_objects import MAX_OPEN_OBJECTS
 from polaris_relay.model.arrivals import (
     Arrival,
     ArrivalCursor,
@@ -104,7 +105,7 @@ class PageBuilder:
         cache: ArrivalCache,
         now: float,
     ) -> None:
-        self._now = now
+        self._now, self._confirmed_time = now, core.context.site_clocks.get_confirmed_time(now)
         self._core, self._request, self._principal, self._cache = core, request, principal, cache
         self._config, self._site = core.context.config, core.context.site
         self._relays = {
@@ -150,10 +151,29 @@ class PageBuilder:
             start, stop = counters.boundaries[0], counters.boundaries[-1]
             if is_hidden(stop - 1):
                 stop = start + bisect_left(range(start, stop), True, key=is_hidden)
-            if start < stop:
-                epochs[epoch] = counters & RangeSet.from_range(start, stop)
+            candidates = counters & RangeSet.from_range(start, stop) if start < stop else EMPTY_RANGES
+            if visible := candidates - (yield from self._find_embargoed(epoch, candidates)):
+                epochs[epoch] = visible
             yield
         return SequenceSet(epochs) | references
+
+    def _find_embargoed(self, epoch: int, counters: RangeSet) -> Generator[None, None, RangeSet]:
+        """Return the hidden ones of `counters`, which end with a visible manifest.
+
+        A released image that follows an embargoed one was open when that was sealed, so there are at most
+        MAX_OPEN_OBJECTS of them.
+        """
+        embargoed, visible_count = EMPTY_RANGES, 0
+        for counter in reversed(counters):
+            exposure = self._read_exposure(SequenceNumber(epoch, counter))
+            if exposure is None or not self._is_visible(exposure):
+                embargoed, visible_count = embargoed | RangeSet.from_range(counter, counter + 1), 0
+            elif (visible_count := visible_count + 1) > MAX_OPEN_OBJECTS or is_visible(
+                self._config, self._principal, exposure, Resource.PIXELS
+            ):
+                break  # Without an embargo for this principal, the whole epoch is visible.
+            yield
+        return embargoed
 
     def _search_catalog(self, selection: ArrivalSelection) -> Generator[None, None, SequenceSet]:
         """Use the index of readout times, so that a selection of one night does not read the others."""
@@ -213,7 +233,7 @@ class PageBuilder:
             yield
 
     def _is_visible(self, exposure: Exposure) -> bool:
-        return is_visible(self._config, self._principal, exposure, Resource.PIXELS)
+        return is_visible(self._config, self._principal, exposure, Resource.PIXELS, self._confirmed_time)
 
     def _read_manifest(self, sequence: SequenceNumber) -> Manifest | None:
         """A replay must not displace the ledger's cached manifests. The index has a corrupt one refetched."""

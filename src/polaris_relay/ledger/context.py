@@ -10,6 +10,7 @@ from polaris_relay.ledger.durable_sets import DurableSets
 from polaris_relay.ledger.lag import LagMonitor
 from polaris_relay.ledger.timeline import Timeline
 from polaris_relay.model.manifest import Manifest
+from polaris_relay.model.site_clocks import SiteClocks
 from polaris_relay.protocol.network import NetworkView, Outbox
 from polaris_relay.publication.peers import HEARTBEATS_PER_TIMEOUT
 from polaris_relay.publication.replicas import ReplicaMonitor
@@ -31,6 +32,7 @@ class LedgerContext:
     start_time: float
     view: NetworkView = field(default_factory=NetworkView)
     """The only field that is ever replaced."""
+    site_clocks: SiteClocks = field(default_factory=SiteClocks)
 
     def __post_init__(self) -> None:
         self.site = self.config.nodes[self.node_name].site

@@ -15,6 +15,7 @@ from functools import partial
 from polaris_relay.config.cluster import ClusterConfig, SiteRole
 from polaris_relay.custody.senders import SenderFilter
 from polaris_relay.ledger.backup_tasks import BackupScheduler
+from polaris_relay.ledger.clock_records import ClockRecords
 from polaris_relay.ledger.context import LedgerContext
 from polaris_relay.ledger.custodian import Custodian
 from polaris_relay.ledger.delivery_monitor import DeliveryMonitor
@@ -126,7 +127,16 @@ class LedgerCore:
         timeline = Timeline(self.publisher.camera_clock, get_wall_time)
         self.publisher.set_age_source(timeline.get_manifest_age)
         self.context = context = LedgerContext(
-            config, node_name, catalog, outbox, self.publisher.replicas, timeline, rng, get_wall_time, now
+            config,
+            node_name,
+            catalog,
+            outbox,
+            self.publisher.replicas,
+            timeline,
+            rng,
+            get_wall_time,
+            now,
+            site_clocks=self.publisher.site_clocks,
         )
         self._is_processing_site = site in config.processing_sites
         self._readout_records = ReadoutRecords(context, start_wall_time)
@@ -233,6 +243,7 @@ class LedgerCore:
         )
         self._backups = BackupScheduler(context, images, holdings, timeline, self.publisher)
         self.outages = OutageLog(config, site, catalog, get_wall_time())
+        self._clock_records = ClockRecords(context)
         self.deliveries = DeliveryMonitor(context, self.outages)
         self.stages = StageRecords(context, manifests)
         self.overdue_images = OverdueImageFinder(context, manifests, images, self.stages)
@@ -314,6 +325,7 @@ class LedgerCore:
             self._backups.handle_tick(self.context.view, now)
         has_majority = self.context.replicas.has_majority(self.context.site)
         self.outages.record_view(self.context.view, self.context.get_wall_time(), has_majority=has_majority)
+        self._clock_records.handle_tick(now)
         self.deliveries.handle_tick(now)
         self.stages.handle_tick(now)
         self.publisher.handle_tick(now)

@@ -100,7 +100,9 @@ def get_object_status(
     if commit_wait := next(filter(None, (_explain_commit_wait(core, item) for item in manifests)), None):
         is_about_files = reason is not None and not reason.startswith("no batch yet")
         reason = f"{reason + '; ' if reason and is_about_files else ''}no batch yet; {commit_wait}"
+    confirmed_time = core.context.site_clocks.get_confirmed_time(now)
     return ObjectStatus(
+        confirmed_time=confirmed_time if math.isfinite(confirmed_time) else None,
         site=core.context.site,
         summary=_summarize_contents(core, key, exposure, contents, submission),
         milestones=core.milestones.list_milestones(contents.sequences if contents.is_complete else []),

@@ -34,6 +34,10 @@ from polaris_relay.model.watchers import WatcherProblems
 
 TICKET_HEADER = "Polaris-Ticket"
 DIGEST_HEADER = "Polaris-Digest"
+MANIFEST_MERGES_PATH = "/v1/manifest-merges"
+
+_MAX_COMMIT_TIME = 2e11
+"""Above every `UnixTime`, and before the year 9999."""
 
 SubmissionId = Annotated[bytes, msgspec.Meta(min_length=1, max_length=32)]
 
@@ -184,6 +188,11 @@ class BatchSummary(msgspec.Struct, frozen=True, omit_defaults=True):
     reference_exposure: Exposure | None = None
     """In listings only. None unless the reference has a program."""
 
+    def __post_init__(self) -> None:
+        # Release 0.7.0 accepted any clock sample from a camera, and stored the time that followed from it.
+        if self.commit_time is not None and not 0 <= self.commit_time <= _MAX_COMMIT_TIME:
+            msgspec.structs.force_setattr(self, "commit_time", None)
+
     @property
     def availability_time(self) -> float:
         """`commit_time`, or its lower bound for a batch that was stored without one."""
@@ -282,6 +291,8 @@ class ObjectStatus(msgspec.Struct):
     """The submission that this status describes."""
     unsealed_exposures: list[tuple[FileKey, Exposure]] = []
     """For those of `unsealed_files` that have program terms of their own."""
+    confirmed_time: float | None = None
+    """By which this ledger ends embargoes. None if it knows the clock of no other site."""
 
     def __post_init__(self) -> None:
         self.manifests = list(map(convert_record, self.manifests))

@@ -16,6 +16,8 @@ ARRIVALS_PATH = "/v1/arrivals"
 MAX_WAIT_S = 60.0
 MAX_PAGE_ARRIVALS = 1000
 _MAX_CURSOR_LENGTH = 4 * 1024**2
+_MAX_CURSOR_EPOCHS = 32_768
+"""A cluster has about a thousand after years."""
 
 ArrivalType = Literal["science", "calibration", "archive_only"]
 Start = Literal["earliest", "latest"]
@@ -141,6 +143,13 @@ class ArrivalCursor(msgspec.Struct, array_like=True):
     examined: SequenceSet = EMPTY_SEQUENCES
 
 
+class _CursorOutline(msgspec.Struct, array_like=True):
+    """Checks the number of epochs of an ArrivalCursor before any is decoded."""
+
+    selection: msgspec.Raw
+    examined: tuple[Annotated[dict[int, msgspec.Raw], msgspec.Meta(max_length=_MAX_CURSOR_EPOCHS)]] = ({},)
+
+
 def encode_cursor(cursor: ArrivalCursor) -> str:
     payload = msgspec.msgpack.encode(cursor)
     return base64.urlsafe_b64encode(payload + zlib.crc32(payload).to_bytes(4)).decode().rstrip("=")
@@ -154,6 +163,7 @@ def decode_cursor(text: str, selection: ArrivalSelection) -> ArrivalCursor:
         data = base64.urlsafe_b64decode(text + "==")
         if data[-4:] != zlib.crc32(data[:-4]).to_bytes(4):
             raise ValueError("checksum mismatch")
+        msgspec.msgpack.decode(data[:-4], type=_CursorOutline)
         cursor = msgspec.msgpack.decode(data[:-4], type=ArrivalCursor)
     except (ValueError, binascii.Error, msgspec.DecodeError, InvalidInputError) as error:
         raise InvalidInputError(f"invalid cursor of the arrivals feed {text[:40]!r}: {error}") from error

@@ -24,7 +24,10 @@ class ProgramTerms(msgspec.Struct, frozen=True, omit_defaults=True):
     """What a summit ledger records at the first declaration of an image that has a program."""
 
     start_time: float
-    """When the embargo begins, by that ledger's clock. No value from the camera affects it."""
+    """When the embargo begins, by the clocks of that ledger and the other sites.
+
+    No value from the camera affects it.
+    """
     embargo_hours: float = 0.0
     private_alerts: bool | None = None
     revision: int = 0

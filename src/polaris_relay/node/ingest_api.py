@@ -14,9 +14,10 @@ from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.ingest.core import IngestCore
 from polaris_relay.ledger.ingest.waits import NumberedUpdate, Session
 from polaris_relay.ledger.status import get_object_status
-from polaris_relay.model.api import Declaration, ErrorBody, SummitIdentity, UploadPlan
+from polaris_relay.model.api import Declaration, ErrorBody, ObjectStatus, SummitIdentity, UploadPlan
 from polaris_relay.model.errors import InvalidInputError, PolarisError, ProtocolError, RetryableError
 from polaris_relay.model.http_errors import get_error_status
+from polaris_relay.model.identifiers import ObjectKey
 from polaris_relay.model.submissions import WAITS_PATH, Wait, WaitReply, WaitRequest, WaitState, WaitUpdate
 from polaris_relay.node.http_server import (
     DEFAULT_ERROR_STATUS,
@@ -26,6 +27,7 @@ from polaris_relay.node.http_server import (
     require_role,
 )
 from polaris_relay.node.ledger_driver import LedgerDriver
+from polaris_relay.node.object_access import omit_private_alerts
 from polaris_relay.protocol.ingest_stream import (
     INGEST_STREAM_PATH,
     MAX_REQUEST_MESSAGE_BYTES,
@@ -67,12 +69,32 @@ async def _declare_object(driver: LedgerDriver, declaration: Declaration) -> Upl
     )
 
 
+class _StatusCache:
+    """The statuses of one step of the ledger, which any number of waits share. Only its thread uses it."""
+
+    def __init__(self) -> None:
+        self._step_time: float | None = None
+        self._statuses: dict[ObjectKey, ObjectStatus] = {}
+
+    def get_status(self, core: LedgerCore, key: ObjectKey) -> ObjectStatus:
+        if (step_time := core.context.outbox.now) is None or step_time != self._step_time:
+            self._step_time, self._statuses = step_time, {}
+        if key not in self._statuses:
+            status = get_object_status(core, key, time.monotonic())
+            self._statuses[key] = omit_private_alerts(core.context.config, status)
+        return self._statuses[key]
+
+
 class _ClientWaits:
     """The waits of one connection. `handle_outcome` runs on the event loop, after the step's commit."""
 
     def __init__(
-        self, driver: LedgerDriver, handle_outcome: Callable[[int, WaitUpdate | PolarisError], None]
+        self,
+        driver: LedgerDriver,
+        statuses: _StatusCache,
+        handle_outcome: Callable[[int, WaitUpdate | PolarisError], None],
     ) -> None:
+        self._statuses = statuses
         self._driver = driver
         self._handle_outcome = handle_outcome
         self._session: Session | None = None
@@ -104,7 +126,7 @@ class _ClientWaits:
             outcomes[number] = update
             if wait.includes_status and update.state is WaitState.REACHED:
                 try:
-                    update.status = get_object_status(core, wait.object_key, time.monotonic())
+                    update.status = self._statuses.get_status(core, wait.object_key)
                 except PolarisError as error:
                     outcomes[number] = error
 
@@ -119,7 +141,12 @@ class _IngestStream:
     """The replies of one iteration of the event loop share a message."""
 
     def __init__(
-        self, driver: LedgerDriver, frame_socket: FrameSocket, expiry_time: float, streams: set[MessageStream]
+        self,
+        driver: LedgerDriver,
+        statuses: _StatusCache,
+        frame_socket: FrameSocket,
+        expiry_time: float,
+        streams: set[MessageStream],
     ) -> None:
         self._driver = driver
         self._expiry_time = expiry_time
@@ -128,7 +155,7 @@ class _IngestStream:
             frame_socket, MAX_REQUEST_MESSAGE_BYTES, self._handle_message, self._handle_close
         )
         self._stream.pauses_reading = True
-        self._waits = _ClientWaits(driver, self._send_reply)
+        self._waits = _ClientWaits(driver, statuses, self._send_reply)
         self._replies: list[StreamReply] = []
         self._calls: set[asyncio.Task[Any]] = set()
 
@@ -201,6 +228,7 @@ class IngestApi:
         self._driver = driver
         self._streams: set[MessageStream] = set()
         self._tasks = TaskSet()
+        self._statuses = _StatusCache()
 
     async def close(self) -> None:
         await self._tasks.close()
@@ -235,7 +263,7 @@ class IngestApi:
                 reply.updates[number] = outcome
             has_outcome.set()
 
-        waits = _ClientWaits(self._driver, record_outcome)
+        waits = _ClientWaits(self._driver, self._statuses, record_outcome)
         try:
             waits.add_waits(body.waits)
             await self._driver.call_core(lambda core, now: None)  # Even `timeout_s=0` examines the waits.
@@ -252,6 +280,8 @@ class IngestApi:
 
     async def _start_stream(self, request: web.Request) -> web.Response:
         expiry_time = get_peer_expiry_time(request.get_extra_info("peercert"))
-        stream = _IngestStream(self._driver, await detach_stream(request), expiry_time, self._streams)
+        stream = _IngestStream(
+            self._driver, self._statuses, await detach_stream(request), expiry_time, self._streams
+        )
         self._tasks.start_task(stream.start())
         return web.Response(status=204)

@@ -1,7 +1,5 @@
 """HTTP routes of a ledger. docs/http-api.md describes them."""
 
-import contextlib
-import time
 from collections.abc import Awaitable, Callable
 
 from aiohttp import web
@@ -11,14 +9,14 @@ from polaris_relay.ledger.core import LedgerCore
 from polaris_relay.ledger.listing_completeness import check_listing_complete, list_pending_exposures
 from polaris_relay.model.announcements import ANNOUNCEMENTS_PATH, Announcement
 from polaris_relay.model.api import (
+    MANIFEST_MERGES_PATH,
     Abandonment,
     Declaration,
     Milestone,
-    ObjectStatus,
     PipelineActivation,
     SiteStatus,
 )
-from polaris_relay.model.errors import InvalidInputError, PolarisError, RetryableError
+from polaris_relay.model.errors import InvalidInputError, RetryableError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.sequence import SequenceSet
 from polaris_relay.model.submissions import MAX_WAIT_S, WAITS_PATH
@@ -33,10 +31,10 @@ from polaris_relay.node.http_server import (
 from polaris_relay.node.ingest_api import require_ingest
 from polaris_relay.node.ledger_driver import LedgerDriver
 from polaris_relay.node.ledger_listing import LedgerLister
-from polaris_relay.node.object_access import restrict_status
+from polaris_relay.node.object_access import omit_private_alerts
+from polaris_relay.node.status_service import StatusQuery, StatusService
 from polaris_relay.protocol.gateway_messages import PENDING_IMAGES_PATH
 from polaris_relay.runtime.http import create_json_response
-from polaris_relay.security.access import UNRESTRICTED
 from polaris_relay.security.credentials import CredentialRole, get_peer_identity
 
 _REPLICATION_TIMEOUT_S = 2.0
@@ -51,6 +49,7 @@ class LedgerApi:
     ) -> None:
         self._driver = driver
         self._lister = lister
+        self._statuses = StatusService(driver)
         self._collect_status = collect_status
 
     def list_routes(self) -> list[web.RouteDef]:
@@ -66,6 +65,7 @@ class LedgerApi:
             web.get(objects_path, require_role(self._list_objects, CredentialRole.GATEWAY)),
             web.post(PENDING_IMAGES_PATH, require_role(self._list_pending_images, CredentialRole.GATEWAY)),
             web.get("/v1/status", require_role(self._get_status)),
+            web.get(MANIFEST_MERGES_PATH, require_role(self._get_merge_ages, CredentialRole.READER)),
             web.get("/v1/outages", require_role(self._list_outages)),
             web.put("/v1/pipeline", require_role(self._activate_pipeline)),
         ]
@@ -98,45 +98,34 @@ class LedgerApi:
 
         lost_names = await self._driver.call_core(abandon_files, is_write=True)
         status = await self._driver.call_core(
-            lambda core, now: ledger_status.get_object_status(core, key, now)
+            lambda core, now: omit_private_alerts(
+                core.context.config, ledger_status.get_object_status(core, key, now)
+            )
         )
         status.lost_files = sorted(lost_names.difference(status.abandoned_files).union(status.lost_files))
         return create_json_response(status)
 
     async def _get_object(self, request: web.Request) -> web.Response:
-        key, timeout_s = get_object_key(request), get_query_number(request, "timeout_s", MAX_WAIT_S)
-        requires_complete, principal = "requires_complete" in request.query, get_principal(request)
-        if get_peer_identity(request.get_extra_info("peercert")).role is CredentialRole.INGEST:
-            principal = UNRESTRICTED  # A camera follows its own images, and can download no file.
-
-        def get_status(core: LedgerCore, now: float) -> ObjectStatus:
-            status = ledger_status.get_object_status(core, key, now, requires_complete=requires_complete)
-            visible = restrict_status(core.context.config, principal, status, core.manifests.list_manifests)
-            if visible is None:
-                ledger_status.raise_unknown_object(core, key, requires_complete=requires_complete)
-            return visible
-
-        def has_reached(core: LedgerCore, milestone: Milestone) -> bool:
-            """The wait for a hidden object lasts as long as that for an absent one."""
-            with contextlib.suppress(PolarisError):
-                return core.milestones.has_reached(key, milestone) and (
-                    principal.is_unrestricted or bool(get_status(core, time.monotonic()))
-                )
-            return False
-
-        if (wait := request.query.get("wait")) is not None:
-            if wait not in list(Milestone):
-                raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
-            if "compares_digests" not in request.query:
-                raise InvalidInputError(
-                    f"a wait that names only {key} may describe another exposure: post the "
-                    f"plan's submission_id to {WAITS_PATH}, and compare the digests of the reply"
-                )
-            await self._driver.wait_until(
-                lambda core: has_reached(core, Milestone(wait)),
-                MAX_WAIT_S if timeout_s is None else timeout_s,
+        key, wait = get_object_key(request), request.query.get("wait")
+        if wait is not None and wait not in list(Milestone):
+            raise InvalidInputError(f"invalid wait={wait[:40]!r}: expected one of {', '.join(Milestone)}")
+        if wait is not None and "compares_digests" not in request.query:
+            raise InvalidInputError(
+                f"a wait that names only {key} may describe another exposure: post the "
+                f"plan's submission_id to {WAITS_PATH}, and compare the digests of the reply"
             )
-        status = await self._driver.call_core(get_status)
+        timeout_s = get_query_number(request, "timeout_s", MAX_WAIT_S)
+        query = StatusQuery(
+            key,
+            get_peer_identity(request.get_extra_info("peercert")).role,
+            get_principal(request),
+            requires_complete="requires_complete" in request.query,
+        )
+        if wait is None:
+            status = await self._statuses.get_status(query)
+        else:
+            timeout_s = MAX_WAIT_S if timeout_s is None else timeout_s
+            status = await self._statuses.wait_for_status(query, Milestone(wait), timeout_s)
         if wait is not None and status.abandoned_files:  # The caller may have uploaded one of them since.
             raise InvalidInputError(
                 f"{key} has abandoned files, so a wait must name its submission: upgrade the client, "
@@ -176,6 +165,12 @@ class LedgerApi:
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return create_json_response(await self._collect_status())
+
+    async def _get_merge_ages(self, request: web.Request) -> web.Response:
+        def get_merge_ages(core: LedgerCore, now: float) -> dict[str, float]:
+            return {site: now - merge_time for site, merge_time in require_ingest(core).merge_times.items()}
+
+        return create_json_response(await self._statuses.call_for_reader(get_merge_ages))
 
     async def _list_outages(self, request: web.Request) -> web.Response:
         return create_json_response(

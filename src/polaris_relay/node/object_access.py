@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import Callable, Iterator
 from functools import partial
 
@@ -27,6 +29,7 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES
 from polaris_relay.model.supplements import is_supplement_id
 from polaris_relay.protocol.batch_listing import withhold_reference
 from polaris_relay.security.access import (
+    PUBLIC,
     Principal,
     Resource,
     describe_embargo,
@@ -34,7 +37,7 @@ from polaris_relay.security.access import (
     is_visible,
 )
 from polaris_relay.security.credentials import create_client_context
-from polaris_relay.security.file_terms import list_image_exposures, map_file_exposures
+from polaris_relay.security.file_terms import get_start_time, list_image_exposures, map_file_exposures
 
 _LEDGER_TIMEOUT = aiohttp.ClientTimeout(connect=2.0, sock_read=5.0)
 _MAX_CACHED_FILES = 100_000
@@ -43,13 +46,21 @@ _CACHE_LIFETIME_S = 10.0
 _ExposuresByFile = dict[FileKey, set[Exposure]]
 
 
-def check_pixels(config: ClusterConfig, principal: Principal, exposures: set[Exposure]) -> bool:
+def _get_confirmed_time(status: ObjectStatus) -> float:
+    return -math.inf if status.confirmed_time is None else status.confirmed_time
+
+
+def check_pixels(
+    config: ClusterConfig, principal: Principal, exposures: set[Exposure], confirmed_time: float
+) -> bool:
     """Return False if the object must appear absent. Raises EmbargoError if only its pixels are hidden."""
-    withheld = [item for item in exposures if not is_visible(config, principal, item, Resource.PIXELS)]
+    withheld = [
+        item for item in exposures if not is_visible(config, principal, item, Resource.PIXELS, confirmed_time)
+    ]
     if not all(is_visible(config, principal, item, Resource.ALERTS) for item in withheld):
         return False
     if withheld:
-        raise EmbargoError(describe_embargo(config, withheld[0]))
+        raise EmbargoError(describe_embargo(config, max(withheld, key=get_start_time)))
     return True
 
 
@@ -65,12 +76,13 @@ def restrict_status(
     exposures, file_exposures = _list_status_exposures(config, status)
     first_files = (entry.file for manifest in status.manifests[:1] for entry in manifest.entries)
     first_exposures = {item for file in first_files for item in file_exposures.get(file, ())}
-    if not check_pixels(config, principal, exposures | first_exposures):
+    confirmed_time = _get_confirmed_time(status)
+    if not check_pixels(config, principal, exposures | first_exposures, confirmed_time):
         return None
     hidden_files = {
         file
         for file, items in file_exposures.items()
-        if not all(is_visible(config, principal, item, Resource.PIXELS) for item in items)
+        if not all(is_visible(config, principal, item, Resource.PIXELS, confirmed_time) for item in items)
     }
     status = _omit_files(status, hidden_files) if hidden_files else status
     status = _restrict_references(config, principal, status, list_manifests)
@@ -91,6 +103,18 @@ def restrict_status(
         abandoned_files=status.abandoned_files,
         unsealed_files=status.unsealed_files,
     )
+
+
+def omit_private_alerts(config: ClusterConfig, status: ObjectStatus) -> ObjectStatus:
+    """Return `status` for a camera, which follows the files of any image, and is a member of no program."""
+    if all(
+        is_visible(config, PUBLIC, item, Resource.ALERTS)
+        for item in (status.summary.exposure, *list_image_exposures(status.manifests))
+    ):
+        return status
+    summary = replace(status.summary, batch=None)
+    events = [item for item in status.events if item.stage not in ("processed", "proposed", "committed")]
+    return replace(status, summary=summary, events=events, detector_problems={}, supplement_ids=[])
 
 
 def _list_status_exposures(
@@ -177,7 +201,11 @@ def _restrict_rivals(
         return status
     key, own_sequences = status.summary.object_key, {item.sequence for item in status.manifests}
     rivals = [item for item in list_manifests(key) if item.sequence not in own_sequences]
-    visible = [item for item in rivals if is_visible(config, principal, item.exposure, Resource.PIXELS)]
+    visible = [
+        item
+        for item in rivals
+        if is_visible(config, principal, item.exposure, Resource.PIXELS, _get_confirmed_time(status))
+    ]
     names = {entry.file.name for item in visible for entry in item.entries}
     rival_ids = [
         rival_id
@@ -212,6 +240,8 @@ class FileAuthorizer:
         self._site = config.nodes[node_name].site
         ledgers = (config.nodes[name] for name in config.list_ledgers(self._site))
         self._ledger_urls = [replace(ledger, public_host=None).url for ledger in ledgers]
+        self._clock_offset_s = -math.inf
+        """From the monotonic clock to the confirmed time of the last status."""
         self._lock = asyncio.Lock()
         """Readers cost the ledger one request at a time, and the files of an image share it."""
         self._cache = TTLCache[ObjectKey, _ExposuresByFile](
@@ -225,7 +255,8 @@ class FileAuthorizer:
         if not (exposures := self._find_cached_exposures(file)):
             async with self._lock:
                 exposures = self._find_cached_exposures(file) or await self._fetch_exposures(file)
-        return bool(exposures) and check_pixels(self._config, principal, exposures)
+        confirmed_time = time.monotonic() + self._clock_offset_s
+        return bool(exposures) and check_pixels(self._config, principal, exposures, confirmed_time)
 
     def _find_cached_exposures(self, file: FileKey) -> set[Exposure]:
         return self._cache.get(file.object_key, {}).get(file, set())
@@ -251,6 +282,7 @@ class FileAuthorizer:
             statuses = [await self._fetch_status(session, key)]
             for rival_id in statuses[0].rival_ids:
                 statuses.append(await self._fetch_status(session, ObjectKey(ObjectKind.IMAGE, rival_id)))
+        self._clock_offset_s = _get_confirmed_time(statuses[0]) - time.monotonic()
         files: _ExposuresByFile = {}
         for status in statuses:
             for file, exposures in _list_files(self._config, status):
@@ -258,7 +290,7 @@ class FileAuthorizer:
         return files
 
     async def _fetch_status(self, session: aiohttp.ClientSession, key: ObjectKey) -> ObjectStatus:
-        async with session.get(f"/v1/objects/{key}", ssl=self._context) as response:
+        async with session.get(f"/v1/objects/{key}?requires_complete=1", ssl=self._context) as response:
             if response.status == 404:
                 raise NotFoundError(str(key))
             response.raise_for_status()

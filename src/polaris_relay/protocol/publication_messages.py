@@ -12,6 +12,7 @@ from polaris_relay.model.deliveries import Delivery
 from polaris_relay.model.manifest import Exposure
 from polaris_relay.model.partner import Partner
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.site_clocks import SiteTime
 from polaris_relay.protocol.network import Message, Priority
 
 MAX_BATCHES_PER_REQUEST = 32
@@ -356,6 +357,8 @@ class BatchAdvertisement(Message, frozen=True):
     """The ages in seconds of the sender's fresh batches, for a receiver that may have lost them."""
     age_s: float | None = None
     """With `fresh_ages`: the time from their computation until the message was sent."""
+    site_times: dict[str, SiteTime] = msgspec.field(default_factory=dict)
+    """By site. Empty unless a program is defined."""
 
     @property
     def is_heartbeat(self) -> bool:

@@ -88,6 +88,7 @@ class Publisher:
         self.replicas = ReplicaMonitor(config, node_name, incarnation, outbox)
         self._replicator = LedgerReplicator(config, node_name, batches, outbox, self.replicas)
         self.camera_clock = self._replicator.camera_clock
+        self.site_clocks = self._replicator.site_clocks
         self._policy = FailoverPolicy(config, self.replicas, outbox)
         self._early_results = EarlyResults()
         self._images: dict[str, OpenImage] = {}

@@ -3,7 +3,7 @@
 Invariants:
 - Only committed batches enter the store, and a stored batch is never replaced by a different one.
 - A ledger takes batches only from ledgers, so a gateway, which faces the internet, cannot inject one.
-  No node takes batches from an edge site.
+  No node takes batches from an edge site, which learns only of those that its programs may see.
 - Anti-entropy compares range sets, so its cost follows the difference and not the number of batches.
 
 LedgerReplicator and GatewayReplicator select the peers. A node with a steady stream of batches advertises
@@ -26,6 +26,7 @@ from polaris_relay.model.camera_clock import CameraClock
 from polaris_relay.model.deliveries import UNDELIVERED, Delivery
 from polaris_relay.model.manifest import BatchManifest
 from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceNumber, SequenceSet
+from polaris_relay.model.site_clocks import SiteClocks
 from polaris_relay.protocol.network import Envelope, NetworkView, Outbox, Priority
 from polaris_relay.protocol.publication_messages import (
     BatchAdvertisement,
@@ -51,6 +52,7 @@ from polaris_relay.publication.peers import (
     estimate_size_bytes,
     select_priority,
 )
+from polaris_relay.security.access import is_batch_withheld
 from polaris_relay.storage.batch_store import BatchStore
 
 logger = logging.getLogger(__name__)
@@ -87,6 +89,7 @@ class BatchReplicator(ABC):
     ) -> None:
         self.monitor = monitor
         self.camera_clock = CameraClock()
+        self.site_clocks = SiteClocks()
         self.epoch_terms = EpochTerms(batches)
         self.counters: Counter[str] = Counter()
         self.is_current = False
@@ -331,6 +334,8 @@ class BatchReplicator(ABC):
         return select_priority(age_s, self._config.get_deadline_s(batch.manifest.exposure.instrument))
 
     def _send_batch(self, peer_name: str, batch: CommittedBatch, now: float) -> None:
+        if is_batch_withheld(self._config, self._config.nodes[peer_name].site, batch.manifest.exposure):
+            return
         sequence, summary = batch.manifest.sequence, self._batches.get_summary(batch.manifest.object_id)
         age_s = self.get_age_s(sequence, now)
         if age_s is None and (readout := self._batches.get_readout_monotonic(sequence)) is not None:
@@ -359,6 +364,7 @@ class BatchReplicator(ABC):
         self.monitor.record_message(source, now)
         self._deliveries.handle_advertisement(source, advertisement)
         if self._is_batch_source(source):
+            self.site_clocks.merge_times(advertisement.site_times, sent_time)
             self.epoch_terms.add_advertised_terms(advertisement.epoch_terms)
             self._recover_readouts(advertisement.fresh_ages, sent_time - (advertisement.age_s or 0.0))
         if advertisement.sequences is not None:
@@ -389,6 +395,16 @@ class BatchReplicator(ABC):
             and sequence in sequences
         ]
 
+    def _find_withheld_epochs(self, peer_name: str) -> set[int]:
+        if (site := self._config.nodes[peer_name].site) not in self._config.edge_sites:
+            return set()
+        return {
+            epoch
+            for terms, epochs in self.epoch_terms.get_program_epochs().items()
+            if is_batch_withheld(self._config, site, terms)
+            for epoch in epochs
+        }
+
     def _send_advertisement(self, peer_name: str, unfetched: SequenceSet, now: float) -> None:
         if self._advertised is not self._batches.sequences:
             self._advertised = self._batches.sequences
@@ -398,6 +414,9 @@ class BatchReplicator(ABC):
         is_edge = self._offers.site in self._config.edge_sites
         if is_edge or not self._offers_batches(peer_name):
             sequences, fingerprint, unfetched = EMPTY_SEQUENCES, b"", EMPTY_SEQUENCES
+        elif epochs := self._find_withheld_epochs(peer_name):
+            sequences, unfetched = sequences.omit_epochs(epochs), unfetched.omit_epochs(epochs)
+            self._advertised_sets[fingerprint := compute_fingerprint(sequences)] = sequences
         peer = self._offers.peers.get(peer_name)
         acknowledged = peer.advertisement.acknowledged if peer else UNKNOWN_FINGERPRINT
         base = self._advertised_sets.get(acknowledged, EMPTY_SEQUENCES)
@@ -431,6 +450,7 @@ class BatchReplicator(ABC):
             has_summit_contact=self._reports_summit_contact(now),
             fresh_ages=fresh_ages,
             age_s=0.0 if fresh_ages else None,
+            site_times=self.site_clocks.list_times(now),
         )
         self._outbox.send(peer_name, advertisement)
         if peer and peer.notices:

@@ -117,7 +117,7 @@ class ImageLister:
             )
             visible = (image for image in page if image.image_id not in hidden_ids)
             selected |= {image.image_id: image for image in visible if selection.matches(image)}
-            examined_ids.update(image.image_id for image in page)
+            examined_ids.update({image.image_id for image in page} - hidden_ids)
             has_pending &= has_answer
             if len(selected) >= limit or len(page) < page_size:
                 return list(selected.values())[:limit], has_pending

@@ -7,6 +7,7 @@ Invariants:
 - The stricter of the recorded terms and this node's table applies, so an outdated configuration discloses
   nothing. Only a table with a higher `revision` replaces the recorded terms.
 - The visibility of alerts does not depend on the time, so a cursor never skips a batch that it may get later.
+- An embargo ends by the confirmed time (`model.site_clocks`), and never by this node's clock alone.
 """
 
 import enum
@@ -41,11 +42,20 @@ EMPTY_CONFIG = ClusterConfig({}, {}, {})
 """Without tables, only the recorded terms decide, so every node gives the same answer."""
 
 
-def is_visible(config: ClusterConfig, principal: Principal, exposure: Exposure, resource: Resource) -> bool:
-    """Return whether `principal` may now see `resource` of the image or reference with `exposure`."""
+def is_visible(
+    config: ClusterConfig,
+    principal: Principal,
+    exposure: Exposure,
+    resource: Resource,
+    confirmed_time: float = -math.inf,
+) -> bool:
+    """Return whether `principal` may see `resource` of the image or reference with `exposure`.
+
+    Without `confirmed_time`, no embargo has ended.
+    """
     if exposure.program is None or principal.is_unrestricted or exposure.program in principal.programs:
         return True
-    return time.time() >= _compute_release_time(config, exposure, resource)
+    return confirmed_time >= _compute_release_time(config, exposure, resource)
 
 
 def is_reference_visible(
@@ -55,6 +65,38 @@ def is_reference_visible(
     if reference is None or reference.program == image.program:
         return True
     return is_visible(config, principal, reference, Resource.ALERTS)
+
+
+def get_edge_principal(config: ClusterConfig, site: str) -> Principal:
+    """Return the rights of the nodes of `site`. Only an edge site is restricted."""
+    edge_site = config.edge_sites.get(site)
+    return UNRESTRICTED if edge_site is None else Principal(frozenset(edge_site.programs))
+
+
+def is_batch_withheld(config: ClusterConfig, site: str, exposure: Exposure) -> bool:
+    """Return whether `site` gets no batch with `exposure`. Cursors count on those recorded as public."""
+    principal = get_edge_principal(config, site)
+    return not any(is_visible(item, principal, exposure, Resource.ALERTS) for item in (config, EMPTY_CONFIG))
+
+
+def list_unserved_programs(config: ClusterConfig, site: str, principal: Principal) -> list[str]:
+    """Return the programs of `principal` whose alerts or pixels the gateways of `site` may lack."""
+    if (edge_site := config.edge_sites.get(site)) is None:
+        return []
+    names = set(config.programs if principal.is_unrestricted else principal.programs)
+    exposures = (
+        Exposure(
+            0.0,
+            program=name,
+            program_terms=table.create_terms(0.0) if (table := config.programs.get(name)) else None,
+        )
+        for name in sorted(names.difference(edge_site.programs))
+    )
+    return [
+        item.program or ""
+        for item in exposures
+        if not all(is_visible(config, PUBLIC, item, kind) for kind in Resource)
+    ]
 
 
 def extract_terms(exposure: Exposure) -> Exposure:
@@ -72,6 +114,8 @@ def describe_embargo(config: ClusterConfig, exposure: Exposure) -> str:
     """Explain why PIXELS is not visible. Only for a principal to whom ALERTS is visible."""
     release_time = _compute_release_time(config, exposure, Resource.PIXELS)
     end = f"until {format_time(release_time)}" if math.isfinite(release_time) else "without an end"
+    if release_time <= time.time():
+        end += ", which this node's clock has passed, but the clocks of the other sites do not confirm that"
     return f"the pixels of program {exposure.program!r} are under embargo {end}"
 
 

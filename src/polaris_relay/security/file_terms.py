@@ -28,6 +28,13 @@ def delay_embargo(exposure: Exposure, start_time: float) -> Exposure:
     return replace(exposure, program_terms=replace(exposure.program_terms, start_time=start_time))
 
 
+def get_cutout_exposure(exposure: Exposure, is_supplement: bool, publication_time: float) -> Exposure:
+    """Release 0.7.0 gave the supplementary image of a reused key the embargo start of the first exposure."""
+    if is_supplement and exposure.key:
+        return delay_embargo(exposure, min(exposure.readout_time, publication_time))
+    return exposure
+
+
 def create_terms(config: ClusterConfig, program: str, start_time: float) -> ProgramTerms:
     table = config.programs.get(program)
     return table.create_terms(start_time) if table else ProgramTerms(start_time)

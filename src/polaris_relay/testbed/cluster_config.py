@@ -82,6 +82,7 @@ class TopologySite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     capacity_gb: PositiveFloat | None = None
     """Capacity of each relay."""
     object_store: ObjectStoreConfig | None = None
+    programs: tuple[str, ...] = ()
 
 
 class TopologyLink(LinkChange, frozen=True):
@@ -127,7 +128,7 @@ def plan_cluster(options: ClusterOptions) -> ClusterPlan:
     topology = _load_topology(options.topology)
     config = ClusterConfig(
         sites={
-            name: SiteConfig(_get_site_role(name, site), site.object_store)
+            name: SiteConfig(_get_site_role(name, site), site.object_store, site.programs)
             for name, site in topology.sites.items()
         },
         nodes=topology.nodes or _plan_nodes(topology, options),

@@ -149,6 +149,11 @@ class DeclarationResolver:
         _validate_declaration(declaration)
         self._pinner.validate_declaration(declaration)
         if (clocks := declaration.clocks) and self._is_token_issuer(clocks.summit.incarnation):
+            if not self._context.start_time <= (sample_time := clocks.summit.monotonic_time) <= now:
+                raise InvalidInputError(
+                    f"invalid clocks.summit.monotonic_time={sample_time}: expected the value that "
+                    "GET /v1/incarnation returned with this incarnation"
+                )
             self._context.timeline.camera_clock.set_time(
                 clocks.camera_time, clocks.summit.monotonic_time, declaration.exposure.instrument
             )
@@ -291,7 +296,7 @@ class DeclarationResolver:
         self, declaration: Declaration, provenance: Provenance, now: float, earlier: Exposure | None = None
     ) -> Submission:
         key, token = declaration.object_key, declaration.token
-        exposure = assign_program(self._context, declaration, earlier)
+        exposure = assign_program(self._context, declaration, earlier, now)
         # A client asks for a token only before its first submission, so no older manifest is expected.
         self._readiness.check_new_object(
             now, is_first_submission=bool(token and self._is_token_issuer(token))
@@ -348,7 +353,7 @@ class DeclarationResolver:
             is_new, earlier = not submission.assignments, submission.assignments
             is_later = submission.is_keyed and not is_new
             declared = (
-                assign_program(self._context, declaration, submission.exposure)
+                assign_program(self._context, declaration, submission.exposure, now)
                 if is_later
                 else submission.exposure
             )

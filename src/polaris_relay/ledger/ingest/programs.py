@@ -49,9 +49,9 @@ def _select_program(config: ClusterConfig, declaration: Declaration, earlier: Ex
 
 
 def assign_program(
-    context: LedgerContext, declaration: Declaration, earlier: Exposure | None = None
+    context: LedgerContext, declaration: Declaration, earlier: Exposure | None, now: float
 ) -> Exposure:
-    """Return the exposure of `declaration`, with its program and the terms as of now.
+    """Return the exposure of `declaration`, with its program and the terms as of `now`.
 
     `earlier` is that of another declaration of the ID, which may have had the same pixels.
     """
@@ -63,7 +63,8 @@ def assign_program(
                 f"cannot accept {declaration.object_key} with {program=}, because {name} runs release "
                 "0.6.0: upgrade or stop it"
             )
-    terms = create_terms(context.config, program, context.get_wall_time())
+    start_time = context.site_clocks.get_start_time(context.get_wall_time(), now)
+    terms = create_terms(context.config, program, start_time)
     return replace(declaration.exposure, program=program, program_terms=terms)
 
 

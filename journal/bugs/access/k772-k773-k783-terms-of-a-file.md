@@ -1,0 +1,33 @@
+# K772, K773, K783: Files got the program or the embargo of something else (fixed, with a remnant for stored images)
+
+**Found by.** Independent testers. A watched exposure that reused a key was public 8 s after its readout (K772). The manual's recipe for several hosts stated no instrument, so a private
+instrument's alerts were public (K773). A public camera inherited the program of another that had only declared the ID, and a bias frame without a key became `unassigned` (K783).
+
+**Cause.** Terms belonged to an image ID, and four places chose them: the summit, the competitor's rule, the watcher and the camera's client. An unknown instrument meant "public".
+
+**Fix.** `ledger/ingest/programs.py` decides for every declaration.
+
+- In a keyed image, a version, a file that reuses the key and a late sidecar get terms from their own declaration. The sealer lists them in a late manifest with those terms.
+  A version counts because only a later comparison of pixels shows that it is another exposure.
+- `security/file_terms.py` gives the terms of each stored file to statuses, relays and the arrivals feed. A file needs the image's terms and its own, so a compressed copy of a private image stays private.
+- An image without instrument and program is refused while any instrument has a program. A watcher cannot state more than the header, so its file is `unassigned`. The summit now decides that, which also covers a
+  watcher whose configuration predates the program (K920). Files of an instrument with another program cannot be added to an image.
+- A released file keeps its embargo start. If its program differs from the image's, the release is refused and names the remedy.
+- A `key_reused` file that 0.7.0 stored is embargoed from its own readout time, under its instrument's current program.
+
+**Rejected.**
+
+| Option | Why |
+| --- | --- |
+| The strictest terms of an ID for all its files, as the review proposed | The first exposure would be embargoed again, and for good by a private program. |
+| A new field in `Exposure` or `FileEntry` | A node of 0.7.0 drops it, and `Exposure` is part of the equality of tasks. With terms in a manifest's exposure, such a node applies the strictest ones. |
+| A supplementary image with another program than its parent | Listings, withdrawals and the numbering of a chain name every member. |
+| `unassigned` for every image without an instrument | A public camera would silently lose its alerts, and a program never changes. |
+| The same rule for references | A template from another survey names no instrument, and serves all. |
+
+**Cost.** A non-member sees a late sidecar or version later than its image. A `key_reused` file that was stored while no program applied follows a program that its instrument gets later.
+
+**Open (K921).** An image that 0.7.0 stored without an instrument stays public, although its FITS headers may name a private one. Ledgers have no headers, and its alerts are already published.
+Hiding every image without an instrument would also hide all that 0.6.0 stored.
+
+**Tests.** `tests/programs/test_file_terms.py`, and `test_attachment_has_the_instrument_of_its_header` in `tests/programs/test_access.py`.
