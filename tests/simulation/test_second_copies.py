@@ -5,13 +5,15 @@ import pytest
 from polaris_relay.deployment.topology import OCEAN_LINKS
 from polaris_relay.ledger import second_copies
 from polaris_relay.ledger.second_copies import SecondCopyPlanner
-from polaris_relay.protocol.custody_messages import ReleaseFiles
+from polaris_relay.protocol.custody_messages import FileRequest, ReleaseFiles
 from polaris_relay.storage.space import EVICTION_LIMIT
 from tests.simulation import test_repair
 from tests.simulation.test_repair import (
+    SMALL_FILES,
     cut_links,
     find_second_copies,
     get_status,
+    list_verify_problems,
     save_images,
     set_capacity,
     wait_for_second_copies,
@@ -114,3 +116,60 @@ def test_restart_does_not_start_the_timeout_of_a_copy_again(create_cluster, monk
         cluster.scheduler.advance_clock(3.0)
         cluster.relays["summit-relay-0"].start_process()
     wait_for_second_copies(cluster, files, "summit", timeout_s=55.0 - elapsed_s)
+
+
+@pytest.mark.parametrize("restarts_ledger", [False, True])
+@pytest.mark.parametrize("is_replaced", [False, True], ids=["dead", "replaced"])
+def test_verification_reports_the_second_copies_of_a_lost_relay(create_cluster, is_replaced, restarts_ledger):
+    cluster = create_cluster({"summit": "aa", "main": "aa", "base": "aa"})
+    files = save_images(cluster, file_sizes=SMALL_FILES)
+    wait_for_second_copies(cluster, files, "archive")
+    cluster.wait_for_convergence()
+    cluster.scheduler.advance_clock(2.0)
+    assert not list_verify_problems(cluster, "archive", files[0])
+    requests = cluster.network.add_filter(FileRequest, source="archive-ledger")
+    relay = cluster.relays["archive-relay-1"]
+    relay.replace_disk(None)
+    if is_replaced:
+        relay.start_process()
+    if restarts_ledger:
+        cluster.lose_disk("archive-ledger")
+    cluster.scheduler.advance_clock(5.0)
+    assert list_verify_problems(cluster, "archive", files[0]) == [("missing", sorted(SMALL_FILES))]
+    assert not list_verify_problems(cluster, "main", files[0])
+    cluster.network.release_filter(requests)
+    if not is_replaced:
+        relay.start_process()
+    cluster.wait_until(lambda: not list_verify_problems(cluster, "archive", files[0]), "the repair", 90.0)
+    assert find_second_copies(cluster, files) == [["archive"]] * len(files)
+
+
+def test_verification_reports_a_second_copy_only_once_it_is_overdue(create_cluster):
+    cluster = create_cluster({"summit": "aa", "main": "aa", "base": "aa"})
+    cluster.relays["archive-relay-1"].crash_process()
+    files = save_images(cluster, file_sizes=SMALL_FILES)
+    cluster.scheduler.advance_clock(50.0)
+    assert not list_verify_problems(cluster, "archive", files[0])
+    cluster.scheduler.advance_clock(20.0)
+    assert list_verify_problems(cluster, "archive", files[0]) == [("missing", sorted(SMALL_FILES))]
+
+
+@pytest.mark.parametrize("is_requested", [False, True], ids=["timeout", "verification"])
+def test_ledger_restart_does_not_start_the_wait_for_a_dead_relay_again(create_cluster, is_requested):
+    cluster = create_cluster()
+    files = save_images(cluster, 2, file_sizes=SMALL_FILES)
+    wait_for_second_copies(cluster, files, "archive")
+    cluster.wait_for_convergence()
+    cluster.relays["main-relay-1"].crash_process()
+    timeout_s = cluster.config.settings.relay_replacement_timeout_s
+    cluster.scheduler.advance_clock(5.0 if is_requested else timeout_s - 40.0)
+    requests = cluster.network.add_filter(FileRequest, source="main-ledger")
+    if is_requested:
+        core = cluster.ledgers["main-ledger"].machine
+        core.acquirer.request_repairs(core.manifests.sequences)
+    cluster.scheduler.advance_clock(3.0)
+    cluster.restart_ledger("main-ledger")
+    cluster.network.filters.remove(requests)
+    disk = cluster.relays["main-relay-0"].disk
+    assert not all(map(disk.holds_file, files))
+    cluster.wait_until(lambda: all(map(disk.holds_file, files)), "the repair", 50.0)

@@ -123,8 +123,6 @@ class Acquirer:
         """Those of `_incomplete` whose search has failed. They are searched again in passes."""
         self._deferred = EMPTY_SEQUENCES
         """Those of `_exhausted` that the current pass has searched."""
-        self._requested = EMPTY_SEQUENCES
-        """Unavailable objects that an operator has verified. They do not wait for their absent relay."""
         self._next_pass_time = 0.0
         self._topology: object = None
         self._window_inputs: object = None
@@ -259,7 +257,8 @@ class Acquirer:
 
     def _update_window(self, now: float) -> None:
         images, holdings = self._images, self._holdings
-        self._requested = self._requested and self._requested & holdings.unavailable
+        if self._context.sets.requested_repairs:
+            self._context.sets.requested_repairs &= holdings.unavailable
         if not self._manifests.sequences - holdings.receipts - self._pushed.awaited:
             self.acquisitions, self._acquisitions_by_key, self._window_inputs = {}, {}, None
             self._incomplete = self._exhausted = self._deferred = EMPTY_SEQUENCES
@@ -287,7 +286,7 @@ class Acquirer:
                 self._incomplete,
                 self._exhausted,
                 self._deferred,
-                self._requested,
+                self._context.sets.requested_repairs,
             ),
             (
                 holdings.unavailable,
@@ -327,13 +326,13 @@ class Acquirer:
 
     def request_repairs(self, sequences: SequenceSet) -> None:
         """Fetch those of `sequences` that wait for an absent relay, without waiting any longer."""
-        self._requested |= sequences & self._holdings.unavailable
+        self._context.sets.requested_repairs |= sequences & self._holdings.unavailable
 
     def find_postponed(self) -> SequenceSet:
         """Return the objects that can wait for an absent relay, because they are safe and not needed."""
         images, peers = self._images, self._inventories.list_reachable_inventories()
         urgent = join_sequences([images.without_local_batch, images.required, self._manifests.references])
-        waiting = self._holdings.unavailable - urgent - self._requested
+        waiting = self._holdings.unavailable - urgent - self._context.sets.requested_repairs
         groups = group_by_count(waiting, (peer.receipts for peer in peers))
         safe = join_sequences(groups[MIN_SITES_TO_WAIT:])
         return reduce(and_, (peer.receipts | peer.unavailable | peer.evicted for peer in peers), safe)

@@ -6,6 +6,7 @@ from polaris_relay.model.sequence import EMPTY_SEQUENCES, SequenceSet
 from polaris_relay.storage.catalog import Catalog
 
 _KEY_PREFIX = "set/"
+_ABSENCES_KEY = "relay-absences"
 
 
 class _DurableSet:
@@ -67,6 +68,8 @@ class DurableSets:
     """The objects of which a preceding site has last listed a second copy, or any site one in its bucket."""
     remote_receipts = _DurableSet("remote-receipts")
     """At the summit, the objects that the primary site or an archive has last listed."""
+    requested_repairs = _DurableSet("requested-repairs")
+    """Unavailable objects that an operator has verified. They do not wait for their absent relay."""
     unscrubbed = _DurableSet("unscrubbed")
     unscrubbed_during_absence = _DurableSet("unscrubbed-during-absence")
     """The rest of the pass that runs in place of `unscrubbed` while a relay is absent."""
@@ -82,6 +85,14 @@ class DurableSets:
             for key, value in catalog.list_state(_KEY_PREFIX).items()
         }
         self._changes: dict[str, SequenceSet] = {}
+
+    def read_absence_durations(self) -> dict[str, float]:
+        """Return for how many seconds the earlier processes of this ledger have waited for each relay."""
+        value = self._catalog.list_state(_ABSENCES_KEY).get(_ABSENCES_KEY)
+        return msgspec.msgpack.decode(value, type=dict[str, float]) if value else {}
+
+    def write_absence_durations(self, durations_s: dict[str, float]) -> None:
+        self._catalog.put_state(_ABSENCES_KEY, msgspec.msgpack.encode(durations_s))
 
     def write_changes(self) -> None:
         """Add the changed sets to the catalog's transaction."""

@@ -31,6 +31,8 @@ from polaris_relay.storage.space import RESERVE_LIMIT, SpaceLimit
 REQUEST_INTERVAL_S = 0.25
 
 _RESTART_DEADLINE_SHARE = 1 / 6
+_MIN_WAIT_S = 30.0
+_ABSENCE_RESOLUTION_S = 5.0
 _MAX_IMMEDIATE_EVALUATIONS = 64
 """Up to this many held objects keep their receipts while their claims pass from one rule to another."""
 
@@ -38,7 +40,8 @@ _MAX_IMMEDIATE_EVALUATIONS = 64
 @dataclass(frozen=True)
 class _Absence:
     start_time: float
-    """`relay_replacement_timeout_s` later the relay is given up, and the site fetches its files again."""
+    deadline: float
+    """When the relay is given up, and the site fetches its files again."""
     sequences: SequenceSet
     """The objects that were complete when the relay stopped answering."""
 
@@ -129,8 +132,11 @@ class SiteHoldings:
         self._request_times: dict[str, float] = {}
         self._live_peers: frozenset[str] = frozenset()
         # Until a relay has reported, it may hold a part of any object that this ledger knew before.
-        absence = _Absence(context.start_time, manifests.sequences)
-        self._absences = dict.fromkeys(self._relays, absence)
+        self._absence_durations_s = sets.read_absence_durations()
+        self._absences = {
+            relay: _Absence(context.start_time, self._compute_first_deadline(relay), manifests.sequences)
+            for relay in self._relays
+        }
         self._releases: dict[str, SequenceSet] = {}
         """Evictions that this ledger has sent to each relay since that relay last echoed a nonce."""
         self._failed_keys: dict[str, tuple[bytes, set[ObjectKey]]] = {}
@@ -370,7 +376,9 @@ class SiteHoldings:
     def handle_view(self, view: NetworkView, now: float) -> None:
         connected, self._live_peers = view.live_peers - self._live_peers, view.live_peers
         for relay in [relay for relay in self.reports if relay not in view.live_peers]:
-            self._absences[relay] = _Absence(now, self.local_receipts | self.unavailable)
+            self._absences[relay] = _Absence(
+                now, now + self._replacement_timeout_s, self.local_receipts | self.unavailable
+            )
             del self.reports[relay]
             self._invalidate_sets()
         for relay in self._relays:
@@ -385,11 +393,25 @@ class SiteHoldings:
         for relay in self._relays:
             if relay in self._live_peers and (relay not in self.reports or relay in self._releases):
                 self._request_report(relay, now)
-            if (absence := self._absences.get(relay)) and (
-                now >= absence.start_time + self._replacement_timeout_s
-            ):
+            if (absence := self._absences.get(relay)) and now >= absence.deadline:
                 self._abandoned[relay] = self._absences.pop(relay).sequences
                 self._invalidate_sets()
+        self._store_absence_durations(now)
+
+    def _compute_first_deadline(self, relay: str) -> float:
+        """A restart continues the wait for `relay`, which still gets the time to report to this process."""
+        remaining_s = self._replacement_timeout_s - self._absence_durations_s.get(relay, 0.0)
+        return self._context.start_time + max(remaining_s, min(self._replacement_timeout_s, _MIN_WAIT_S))
+
+    def _store_absence_durations(self, now: float) -> None:
+        durations_s = dict.fromkeys(self._abandoned, self._replacement_timeout_s)
+        for relay, absence in self._absences.items():
+            waited_s = self._replacement_timeout_s - (absence.deadline - now)
+            if waited_s >= _ABSENCE_RESOLUTION_S:
+                durations_s[relay] = waited_s - waited_s % _ABSENCE_RESOLUTION_S
+        if durations_s != self._absence_durations_s:
+            self._absence_durations_s = durations_s
+            self._sets.write_absence_durations(durations_s)
 
     def drop_migrated_evictions(self, sequences: SequenceSet) -> None:
         self._sets.migrated_evictions -= sequences

@@ -39,7 +39,8 @@ PLAN_INTERVAL_S, _PASSIVE_PLAN_INTERVAL_S = 0.5, 2.0
 PLAN_DELAY_S = 5.0
 """A site lists a copy as planned for this long before it starts, so that a preceding site can take it."""
 COPY_TIMEOUT_S = 40.0
-"""After this long a new object waits for no other site and no gap, because its copy is due at 60 s."""
+"""After this long a new object waits for no other site and no gap, so that it meets COPY_DEADLINE_S."""
+COPY_DEADLINE_S = 60.0
 GAP_DURATION_S = 12.0
 """Copies start only this soon after a batch, so that they end before the camera's next readout."""
 MAX_CADENCE_S = 60.0
@@ -97,14 +98,16 @@ class SecondCopyPlanner:
         """The objects from before an upgrade, and those of `DurableSets.second_copy_elsewhere`."""
         self._displaced_bytes = 0.0
         """The space that the next essential copies lack."""
-        self._waited = manifests.sequences
-        """The objects whose wait has started, in this process or possibly in an earlier one."""
+        self._preexisting = self._waited = manifests.sequences
+        """The objects that are older than this process, and also those whose wait it has started."""
+        self._owned = EMPTY_SEQUENCES
+        """The objects of which this site has had a second copy, and has had no reason to release it."""
         self._unheard_sites = set(self._preceding_sites)
         self._reported_relays: set[str] = set()
         self._candidates = self._superseded = self._stalled = EMPTY_SEQUENCES
         self._unplanned = EMPTY_SEQUENCES
         """The held objects without a second copy for which the last plan makes none."""
-        self._delayed, self._within_timeout = _ExpiringSet(), _ExpiringSet()
+        self._delayed, self._within_timeout, self._within_deadline = (_ExpiringSet() for _ in range(3))
         self._committed = self._releasable = EMPTY_SEQUENCES
         self._batch_times = (-math.inf, -math.inf)
         """When this ledger learned of the last two batches."""
@@ -121,6 +124,8 @@ class SecondCopyPlanner:
         """The saved objects of this site that no reachable site holds on two hosts."""
         self.lacking_space = EMPTY_SEQUENCES
         """Those of `unprotected` that this site has no space for, and no reachable site plans to copy."""
+        self.missing = EMPTY_SEQUENCES
+        """Those of `unprotected` whose copy is lost or overdue here, despite two hosts and space."""
 
     @property
     def redundant(self) -> SequenceSet:
@@ -166,6 +171,18 @@ class SecondCopyPlanner:
             self._select_additions(previous, is_gap, now)
         single_copies = self._holdings.receipts - self._holdings.duplicated
         self._unplanned = single_copies - self.planned - (self._candidates & stalled)
+        self._update_missing(now)
+
+    def _update_missing(self, now: float) -> None:
+        context, holdings = self._context, self._holdings
+        # After a restart, the claims of the remaining relays still name the rule of a second copy.
+        self._owned |= holdings.duplicated | (holdings.with_second_copies & self._preexisting)
+        self._owned -= join_sequences([self._superseded, self.releases, holdings.evicted])
+        self.missing = EMPTY_SEQUENCES
+        is_informed = now >= context.start_time + context.config.settings.link_timeout_s
+        if self.unprotected and is_informed and context.placement.count_hosts(context.site) > 1:
+            overdue = self.unprotected - self._inessential - self._within_deadline.get_sequences(now)
+            self.missing = (overdue | (self.unprotected & self._owned)) - self.lacking_space
 
     def _detect_gap(self, now: float) -> bool:
         """Return whether work that starts now stays off the alert path. An archive is never on it."""
@@ -224,12 +241,14 @@ class SecondCopyPlanner:
         for relay in self._holdings.reports.keys() - self._reported_relays:
             # A ledger that has lost its catalog learns from these which objects are older than its process.
             self._reported_relays.add(relay)
-            self._waited |= self._holdings.reports[relay].manifests
+            self._preexisting |= self._holdings.reports[relay].manifests
+            self._waited |= self._preexisting
         waiting = (added - self._waited) | (added & self._inessential)
         self._waited |= added
         self._delayed.add_sequences(waiting - self._once_protected, PLAN_DELAY_S, now)
         self._delayed.add_sequences(added & self._once_protected, PLAN_DELAY_S + RESTART_DELAY_S, now)
         self._within_timeout.add_sequences(waiting, COPY_TIMEOUT_S, now)
+        self._within_deadline.add_sequences(added, COPY_DEADLINE_S, now)
         # Until then, an existing second copy may only be unreported.
         report_time = self._context.start_time + self._context.config.settings.link_timeout_s
         self._delayed.add_sequences(added, report_time - now, now)

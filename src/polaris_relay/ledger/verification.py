@@ -204,6 +204,13 @@ class Verifier:
         held_counts = Counter(itertools.chain(*result.shares.values()))
         return {manifest.entries[i].file.name for i in lost if held_counts[i] < expected_counts[i]}
 
+    def _find_single_copy_names(self, result: ShareQueryResult) -> set[str]:
+        """Return the files of a missing second copy. A dead or emptied relay has no record of their loss."""
+        if result.manifest.sequence not in self._second_copies.missing or result.missing_entries:
+            return set()
+        held_counts = Counter(itertools.chain(*result.shares.values()))
+        return {result.manifest.entries[i].file.name for i, count in held_counts.items() if count < 2}
+
     def _record_outcome(
         self,
         verification: Verification,
@@ -223,6 +230,7 @@ class Verifier:
             report.problems.append(VerifyProblem(str(manifest.object_key), "corrupt", corrupt_names))
         deleted_names = {manifest.entries[i].file.name for reply in replies for i in reply.missing}
         deleted_names |= self._find_unrepaired_names(result)
+        deleted_names |= self._find_single_copy_names(result) - fault_names - {*corrupt_names}
         if redundant_names := sorted(deleted_names - set(() if bucket_reply else missing_names)):
             report.problems.append(VerifyProblem(str(manifest.object_key), "missing", redundant_names))
         if bucket_reply:
