@@ -3,7 +3,7 @@
 import http.server
 import random
 import threading
-from urllib.parse import unquote
+from urllib.parse import quote, unquote
 
 import pytest
 
@@ -243,3 +243,27 @@ def test_bucket_of_a_ceph_tenant_is_addressed_by_path(server, bucket, tmp_path):
     config = ObjectStoreConfig("tenant:survey", endpoint_url=f"http://127.0.0.1:{server.server_port}")
     Bucket(config).upload_file(*create_file(tmp_path, 100))
     assert [path.split("/")[1] for path in server.objects] == ["tenant%3Asurvey"]
+
+
+def test_one_key_that_answers_slow_down_is_repaired(server, bucket, tmp_path):
+    file, path = create_file(tmp_path, 100)
+    bucket.upload_file(file, path)
+    (rotted_path,) = server.objects
+    server.override_reply = lambda handler: (
+        handler.path == rotted_path and handler.send_reply(503, {}, format_error("SlowDown"))
+    )
+    with pytest.raises(CorruptDataError):
+        bucket.verify_file(file)
+    bucket.upload_file(file, path)
+    assert b"".join(bucket.read_file(file)) == path.read_bytes()
+
+
+@pytest.mark.parametrize("key", ["images/J1234+5678/file", "images/image/a%20b"])
+def test_listing_may_echo_its_prefix_unencoded_and_must_not_be_cached(server, bucket, key):
+    items = f"<EncodingType>url</EncodingType><Prefix>{key}</Prefix>"
+    items += f"<Contents><Key>{quote(key)}</Key></Contents>"
+    server.override_reply = lambda handler: (
+        handler.headers["Cache-Control"] == "no-cache"
+        and handler.send_reply(200, {}, format_listing("false", items))
+    )
+    assert bucket._s3.get_listed_object(key)

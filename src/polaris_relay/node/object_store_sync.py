@@ -2,6 +2,9 @@
 
 One coroutine makes every request, so no listing overlaps a write of this ledger. Requests run in threads of
 their own, and the ledger's state machine only exchanges values with them.
+
+A pass over all groups takes hours. A bucket that has returned to an earlier state lacks the last manifests
+that were written before that, so their groups are listed often, and any loss starts a pass without pauses.
 """
 
 import asyncio
@@ -29,6 +32,9 @@ logger = logging.getLogger(__name__)
 LISTING_INTERVAL_S = 2.0
 """Between listings of one group, except in the first pass and while they differ from the ledger's sets."""
 GROUP_LISTING_INTERVAL_S = 60.0
+RECENT_LISTING_INTERVAL_S = 10.0
+_INITIAL_RECENT_GROUPS = 4
+"""More than one, because the timestamps of a listing may have a resolution of a second."""
 IDLE_INTERVAL_S = 0.2
 RETRY_INTERVAL_S = 1.0
 UNREADABLE_RETRY_INTERVAL_S = 5.0
@@ -53,6 +59,15 @@ class _Transfer(NamedTuple):
 def _expand_group(group: Group) -> SequenceSet:
     start = group[1] * RECORDS_PER_GROUP
     return SequenceSet({group[0]: RangeSet.from_range(start, start + RECORDS_PER_GROUP)})
+
+
+def _find_groups(sequences: SequenceSet) -> set[Group]:
+    return {
+        (epoch, index)
+        for epoch, counters in sequences.epochs.items()
+        for start, stop in counters.ranges
+        for index in range(start // RECORDS_PER_GROUP, (stop - 1) // RECORDS_PER_GROUP + 1)
+    }
 
 
 def _plan_transfers(deferred: dict[RecordKind, SequenceSet], core: LedgerCore, now: float) -> list[_Transfer]:
@@ -110,22 +125,6 @@ def _finish_transfer(transfer: _Transfer, core: LedgerCore, now: float) -> None:
         core.manifests.add_manifest(record)
 
 
-def _record_listing(
-    kind: RecordKind, listed: SequenceSet, scope: SequenceSet | None, core: LedgerCore, now: float
-) -> bool:
-    """Replace what is known of `scope`, or of everything, by `listed`. Returns whether they differed."""
-    known = core.bucket.get_records(kind)
-    if scope is not None:
-        known, listed = known & scope, listed & scope
-    core.bucket.update_records(kind, listed, known - listed)
-    return known != listed
-
-
-def _remove_absent_groups(kind: RecordKind, present: SequenceSet, core: LedgerCore, now: float) -> None:
-    contents = core.bucket
-    contents.update_records(kind, EMPTY_SEQUENCES, contents.get_records(kind) - present)
-
-
 class ObjectStoreSync:
     def __init__(self, config: ObjectStoreConfig, driver: LedgerDriver) -> None:
         self._bucket = Bucket(config)
@@ -134,6 +133,12 @@ class ObjectStoreSync:
         self._unlisted_groups: list[Group] = []
         """The rest of the current pass, which takes the newest group first."""
         self._is_listed = False
+        self._is_full_pass = True
+        """Whether the current pass is the first, or follows a loss. It has no pauses."""
+        self._recent_groups: set[Group] = set()
+        """Those of the last manifests that had been written when `_checked_manifests` were known."""
+        self._checked_manifests = EMPTY_SEQUENCES
+        self._next_recent_listing_time = 0.0
         self._next_listing_time = self._next_group_listing_time = 0.0
         self._last_error: str | None = None
         self._deferred = dict.fromkeys(RecordKind, EMPTY_SEQUENCES)
@@ -171,35 +176,84 @@ class ObjectStoreSync:
         return await asyncio.get_running_loop().run_in_executor(self._threads, function, *arguments)
 
     async def _list_next_group(self) -> None:
-        bucket, call_core = self._bucket, self._driver.call_core
+        if self._is_listed and time.monotonic() >= self._next_recent_listing_time:
+            await self._list_recent_groups()
         if not self._unlisted_groups or time.monotonic() >= self._next_group_listing_time:
             await self._list_groups()
-        damaged = await self._call_bucket(bucket.list_records, RecordKind.DAMAGE)
-        await call_core(partial(_record_listing, RecordKind.DAMAGE, damaged, None))
+        await self._update_records(RecordKind.DAMAGE, None)
         has_differed = False
         if self._unlisted_groups:
             # The batches of a group must be known before its manifests are restored.
+            group = self._unlisted_groups[-1]
             for kind in _LISTED_KINDS:
-                group = self._unlisted_groups[-1]
-                listed = await self._call_bucket(bucket.list_records, kind, group)
-                has_differed |= await call_core(partial(_record_listing, kind, listed, _expand_group(group)))
-            self._unlisted_groups.pop()
-        self._is_listed = is_listed = self._is_listed or not self._unlisted_groups
-        await call_core(lambda core, now: core.bucket.record_listing(now, is_complete=is_listed))
-        self._next_listing_time = (
-            time.monotonic() + LISTING_INTERVAL_S if is_listed and not has_differed else 0.0
-        )
+                has_differed |= await self._update_records(kind, group)
+            self._unlisted_groups = [other for other in self._unlisted_groups if other != group]
+        if not self._unlisted_groups and not self._is_listed:
+            write_times = self._bucket.write_times
+            self._recent_groups = {
+                *sorted(write_times, key=write_times.__getitem__)[-_INITIAL_RECENT_GROUPS:]
+            }
+            self._checked_manifests, self._is_listed = await self._get_known(RecordKind.MANIFEST), True
+        self._is_full_pass &= bool(self._unlisted_groups)
+        is_listed = self._is_listed
+        await self._driver.call_core(lambda core, now: core.bucket.record_listing(now, is_complete=is_listed))
+        is_hurried = self._is_full_pass or has_differed
+        self._next_listing_time = 0.0 if is_hurried else time.monotonic() + LISTING_INTERVAL_S
+
+    async def _list_recent_groups(self) -> None:
+        """The earlier groups are listed once more, because the later writes may have followed the loss."""
+        known = await self._get_known(RecordKind.MANIFEST)
+        written_groups = _find_groups(known - self._checked_manifests)
+        for group in sorted(self._recent_groups | written_groups):
+            await self._update_records(RecordKind.MANIFEST, group)
+        recent = join_sequences(map(_expand_group, self._recent_groups | written_groups))
+        listed = known & recent & await self._get_known(RecordKind.MANIFEST)
+        await self._confirm_listing(RecordKind.MANIFEST, listed, is_listed=True)
+        self._recent_groups, self._checked_manifests = written_groups or self._recent_groups, known
+        self._next_recent_listing_time = time.monotonic() + RECENT_LISTING_INTERVAL_S
 
     async def _list_groups(self) -> None:
         """Remove the groups that the bucket lacks, and start the next pass if the last has ended."""
         all_groups = set()
         for kind in _LISTED_KINDS:
+            known = await self._get_known(kind)
             groups = await self._call_bucket(self._bucket.list_groups, kind)
             all_groups.update(groups)
             present = await self._call_bucket(join_sequences, map(_expand_group, groups))
-            await self._driver.call_core(partial(_remove_absent_groups, kind, present))
+            await self._apply_difference(kind, EMPTY_SEQUENCES, known - present)
         self._unlisted_groups = self._unlisted_groups or sorted(all_groups)
         self._next_group_listing_time = time.monotonic() + GROUP_LISTING_INTERVAL_S
+
+    async def _get_known(self, kind: RecordKind) -> SequenceSet:
+        return await self._driver.call_core(lambda core, now: core.bucket.get_records(kind))
+
+    async def _update_records(self, kind: RecordKind, group: Group | None) -> bool:
+        """Replace what is known of `group`, or of all, by its listing. Returns whether they differed."""
+        known = await self._get_known(kind)
+        listed = await self._call_bucket(self._bucket.list_records, kind, group)
+        if group is not None:
+            known, listed = known & _expand_group(group), listed & _expand_group(group)
+        await self._apply_difference(kind, listed - known, known - listed)
+        return known != listed
+
+    async def _apply_difference(self, kind: RecordKind, added: SequenceSet, absent: SequenceSet) -> None:
+        if not added and not absent:
+            return
+        await self._confirm_listing(kind, absent, is_listed=False)
+        if kind is RecordKind.DAMAGE:
+            await self._confirm_listing(kind, added, is_listed=True)
+        await self._driver.call_core(lambda core, now: core.bucket.update_records(kind, added, absent))
+        if absent and kind is RecordKind.MANIFEST and not self._is_full_pass:
+            self._is_full_pass = True
+            self._unlisted_groups = sorted(
+                {*self._unlisted_groups, *_find_groups(await self._get_known(kind))}
+            )
+
+    async def _confirm_listing(self, kind: RecordKind, sequences: SequenceSet, *, is_listed: bool) -> None:
+        """A proxy may have cached the listing. Raises RetryableError if a read of the last record differs."""
+        for sequence in itertools.islice(reversed(sequences), 1):
+            if await self._call_bucket(self._bucket.has_record, kind, sequence) is (not is_listed):
+                raise RetryableError(f"a read contradicts the listing: {kind=!s} {sequence=!s} {is_listed=}")
 
     async def _run_transfer(self, transfer: _Transfer) -> None:
         bucket, kind, sequence = self._bucket, transfer.kind, transfer.sequence

@@ -84,6 +84,8 @@ class Bucket:
         self._config = config
         self._prefix = config.key_prefix
         self._s3 = S3Client(config)
+        self.write_times: dict[Group, str] = {}
+        """The newest ISO 8601 timestamp in the last listing of each group of manifests."""
 
     def read_file(self, file: FileKey) -> Generator[bytes, None, None]:
         """Yield the file in parts. Raises CorruptDataError before the last if the digest differs."""
@@ -194,19 +196,28 @@ class Bucket:
         commit_time = reply["Metadata"].get(_COMMIT_TIME_METADATA, "")
         return record, float(commit_time) if re.fullmatch(r"[0-9]{1,11}\.[0-9]+", commit_time) else None
 
+    def has_record(self, kind: RecordKind, sequence: SequenceNumber) -> bool | None:
+        """Return whether a read finds the record, or None if the store fails to read that key."""
+        try:
+            return self._read_headers(self._format_record_key(kind, sequence)) is not None
+        except ServiceError:
+            return None
+
     def delete_record(self, kind: RecordKind, sequence: SequenceNumber) -> None:
         self._s3.send_request("delete_object", Key=self._format_record_key(kind, sequence))
 
     def list_groups(self, kind: RecordKind) -> list[Group]:
         prefix = f"{self._prefix}{kind}/"
-        names = self._s3.list_names(prefix, "CommonPrefixes", "Prefix", Delimiter="/")
-        matches = (_GROUP_PATTERN.fullmatch(name.removeprefix(prefix)) for name in names)
+        items = self._s3.list_items(prefix, "CommonPrefixes", "Prefix", Delimiter="/")
+        matches = (_GROUP_PATTERN.fullmatch(item["Prefix"].removeprefix(prefix)) for item in items)
         return [(int(match[1], 16), int(match[2])) for match in matches if match]
 
     def list_records(self, kind: RecordKind, group: Group | None = None) -> SequenceSet:
         prefix = self._format_group_prefix(kind, group) if group else f"{self._prefix}{kind}/"
-        keys = self._s3.list_names(prefix, "Contents", "Key")
-        matches = (_RECORD_PATTERN.fullmatch(key.rpartition("/")[2]) for key in keys)
+        items = list(self._s3.list_items(prefix, "Contents", "Key"))
+        if group and kind is RecordKind.MANIFEST:
+            self.write_times[group] = max((item.get("LastModified", "") for item in items), default="")
+        matches = (_RECORD_PATTERN.fullmatch(item["Key"].rpartition("/")[2]) for item in items)
         return SequenceSet.from_numbers(SequenceNumber(int(m[1], 16), int(m[2])) for m in matches if m)
 
     def _format_file_keys(self, file: FileKey) -> tuple[str, str]:

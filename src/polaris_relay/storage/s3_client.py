@@ -8,6 +8,7 @@ import contextlib
 import threading
 from collections.abc import Iterator
 from typing import Any, NamedTuple
+from urllib.parse import unquote_plus
 
 import botocore.config
 import botocore.session
@@ -21,6 +22,7 @@ from polaris_relay.model.errors import NotFoundError, RetryableError
 
 TIMEOUT_S = 10.0
 _MAX_CONNECTIONS = 32
+_NEIGHBOR_COUNT = 3
 _REQUIRED_FIELDS = {
     "list_objects_v2": "IsTruncated",
     "put_object": "ETag",
@@ -50,7 +52,12 @@ class KeyExistsError(RetryableError):
     """A conditional write found its key taken."""
 
 
+class _SlowDownError(RetryableError):
+    """The store is throttling requests, or, like older releases of MinIO, has a rotted object."""
+
+
 _ERRORS_BY_CODE = {
+    "SlowDown": _SlowDownError,
     "NoSuchKey": NotFoundError,
     "InternalError": ServiceError,
     "SlowDownRead": ServiceError,
@@ -68,6 +75,24 @@ class S3Client:
         self._mutex = threading.Lock()
 
     def send_request(self, operation: str, **parameters: object) -> Reply:
+        try:
+            return self._send_request(operation, **parameters)
+        except _SlowDownError as error:
+            if operation == "get_object" and self._answers_for_neighbors(str(parameters["Key"])):
+                raise ServiceError(str(error)) from error
+            raise
+
+    def _answers_for_neighbors(self, key: str) -> bool:
+        """Throttling applies to a prefix, so it also fails the reads of keys that start with `key`."""
+        try:
+            for index in range(_NEIGHBOR_COUNT):
+                with contextlib.suppress(NotFoundError):
+                    self._send_request("get_object", Key=f"{key}.probe-{index}")["Body"].close()
+        except RetryableError:
+            return False
+        return True
+
+    def _send_request(self, operation: str, **parameters: object) -> Reply:
         url = self._config.url
         try:
             reply: Reply = getattr(self._get_client(), operation)(Bucket=self._config.bucket, **parameters)
@@ -84,10 +109,10 @@ class S3Client:
             raise RetryableError(f"{url}: {error}") from error
         if (field := _REQUIRED_FIELDS.get(operation)) and field not in reply:
             raise RetryableError(f"{url}: the reply is not from S3: {operation} has no {field}")
-        if operation == "list_objects_v2" and reply.get("Prefix") not in (None, "", parameters.get("Prefix")):
-            raise RetryableError(
-                f"{url}: expected a listing of {parameters.get('Prefix')}, not {reply['Prefix']}"
-            )
+        # Ceph echoes the prefix without the URL encoding that it announces, and botocore decodes it anyway.
+        prefix = str(parameters.get("Prefix"))
+        if reply.get("Prefix") not in (None, "", prefix, unquote_plus(prefix)):
+            raise RetryableError(f"{url}: expected a listing of {prefix}, not {reply['Prefix']}")
         # These are names of HTTP headers. A server or a proxy may change their case, and botocore keeps it.
         reply["Metadata"] = {name.lower(): value for name, value in reply.get("Metadata", {}).items()}
         return reply
@@ -113,19 +138,19 @@ class S3Client:
         item = next((item for item in listing if item.get("Key") == key), None)
         return ListedObject(item.get("ETag", "").strip('"'), item.get("Size", 0)) if item else None
 
-    def list_names(self, prefix: str, section: str, field: str, **parameters: str) -> Iterator[str]:
-        """Yield `field` of each item in `section` of the listing, over all its pages."""
+    def list_items(self, prefix: str, section: str, field: str, **parameters: str) -> Iterator[Reply]:
+        """Yield each item in `section` of the listing, over all its pages. `field` has the item's name."""
         while True:
             reply = self.send_request("list_objects_v2", Prefix=prefix, **parameters)
-            names = [item.get(field, "") for item in reply.get(section, ())]
+            items = reply.get(section, ())
             token = reply.get("NextContinuationToken")
             has_next_page = token and token != parameters.get("ContinuationToken")
-            has_valid_names = all(name.startswith(prefix) for name in names)
+            has_valid_names = all(item.get(field, "").startswith(prefix) for item in items)
             if not has_valid_names or (reply["IsTruncated"] and not has_next_page):
                 raise RetryableError(
                     f"{self._config.url}: the listing of {prefix} has an invalid {field} or page token"
                 )
-            yield from names
+            yield from items
             if not (token and reply["IsTruncated"]):
                 return
             parameters["ContinuationToken"] = token
@@ -136,7 +161,7 @@ class S3Client:
         with self._mutex:
             if (client := self._client) is None:
                 session = botocore.session.Session(profile=config.profile)
-                # Nothing reads a timestamp, and parsing them takes two thirds of a listing's time.
+                # Timestamps are only compared, and parsing them takes two thirds of a listing's time.
                 session.get_component("response_parser_factory").set_parser_defaults(timestamp_parser=str)
                 # The configuration validates the name, and permits Ceph's TENANT:BUCKET.
                 session.unregister("before-parameter-build.s3", validate_bucket_name)
@@ -151,7 +176,14 @@ class S3Client:
                 client = self._client = session.create_client(
                     "s3", region_name=config.region, endpoint_url=config.endpoint_url, config=options
                 )
+                client.meta.events.register("before-send.s3", _forbid_cached_reply)
             return client
+
+
+def _forbid_cached_reply(request: Any, **details: object) -> None:
+    """See RFC 9111, section 5.2.1.4. A proxy may change the header, so it is not signed."""
+    if request.method == "GET":
+        request.headers["Cache-Control"] = "no-cache"
 
 
 def _ends_early(body: Any) -> bool:
