@@ -121,6 +121,22 @@ def test_reused_file_of_release_0_7_is_embargoed_from_its_readout(create_first_e
     assert list_visible_files(cluster, image) == files | {reused}
 
 
+def test_files_of_a_watcher_with_another_program_join_their_private_image():
+    """K873. A conflict would make the watcher archive them under another ID, with its new program."""
+    cluster, image = create_image(program="deep")
+    define_programs(cluster)
+    files = [image.deliver_file(name, header_time_s=100.0) for name in NAMES[:3]]
+    wait_for_batch(cluster, image)
+    image.exposure = replace(image.exposure, program="survey")
+    image.deliver_file(files[0].name, file=files[0], header_time_s=100.0)
+    files += [image.deliver_file(name, header_time_s=100.0) for name in (NAMES[3], f"{NAMES[0]}.fz")]
+    image.wait_until_saved(*files)
+    cluster.scheduler.advance_clock(EMBARGO_S + 5)
+    assert get_visible_status(cluster, image, Principal(frozenset(["survey"]))) is None
+    assert list_visible_files(cluster, image, Principal(frozenset(["deep"]))) == set(files)
+    assert not Consumer(cluster).read_arrivals()
+
+
 def test_first_manifest_omits_a_file_of_another_program():
     cluster, image = create_image(instrument="north")
     files = {image.deliver_file(NAMES[0], header_time_s=100.0)}

@@ -1,4 +1,4 @@
-# K772, K773, K783: Files got the program or the embargo of something else (fixed, with a remnant for stored images)
+# K772, K773, K783, K873: Files got the program or the embargo of something else (fixed, with a remnant for stored images)
 
 **Found by.** Independent testers. A watched exposure that reused a key was public 8 s after its readout (K772). The manual's recipe for several hosts stated no instrument, so a private
 instrument's alerts were public (K773). A public camera inherited the program of another that had only declared the ID, and a bias frame without a key became `unassigned` (K783).
@@ -12,6 +12,8 @@ instrument's alerts were public (K773). A public camera inherited the program of
 - `security/file_terms.py` gives the terms of each stored file to statuses, relays and the arrivals feed. A file needs the image's terms and its own, so a compressed copy of a private image stays private.
 - An image without instrument and program is refused while any instrument has a program. A watcher cannot state more than the header, so its file is `unassigned`. The summit now decides that, which also covers a
   watcher whose configuration predates the program (K920). Files of an instrument with another program cannot be added to an image.
+- A keyed declaration that states another program joins its image under these rules. It got a conflict, so a watcher that was restarted with a public `--program` archived the moved and late files
+  of a private image under another ID, as public (K873, found by an independent tester).
 - A released file keeps its embargo start. If its program differs from the image's, the release is refused and names the remedy.
 - A `key_reused` file that 0.7.0 stored is embargoed from its own readout time, under its instrument's current program.
 

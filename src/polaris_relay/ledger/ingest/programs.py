@@ -113,6 +113,9 @@ def copy_program(exposure: Exposure, source: Exposure) -> Exposure:
 
 
 def check_program(declaration: Declaration, existing: Exposure) -> None:
+    """A watcher states one program for all files, also for the moved and late ones of an earlier image."""
+    if existing.key is not None and declaration.exposure.key is not None:
+        return
     if (program := declaration.exposure.program) not in (None, existing.program):
         actual = f"with program={existing.program!r}" if existing.program else "without a program"
         raise ConflictError(
