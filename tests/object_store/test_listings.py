@@ -78,6 +78,14 @@ async def test_earlier_state_is_noticed_without_a_pause(ledger, has_own_writes):
     assert set(ledger.contents.stored) == ledger.bucket.manifests
 
 
+async def test_loss_of_the_newest_image_is_noticed_although_others_were_written_later(ledger):
+    for _ in range(2):  # The pass moves on from the newest group.
+        await ledger.list_until_pause()
+    ledger.bucket.manifests.remove(SequenceNumber(GROUP_COUNT - 1, 1))
+    await ledger.list_until_pause()
+    assert set(ledger.contents.stored) == ledger.bucket.manifests
+
+
 @pytest.mark.parametrize("is_emptied", [False, True])
 async def test_cached_listing_is_an_outage(ledger, is_emptied):
     ledger.bucket.cached_manifests = set(ledger.bucket.manifests)

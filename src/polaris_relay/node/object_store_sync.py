@@ -204,7 +204,9 @@ class ObjectStoreSync:
         """The earlier groups are listed once more, because the later writes may have followed the loss."""
         known = await self._get_known(RecordKind.MANIFEST)
         written_groups = _find_groups(known - self._checked_manifests)
-        for group in sorted(self._recent_groups | written_groups):
+        # A backlog is uploaded newest first, so the newest images need not be the last writes.
+        newest_groups = _find_groups(SequenceSet.from_numbers(itertools.islice(reversed(known), 1)))
+        for group in sorted(self._recent_groups | written_groups | newest_groups):
             await self._update_records(RecordKind.MANIFEST, group)
         recent = join_sequences(map(_expand_group, self._recent_groups | written_groups))
         listed = known & recent & await self._get_known(RecordKind.MANIFEST)

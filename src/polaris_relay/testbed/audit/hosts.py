@@ -6,6 +6,7 @@ import dataclasses
 import os
 import shutil
 import struct
+import subprocess
 from collections.abc import AsyncIterator
 from pathlib import Path
 
@@ -48,6 +49,15 @@ class NodeHost:
         self.clock_offsets_s.add(clock_offset_s)
         with open_descriptor(self.control_path, os.O_WRONLY | os.O_CREAT) as descriptor:
             os.write(descriptor, struct.pack("qq", clock_offset_s, sync_failure_percent))
+
+    @contextlib.asynccontextmanager
+    async def freeze_disk(self) -> AsyncIterator[None]:
+        """Block every write. Not even SIGKILL ends a blocked thread, so the disk thaws on any exit."""
+        try:
+            await run_setup_command(["fsfreeze", "--freeze", str(self.data_directory)])
+            yield
+        finally:
+            subprocess.run(["fsfreeze", "--unfreeze", self.data_directory], check=False)
 
     def fill_disk(self) -> None:
         """Allocate every free block to a file that is not the node's."""

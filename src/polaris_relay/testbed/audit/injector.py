@@ -113,6 +113,12 @@ class FaultInjector:
         async with self._record_fault(fault), self._activate_fault(fault):
             yield
 
+    @contextlib.asynccontextmanager
+    async def hang_disk(self, node_name: str) -> AsyncIterator[None]:
+        fault = Fault(FaultKind.HUNG_DISK, self._clock.elapsed_s, 0, 0, (node_name,))
+        async with self._record_fault(fault), self._hosts[node_name].freeze_disk():
+            yield
+
     async def destroy_host(self, nodes: tuple[str, ...]) -> None:
         """Destroy `nodes` at once, without waiting for the recovery from an earlier disk loss."""
         fault = Fault(FaultKind.HOST_DEATH, self._clock.elapsed_s, 0, 0, nodes)

@@ -50,6 +50,13 @@ _OVERLOAD_FACTOR = 5
 _BURST_WORK_S = 25.0
 """The time that the cluster needs for a burst at its capacity. With a fault, that still meets P4."""
 _BURST_FAULT_S = 8.0
+_MAX_HANG_S = 28.0
+"""Below `watchdog_timeout_s`, after which a ledger or a gateway exits."""
+_FILLER_IMAGE_COUNT = 60
+_EVICTING_FREE_FRACTIONS = {"summit": 0.40, "base": 0.15}
+"""Just below the free space at which each site evicts."""
+_RESTART_DELAYS_S = (3.0, 36.0)
+"""After the images are saved: before the first plan of their second copies, and before its timeout."""
 
 
 class OverloadPhase(enum.StrEnum):
@@ -57,8 +64,13 @@ class OverloadPhase(enum.StrEnum):
     BURST_WITH_FAULTS = "burst-with-faults"
 
 
-Phase = ExtraFault | OverloadPhase
-PHASES: dict[str, Phase] = {phase: phase for phase in (*ExtraFault, *OverloadPhase)}
+class StoragePhase(enum.StrEnum):
+    HUNG_DISKS = "hung-disks"
+    HOST_LOSSES_WHILE_EVICTING = "host-losses-while-evicting"
+
+
+Phase = ExtraFault | OverloadPhase | StoragePhase
+PHASES: dict[str, Phase] = {phase: phase for phase in (*ExtraFault, *OverloadPhase, *StoragePhase)}
 
 
 class SavedFileLostError(Exception):
@@ -110,6 +122,10 @@ class PhaseRunner:
                 for sites in itertools.permutations(self._config.processing_sites):
                     await self._roll_back_summit_hosts(*sites)
                     await self._wait_until_drained()
+            case StoragePhase.HUNG_DISKS:
+                await self._hang_disks()
+            case StoragePhase.HOST_LOSSES_WHILE_EVICTING:
+                await self._destroy_hosts_while_evicting()
             case OverloadPhase():
                 await self._submit_burst(has_faults=phase is OverloadPhase.BURST_WITH_FAULTS)
         await self._wait_until_drained()
@@ -152,7 +168,9 @@ class PhaseRunner:
         relay = self._rng.choice(holders or relays)
         return next((host for host in list_hosts(self._config, site) if relay in host), (relay,))
 
-    async def _destroy_hosts(self, gap_s: float, *, has_outage: bool) -> None:
+    async def _destroy_hosts(
+        self, gap_s: float, *, has_outage: bool, restart_delays_s: Iterable[float] = ()
+    ) -> None:
         """Destroy a host at every site. If it runs the site's only ledger, only its relay loses its disk."""
         sites = self._rng.sample(list(self._config.sites), len(self._config.sites))
         async with contextlib.AsyncExitStack() as outage:
@@ -160,7 +178,14 @@ class PhaseRunner:
                 await outage.enter_async_context(self._cut_links(FaultKind.OCEAN_OUTAGE, ["summit", "base"]))
             key = self._rng.choice(await self._save_new_images()).key
             original = self._rng.choice(self._workload.originals[key])
-            await asyncio.sleep(SPARE_COPY_DELAY_S)
+            ledgers = (*self._config.list_ledgers("summit"), *self._config.list_ledgers("base"))
+            restarts = (
+                Fault(FaultKind.KILL, self._clock.elapsed_s + delay_s, 0, 0, ledgers)
+                for delay_s in restart_delays_s
+            )
+            await asyncio.gather(
+                asyncio.sleep(SPARE_COPY_DELAY_S), *map(self._injector.inject_fault, restarts)
+            )
             async with contextlib.AsyncExitStack() as stopped_nodes:
 
                 async def destroy_host(site: str, delay_s: float) -> None:
@@ -179,6 +204,44 @@ class PhaseRunner:
                 await self._wait_for_batches()
         if self._record.lost_files:
             raise SavedFileLostError(f"gap_s={gap_s:.1f} lost_file_count={len(self._record.lost_files)}")
+
+    async def _destroy_hosts_while_evicting(self) -> None:
+        """Make `summit` and `base` evict for each new image, and then destroy hosts in an ocean outage."""
+        plans = [await self._add_image(MANY_FILES_FIELD) for _ in range(_FILLER_IMAGE_COUNT)]
+        await self._submit_images(plans)
+        await self._wait_until_drained()
+        capacities_bytes = {
+            relay: int(
+                self._inspector.get_stored_bytes(relay, self._workload.originals) / (1 - free_fraction)
+            )
+            for site, free_fraction in _EVICTING_FREE_FRACTIONS.items()
+            for relay in self._config.list_nodes(site, NodeRole.RELAY)
+        }
+        await self._injector.restart_with_capacities(capacities_bytes)
+        await self._save_new_images()
+        await asyncio.sleep(_EVICTION_TIME_S)
+        if all(self._inspector.has_object("summit", key) for key in self._workload.originals):
+            self._record.run.problems.append("the summit has evicted no image")
+        await self._destroy_hosts(0.0, has_outage=True, restart_delays_s=_RESTART_DELAYS_S)
+        await self._injector.replace_dead_hosts()
+        await self._injector.restart_with_capacities(dict.fromkeys(capacities_bytes))
+
+    async def _hang_disks(self) -> None:
+        """In an ocean outage, images need both `summit` and `base`, so no hung node of those may matter."""
+        for site, role in itertools.product(("summit", "base"), NodeRole):
+            if len(nodes := self._config.list_nodes(site, role)) < 2:
+                continue
+            # The first ledger is the active one.
+            node = nodes[0] if role is NodeRole.LEDGER else self._rng.choice(nodes)
+            async with (
+                self._cut_links(FaultKind.OCEAN_OUTAGE, ["summit", "base"]),
+                asyncio.TaskGroup() as tasks,
+                self._injector.hang_disk(node),
+            ):
+                saving = tasks.create_task(self._save_new_images())
+                if not (await asyncio.wait([saving], timeout=_MAX_HANG_S))[0]:
+                    self._record.ingest_errors.append(f"no image was saved while the disk of {node} hung")
+            await self._wait_until_drained()
 
     async def _submit_subsets(self, *, has_outage: bool) -> None:
         """Empty the summit's ledgers between the first files of each image and the others.

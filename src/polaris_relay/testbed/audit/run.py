@@ -29,7 +29,13 @@ from polaris_relay.testbed.audit.hosts import NodeHost, run_cluster_on_hosts
 from polaris_relay.testbed.audit.injector import FaultInjector
 from polaris_relay.testbed.audit.object_store import BUCKET_SITE, AuditBucket, run_audit_bucket
 from polaris_relay.testbed.audit.paths import list_disabling_faults, list_sites_with_path
-from polaris_relay.testbed.audit.phases import OverloadPhase, Phase, PhaseRunner, SavedFileLostError
+from polaris_relay.testbed.audit.phases import (
+    OverloadPhase,
+    Phase,
+    PhaseRunner,
+    SavedFileLostError,
+    StoragePhase,
+)
 from polaris_relay.testbed.audit.private_program import (
     PrivateProgram,
     check_privacy,
@@ -62,6 +68,8 @@ _PHASE_DURATIONS_S: dict[Phase, float] = {
     ExtraFault.RENAMED_FILES: 50.0,
     ExtraFault.BACKLOG: 60.0,
     ExtraFault.HOST_ROLLBACK: 120.0,
+    StoragePhase.HUNG_DISKS: 200.0,
+    StoragePhase.HOST_LOSSES_WHILE_EVICTING: 300.0,
     OverloadPhase.BURST: 60.0,
     OverloadPhase.BURST_WITH_FAULTS: 60.0,
 }

@@ -48,6 +48,8 @@ class FaultKind(enum.StrEnum):
     CLOCK_STEP = enum.auto()
     OCEAN_OUTAGE = enum.auto()
     """Once in each run, and longer than the deadline. A reference is added meanwhile."""
+    HUNG_DISK = enum.auto()
+    """The file system completes no write. Only a phase injects it, so that each seed keeps its faults."""
     HOST_DEATH = enum.auto()
     """Once at each site with three ledgers. A ledger, a relay and a gateway never return.
 
