@@ -19,6 +19,7 @@ from polaris_relay.fits.files import hash_image_data
 from polaris_relay.model.errors import AuthenticationError, InvalidInputError, PolarisError
 from polaris_relay.model.identifiers import ObjectKey, ObjectKind
 from polaris_relay.model.watchers import WatcherProblems
+from polaris_relay.testbed.simulation.cluster import SUMMIT
 from tests.watcher.generated_camera import draw_pixels, encode_fits, write_file
 from tests.watcher.simulated_summit import DEADLINE_S
 
@@ -350,6 +351,23 @@ async def test_sidecar_joins_the_instrument_of_its_stem(
 async def test_sidecar_of_an_unknown_instrument_is_an_attachment(observatory, instruments):
     image_ids = await write_in_order(observatory, instruments, ["north/101.fits", "south/101.json"])
     assert image_ids[1].startswith("attachments-")
+
+
+@pytest.mark.parametrize("later_program", ["survey", None])
+async def test_moved_attachment_keeps_its_program(observatory, later_program):
+    """K873"""
+    await observatory.start_watcher(program="deep")
+    await wait_for_notices(observatory, write_file(observatory.directory / "tonight/targets.log", b"secret"))
+    await observatory.start_watcher(program=later_program)
+    directory = (observatory.directory / "tonight").rename(observatory.directory / "done")
+    await wait_for_notices(observatory, directory / "targets.log", write_file(directory / "new.log", b"new"))
+    manifests = observatory.cluster.ledgers[SUMMIT].machine.manifests
+    assert {
+        (entry.file.name, manifest.exposure.program)
+        for manifest in map(manifests.get_manifest, manifests.sequences)
+        for entry in manifest.entries
+        if entry.file.name.endswith(".log")
+    } == {("targets.log", "deep"), ("new.log", later_program)}
 
 
 async def test_watcher_of_one_instrument_needs_no_stem(observatory):

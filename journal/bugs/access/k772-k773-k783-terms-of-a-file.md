@@ -13,7 +13,8 @@ instrument's alerts were public (K773). A public camera inherited the program of
 - An image without instrument and program is refused while any instrument has a program. A watcher cannot state more than the header, so its file is `unassigned`. The summit now decides that, which also covers a
   watcher whose configuration predates the program (K920). Files of an instrument with another program cannot be added to an image.
 - A keyed declaration that states another program joins its image under these rules. It got a conflict, so a watcher that was restarted with a public `--program` archived the moved and late files
-  of a private image under another ID, as public (K873, found by an independent tester).
+  of a private image under another ID, as public (K873, found by an independent tester). A moved attachment gets a new ID, so the watcher's journal also keeps the first `--program`
+  of each digest. That part does not survive the loss of the journal, and does not cover files that 0.7.0 has saved.
 - A released file keeps its embargo start. If its program differs from the image's, the release is refused and names the remedy.
 - A `key_reused` file that 0.7.0 stored is embargoed from its own readout time, under its instrument's current program.
 

@@ -66,15 +66,17 @@ def _assign_file(
 
 
 def assign_attachment(file: WatchedFile, inspection: Inspection) -> Assignment:
-    """The files of one directory, minute and instrument share an image, which is only archived."""
+    """The files of one directory, minute, instrument and program share an image, which is only archived."""
     minute = datetime.fromtimestamp(min(max(file.modification_time_ns / 1e9, 0), 2**32), UTC)
-    instrument = inspection.exposure.instrument
+    instrument, program = inspection.exposure.instrument, inspection.exposure.program
     source = compute_checksum(
-        ":".join(filter(None, (socket.gethostname(), str(file.path.parent), instrument)))
+        ":".join(filter(None, (socket.gethostname(), str(file.path.parent), instrument, program)))
     )
     image_id = f"attachments-{minute:%Y%m%dT%H%M}-{source}"
     declared = DeclaredFile(inspection.declared.name, is_image=False, digest=inspection.declared.digest)
-    exposure = Exposure(file.readout_time, instrument=instrument, key=image_id, is_archive_only=True)
+    exposure = Exposure(
+        file.readout_time, instrument=instrument, key=image_id, is_archive_only=True, program=program
+    )
     return _assign_file(replace(inspection, declared=declared), image_id, exposure, None)
 
 
@@ -111,6 +113,20 @@ class FileAssigner:
         """Whether a key cannot identify the image of a sidecar, because instruments may have equal keys."""
         self._detector_cards: LRUCache[tuple[str, str], HeaderNames] = LRUCache(_MAX_REMEMBERED_NAMES)
         """By image ID and file name."""
+
+    def restore_programs(self, files: dict[WatchedFile, Inspection]) -> dict[WatchedFile, Inspection]:
+        """A moved or renamed file can get another image, so it keeps the `--program` that it first had."""
+        digests = {
+            file: list(filter(None, (item.declared.digest, item.origin.data_digest))) if file.size else []
+            for file, item in files.items()
+        }
+        all_digests = {digest for items in digests.values() for digest in items}
+        programs = self._journal.record_programs(all_digests, self._options.program)
+        return files | {
+            file: replace(item, exposure=replace(item.exposure, program=program))
+            for file, item in files.items()
+            if (program := next(filter(None, map(programs.get, digests[file])), None))
+        }
 
     def assign_science_files(self, files: dict[WatchedFile, Inspection]) -> dict[WatchedFile, Assignment]:
         """The journal has each key and data digest before this returns."""

@@ -96,7 +96,7 @@ def add_program(declaration: Declaration, options: WatchOptions, config: Cluster
         elif any(table.program for table in config.instruments.values()):
             default_program = UNASSIGNED_PROGRAM
     if exposure.key is not None:  # Otherwise an earlier release has declared it.
-        exposure = replace(exposure, program=options.program)
+        exposure = replace(exposure, program=exposure.program or options.program)
     elif default_program:
         default_program = options.program or default_program
     return replace(declaration, exposure=exposure, default_program=default_program)

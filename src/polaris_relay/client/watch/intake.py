@@ -291,6 +291,7 @@ class FileIntake:
 
     def _assign_files(self, inspections: dict[WatchedFile, Inspection], now: float) -> list[PendingFile]:
         assigner, sidecars = self._assigner, list(self._waiting_sidecars)
+        inspections = assigner.restore_programs(inspections)
         ready, waiting = list[PendingFile](), list[PendingFile]()
         science = {
             file: inspection for file, inspection in inspections.items() if inspection.declared.is_image

@@ -1,7 +1,8 @@
 """The watcher's tables in the ingest journal.
 
 No image ID depends on them. Without them the watcher hashes and declares its files again, leaves repeated
-pixels to the ledgers, and attaches no late sidecar to an image whose files are gone.
+pixels to the ledgers, attaches no late sidecar to an image whose files are gone, and gives a moved
+attachment its current program.
 """
 
 import contextlib
@@ -38,6 +39,9 @@ _SCHEMA = (
     "pixel_images (data_digest BLOB PRIMARY KEY, image_id TEXT) WITHOUT ROWID",
     "unkeyed_aliases (alias BLOB PRIMARY KEY, image_id TEXT) WITHOUT ROWID",
     "link_targets (link BLOB, target BLOB, UNIQUE (link, target))",
+)
+_PROGRAM_TABLE_STATEMENT = (
+    "CREATE TABLE IF NOT EXISTS file_programs (digest BLOB PRIMARY KEY, program TEXT) WITHOUT ROWID"
 )
 _MAX_QUERY_PARAMETERS = 999
 """The limit of SQLite before version 3.32."""
@@ -145,6 +149,16 @@ class WatchJournal(IngestJournal):
                     database.execute("INSERT INTO pixel_images VALUES (?, ?)", (data_digest, *known))
                 first_ids[data_digest] = known[0]
         return first_ids
+
+    def record_programs(self, digests: Collection[bytes], program: str | None) -> dict[bytes, str]:
+        """Record `program` for new `digests`. Return, by digest, each other program that was stated first."""
+        if program is not None and digests:
+            with self._open_transaction() as database:
+                database.execute(_PROGRAM_TABLE_STATEMENT)
+                rows = [(digest, program) for digest in digests]
+                database.executemany("INSERT OR IGNORE INTO file_programs VALUES (?, ?)", rows)
+        matches = self._select_matches("file_programs", "digest, program", "digest", digests)
+        return {digest: first for digest, first in matches if first != program}
 
     def find_images(self, keys: Collection[str]) -> list[tuple[str, Exposure]]:
         """Return the ID and the exposure of each recorded image that has one of `keys`."""
