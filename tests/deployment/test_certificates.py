@@ -77,3 +77,14 @@ async def test_reader_who_is_added_during_a_rotation_is_valid_at_once(config):
         certificates.add_authority(config)
         certificates.add_reader(config, "alice")
         assert (await fetch_text(f"{url}/healthz", create_client_context(config, "readers/alice")))[0] == 200
+
+
+def test_node_that_is_added_again_gets_a_certificate_of_a_trusted_authority(config):
+    name = "base-relay-0"
+    smaller = replace(config, nodes={key: node for key, node in config.nodes.items() if key != name})
+    certificates.add_authority(smaller)
+    certificates.issue_certificates(smaller, certificates.list_holder_names(smaller))
+    certificates.retire_authorities(smaller)
+    certificates.create_credentials(config)
+    (authority,), (certificate,) = (certificates.read_certificates(config, key) for key in ("ca", name))
+    certificate.verify_directly_issued_by(authority)

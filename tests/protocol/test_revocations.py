@@ -15,7 +15,7 @@ from polaris_relay.deployment.bundles import write_bundles
 from polaris_relay.gateway.browser_access import TicketIssuer
 from polaris_relay.gateway.state import GatewayState
 from polaris_relay.gateway.worker_state import WorkerState
-from polaris_relay.model.errors import AuthenticationError
+from polaris_relay.model.errors import AuthenticationError, InvalidInputError
 from polaris_relay.model.identifiers import NodeRole
 from polaris_relay.node.http_server import create_application, refuse_replaced_nodes, refuse_revoked_readers
 from polaris_relay.protocol.gateway_messages import RevocationQuery, RevocationUpdate
@@ -112,7 +112,7 @@ def test_emptied_node_keeps_its_revocations_without_a_peer(config, tmp_path):
 
 
 def test_ticket_ends_with_the_key_of_its_token(config):
-    (claims,) = list_tokens(config)
+    claims = list_tokens(config)[0]
     ticket = TicketIssuer(config, GATEWAY).issue_ticket(claims).ticket
     assert TicketIssuer(config, GATEWAY).verify_ticket(ticket) == claims
     rotate_key(config)
@@ -278,3 +278,13 @@ async def test_certificate_of_a_removed_node_is_refused(config):
             for name in (GATEWAY, "base-gateway-0", "reader")
         ]
     assert statuses == [403, 200, 200]
+
+
+def test_token_that_restored_credentials_lack_can_be_revoked(config):
+    issue_token(config, "alice", token_id="a" * 16)
+    shutil.rmtree(f"{config.settings.credentials_directory}/tokens")
+    revocations = RevocationSet(config, GATEWAY, Mock())
+    revocations.add_revocation(revoke_token(config, "a" * 16))
+    assert revocations.token_ids == {"a" * 16} == {claims.token_id for claims in list_tokens(config)}
+    with pytest.raises(InvalidInputError, match="alice"):
+        revoke_token(config, "alice")

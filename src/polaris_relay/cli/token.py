@@ -94,11 +94,17 @@ def list_tokens(config_path: ConfigOption, as_json: JsonOption = False) -> None:
 
 @app.command("revoke")
 def revoke_token(
-    token_id: Annotated[str, typer.Argument(help="From `polaris token list`.")], config_path: ConfigOption
+    token_id: Annotated[str, typer.Argument(help="From `polaris token list`, or the claim `jti`.")],
+    config_path: ConfigOption,
 ) -> None:
     """End a token's streams and refuse it from now on. Unreachable nodes learn this from their peers."""
     config = load_config(config_path)
+    recorded_ids = {claims.token_id for claims in tokens.list_tokens(config)}
     publish_revocation(config, tokens.revoke_token(config, token_id))
+    if token_id not in recorded_ids:
+        typer.echo(
+            f"Warning: this directory had no record of {token_id}. Check that it is the right ID.", err=True
+        )
 
 
 @app.command("add-key")

@@ -67,7 +67,7 @@ def create_credentials(config: ClusterConfig) -> None:
             create_token_key(config, TOKEN_PRIVATE_KEY_FILE),
         )
     validate_generations(config)
-    for name in list_outdated_names(config):
+    for name in dict.fromkeys([*list_outdated_names(config), *_list_untrusted_nodes(config)]):
         _issue_certificate(config, _get_identity(config, name))
     if not get_credential_path(config, SUBSCRIBER_TOKEN_FILE).exists():
         issue_operator_token(config)
@@ -177,6 +177,13 @@ def list_outdated_names(config: ClusterConfig) -> list[str]:
         for name in list_holder_names(config)
         if not get_certificate_path(config, name).exists() or not is_certificate_current(config, name)
     ]
+
+
+def _list_untrusted_nodes(config: ClusterConfig) -> list[str]:
+    """A node that was absent from the configuration has missed the renewals of that time."""
+    issuers = {authority.subject for authority in read_certificates(config, CA_NAME)}
+    names = (name for name in config.nodes if get_certificate_path(config, name).exists())
+    return [name for name in names if read_certificates(config, name)[0].issuer not in issuers]
 
 
 def is_certificate_current(config: ClusterConfig, name: str) -> bool:

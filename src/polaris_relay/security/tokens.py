@@ -21,7 +21,6 @@ from polaris_relay.model.errors import (
     AuthenticationError,
     ConfigError,
     InvalidInputError,
-    NotFoundError,
 )
 from polaris_relay.runtime.durable import write_atomically
 from polaris_relay.security.access import UNRESTRICTED, Principal
@@ -41,6 +40,7 @@ REVOCATION_AUDIENCE = "polaris-revocation-v1"
 ALL_PROGRAMS = "*"
 """In the operator's token. It is no valid program name, so `token issue` cannot grant it."""
 _ALGORITHM = "EdDSA"
+_TOKEN_ID_PATTERN = "^[0-9a-f]{16}$"
 
 
 class TokenClaims(
@@ -49,7 +49,7 @@ class TokenClaims(
     omit_defaults=True,
     rename={"token_id": "jti", "subject": "sub", "expiry_time": "exp"},
 ):
-    token_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
+    token_id: Annotated[str, msgspec.Meta(pattern=_TOKEN_ID_PATTERN)]
     subject: Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
     expiry_time: int
     max_streams: PositiveInt
@@ -213,9 +213,10 @@ def list_outdated_ids(config: ClusterConfig) -> set[str]:
 
 def revoke_token(config: ClusterConfig, token_id: str) -> str:
     """Record and return the signed revocation of `token_id`. The caller sends it to the nodes."""
-    directory = _get_registry_directory(config)
-    if all(claims.token_id != token_id for claims in list_tokens(config)):
-        raise NotFoundError(f"unknown token ID {token_id[:40]!r}: {directory} has no record of it")
+    if not re.fullmatch(_TOKEN_ID_PATTERN, token_id):
+        raise InvalidInputError(f"invalid token ID {token_id[:40]!r}: expected 16 hexadecimal digits")
+    if not (_get_registry_directory(config) / f"{token_id}.json").exists():  # As after a restore.
+        issue_token(config, "(no record)", lifetime_s=0, token_id=token_id)
     return _record_revocation(config, token_id)
 
 

@@ -1,10 +1,17 @@
-"""SQLite databases whose content can be rebuilt: a corrupt file is moved aside and an empty one opened."""
+"""SQLite databases whose content can be rebuilt: a corrupt file is moved aside and an empty one opened.
+
+SQLite has no checksums, and a query silently omits a row whose index entry is damaged. Each database is
+therefore compared with its indexes when it opens, and again while it is in use.
+"""
 
 import asyncio
 import contextlib
 import logging
+import math
 import os
 import sqlite3
+import threading
+import time
 from collections.abc import Callable, Hashable, Sequence
 from pathlib import Path
 from typing import Any, TypeVar
@@ -21,6 +28,10 @@ _Write = tuple[str, Sequence[object]]
 _OPEN_RETRY_INTERVAL_S = 0.5
 _PAGE_CACHE_KIB = 128
 """Holds the upper B-tree levels; the kernel caches the rest. SQLite's default, 2 MiB, fills for hours."""
+_MAX_OPENING_CHECK_BYTES = 32 * 1024**2
+"""A larger database would delay its node's start, so its first check runs in the background too."""
+_MIN_CHECK_INTERVAL_S = 60.0
+_MAX_CHECK_TIME_SHARE = 0.01
 _CORRUPTION_CODES = (
     0,
     sqlite3.SQLITE_ERROR,
@@ -46,6 +57,44 @@ def _quarantine_database(path: Path) -> None:
         path.replace(f"{path}.corrupt")
 
 
+def _check_integrity(connection: sqlite3.Connection) -> None:
+    """Raises sqlite3.DatabaseError, with one of _CORRUPTION_CODES if the database is damaged."""
+    ((result,),) = connection.execute("PRAGMA integrity_check(1)").fetchall()
+    if result != "ok":
+        raise sqlite3.DatabaseError(result)
+
+
+def _is_checked_at_opening(path: Path) -> bool:
+    return path.stat().st_size <= _MAX_OPENING_CHECK_BYTES
+
+
+class _IntegrityMonitor:
+    """Checks a database on a thread and a connection of its own."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._check_time = time.monotonic() + _MIN_CHECK_INTERVAL_S * _is_checked_at_opening(path)
+        self._damage: str | None = None
+
+    def find_damage(self) -> str | None:
+        """Return what a finished check has found, and start the next one if it is due."""
+        if time.monotonic() >= self._check_time:
+            self._check_time = math.inf
+            threading.Thread(target=self._run_check, name="integrity-check", daemon=True).start()
+        return self._damage
+
+    def _run_check(self) -> None:
+        start_time, uri = time.monotonic(), f"{self._path.absolute().as_uri()}?mode=ro"
+        try:
+            with contextlib.closing(sqlite3.connect(uri, uri=True)) as connection:
+                _check_integrity(connection)
+        except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+            if _get_primary_code(error) in _CORRUPTION_CODES:
+                self._damage = str(error)
+        interval_s = (time.monotonic() - start_time) / _MAX_CHECK_TIME_SHARE
+        self._check_time = time.monotonic() + max(interval_s, _MIN_CHECK_INTERVAL_S)
+
+
 def _connect(
     path: Path,
     schema: str,
@@ -61,6 +110,8 @@ def _connect(
             f"PRAGMA cache_size=-{_PAGE_CACHE_KIB};"
             "PRAGMA synchronous=FULL; SELECT count(*) FROM sqlite_master;"
         )
+        if _is_checked_at_opening(path):
+            _check_integrity(connection)
         (stored_version,) = connection.execute("PRAGMA user_version").fetchone()
         if stored_version == 0 or 0 < version - stored_version <= len(migrations):
             script = ";".join(
@@ -144,6 +195,7 @@ class Database:
         self._is_exclusive = _is_exclusive(self._connection)
         self._needs_reopening = False
         self._inode = path.stat().st_ino
+        self._integrity = _IntegrityMonitor(path)
         self._pending_writes: dict[Hashable, _Write] = {}
         self._unapplied_writes: dict[Hashable, _Write] = {}
         """The pending writes that the open transaction lacks."""
@@ -221,6 +273,8 @@ class Database:
         self.check_file()
 
     def _apply_writes(self) -> None:
+        if damage := self._integrity.find_damage():
+            raise sqlite3.DatabaseError(damage)
         if self._needs_reopening:
             self._reopen_connection()
         if self._unapplied_writes and not self._connection.in_transaction:
